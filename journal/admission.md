@@ -15,7 +15,7 @@ All figures are from `docfed bench` on 200,000 to 300,000 dossiers, on a machine
 
 ## The design
 
-- **Overload or stall** is decided by progress: a queue that stands for five 100 ms windows *in which queries finish* is overload. A stall has no completions, and its backlog shrinks afterwards.
+- **Overload or stall** is decided by progress: a queue that stands for five 100 ms windows *in which queries finish* is overload. A stall has no completions, and its backlog shrinks afterwards. Those windows must also hold as many completions as there are slots. Before that rule, a test with a paused source once got a 429 for a query that did not need it, at a load average of 180. One completion in each window reproduces such a refusal on a simulated clock.
 - **The limit** doubles while throughput grows by 1.4, then halves while it loses less than a fifth. Delay-based limits (CoDel, gradient) were not built: they take a slow source for overload.
 - **Leases** remain at 1 s, for queries stuck on a hung source, and are off under overload.
 - **On entering overload** the backlog is refused, oldest first. The state ends a second after the last refusal.

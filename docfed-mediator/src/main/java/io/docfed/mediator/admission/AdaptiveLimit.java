@@ -74,6 +74,9 @@ final class AdaptiveLimit {
 
   /** A window spans two turnovers of the slots, so that it shows the effect of the limit. */
   void recordCompletion(int runningCount, boolean othersWait, long nowNanos) {
+    if (minLimit == maxLimit) {
+      return;
+    }
     peakRunningCount = Math.max(peakRunningCount, runningCount);
     saturatedCompletionCount += othersWait ? 1 : 0;
     if (completionCount % RUN_QUEUE_SAMPLE_INTERVAL == 0) {

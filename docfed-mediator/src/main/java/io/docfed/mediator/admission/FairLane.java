@@ -58,7 +58,7 @@ final class FairLane {
             nanoClock.getAsLong());
     maxOverdueCount = minSlotCount * MAX_OVERDUE_PER_SLOT;
     this.nanoClock = nanoClock;
-    detector = new OverloadDetector(nanoClock.getAsLong());
+    detector = new OverloadDetector(minSlotCount, nanoClock.getAsLong());
   }
 
   /** Claims a slot for a new request, or returns null if the request must be refused. */

@@ -7,7 +7,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Under overload requests keep finishing, yet the queue does not shrink: new requests must be
  * refused. During a stall, such as a leader election, nothing finishes, and afterwards the queue
- * shrinks: refusing would fail requests that the mediator has the capacity to answer.
+ * shrinks: refusing would fail requests that the mediator has the capacity to answer. When a source
+ * hangs, the few requests that do not need it still finish, so progress counts only once it amounts
+ * to one turnover of the slots.
  */
 final class OverloadDetector {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -19,14 +21,17 @@ final class OverloadDetector {
   /** Refused clients take a moment to come back, so a shorter gap does not end an overload. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final int slotCount;
   private long windowStartNanos;
   private int windowStartQueueLength;
   private int minQueueLength;
   private int completionCount;
   private long lastRefusalNanos;
   private int standingWindowCount;
+  private long standingCompletionCount;
 
-  OverloadDetector(long nowNanos) {
+  OverloadDetector(int slotCount, long nowNanos) {
+    this.slotCount = slotCount;
     windowStartNanos = nowNanos;
     lastRefusalNanos = nowNanos - QUIET_NANOS;
   }
@@ -41,7 +46,8 @@ final class OverloadDetector {
 
   /** Waits longer while more slots may still help, but not for as long as a slow probe can take. */
   boolean isOverloaded(boolean moreSlotsMayHelp) {
-    return standingWindowCount >= (moreSlotsMayHelp ? 3 : 1) * STANDING_WINDOW_LIMIT;
+    return standingCompletionCount >= slotCount
+        && standingWindowCount >= (moreSlotsMayHelp ? 3 : 1) * STANDING_WINDOW_LIMIT;
   }
 
   /** Called after every change of the queue. */
@@ -52,11 +58,12 @@ final class OverloadDetector {
     }
     if (minQueueLength == 0 && nowNanos - lastRefusalNanos >= QUIET_NANOS) {
       standingWindowCount = 0;
-
+      standingCompletionCount = 0;
     } else if (minQueueLength > 0
         && completionCount > 0
         && queueLength >= windowStartQueueLength * DRAINING_RATIO) {
       standingWindowCount++;
+      standingCompletionCount += completionCount;
     }
     windowStartNanos = nowNanos;
     windowStartQueueLength = queueLength;

@@ -1,14 +1,12 @@
 package io.docfed.mediator.cache;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.mediator.fetch.CachedViewAccess;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.ReadOptions;
@@ -20,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -66,12 +63,7 @@ final class CachedView implements CachedViewAccess.LocalView, AutoCloseable {
     this.directory = directory;
     shard = new Shard(-1, definition.toSource(federation, name), 0);
     store =
-        ServiceLoader.load(StoreProvider.class).stream()
-            .map(ServiceLoader.Provider::get)
-            .filter(provider -> provider.type().equals(StoreConfig.EMBEDDED_TYPE))
-            .findFirst()
-            .orElseThrow()
-            .open(federation.schema(), shard, directory, false);
+        StoreProvider.forSource(shard.source()).open(federation.schema(), shard, directory, false);
     versions = new VersionedStore(shard.source(), store, false);
   }
 
@@ -200,9 +192,7 @@ final class CachedView implements CachedViewAccess.LocalView, AutoCloseable {
 
   static void deleteDirectory(Path directory) {
     try {
-      if (Files.exists(directory)) {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
+      DurableFiles.deleteDirectory(directory);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}", directory, e);
     }

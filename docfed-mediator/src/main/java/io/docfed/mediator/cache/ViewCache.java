@@ -176,7 +176,9 @@ public final class ViewCache implements WarmUp.Views, AutoCloseable {
 
   @Override
   public void restoreViews(byte[] encodedDefinitions) {
-    savedViews.addAll(SavedView.decodeAll(environment.federation(), encodedDefinitions));
+    if (thread.isAlive()) {
+      savedViews.addAll(SavedView.decodeAll(environment.federation(), encodedDefinitions));
+    }
   }
 
   @Override

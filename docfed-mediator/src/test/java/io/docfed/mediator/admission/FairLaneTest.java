@@ -90,6 +90,23 @@ class FairLaneTest {
   }
 
   @Test
+  void refusesNothingWhileBlockedRequestsTakeTheSlotsAndOnlyAFewOthersFinish() {
+    FairLane wideLane = new FairLane(32, 32, () -> nowNanos);
+    for (int i = 0; i < 31; i++) {
+      assertThat(wideLane.claim("user").isQueued()).isFalse();
+    }
+    for (int i = 0; i < 2 * OverloadDetector.STANDING_WINDOW_LIMIT - 1; i++) {
+      for (int j = 0; j < 8; j++) {
+        admitted.add(wideLane.claim("user"));
+      }
+      nowNanos += OverloadDetector.WINDOW_NANOS;
+      admitted.remove().release();
+    }
+    assertThat(wideLane.getLoad().queued()).isGreaterThan(32);
+    assertThat(wideLane.tryClaim("user")).isNotNull();
+  }
+
+  @Test
   void passesOnTheSlotsOfBlockedRequestsUpToABound() {
     offer("heavy", 1000);
     nowNanos += FairLane.LEASE_NANOS;
