@@ -3,17 +3,15 @@ package io.docfed.store.embedded;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
 import io.docfed.store.embedded.segment.Segment;
-import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DeltaDocument;
 import io.docfed.store.embedded.state.SegmentView;
-import io.docfed.store.embedded.state.StoreState;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +50,7 @@ final class Compactor implements AutoCloseable {
   private final StoreSettings settings;
   private final Manifest manifest;
   private final StateHolder holder;
-  private final SegmentVerifier verifier;
+  private final Scrubber scrubber;
   private final ReentrantLock flushLock = new ReentrantLock();
   private final Set<Segment> mergingSegments = new HashSet<>();
   private final ExecutorService flushThread = createExecutor("store-flush");
@@ -60,9 +59,8 @@ final class Compactor implements AutoCloseable {
   private volatile int carriedDocumentCount;
   private volatile boolean closed;
 
-  Compactor(
-      SegmentDirectory directory, Manifest manifest, StateHolder holder, SegmentVerifier verifier) {
-    this.verifier = verifier;
+  Compactor(SegmentDirectory directory, Manifest manifest, StateHolder holder, Scrubber scrubber) {
+    this.scrubber = scrubber;
     this.directory = directory;
     this.manifest = manifest;
     this.holder = holder;
@@ -125,8 +123,6 @@ final class Compactor implements AutoCloseable {
         return;
       }
       try {
-        // The output gets new checksums, which must not cover damage in an input.
-        inputs.forEach(view -> view.segment().resetVerification());
         List<SegmentView> outputs = directory.open(directory.merge(inputs, () -> closed), 0);
         try {
           holder.completeMerge(inputs, outputs);
@@ -163,31 +159,33 @@ final class Compactor implements AutoCloseable {
 
   private void flush(StateHolder.Lease lease) throws IOException {
     Delta delta = lease.state().delta();
-    StoreState checkpoint = lease.checkpoint().state();
-    List<DocumentChange> carried = new ArrayList<>();
-    long carriedRows = 0;
-    List<SegmentView> written;
-    try (SegmentWriter writer = directory.createWriter()) {
-      for (int ordinal = 0; ordinal < delta.size(); ordinal++) {
-        DeltaDocument document = delta.getDocument(ordinal);
-        if (carried.size() < MAX_CARRIED_DOCUMENTS && isWorthCarrying(document)) {
-          StoreState.Location location = Objects.requireNonNull(checkpoint.locate(document.id()));
-          carried.add(
-              document.diffFrom(
-                  checkpoint.segments().get(location.segmentIndex()), location.ordinal()));
-          carriedRows += document.getHeapRowCount();
-        } else {
-          delta.copyDocument(ordinal, directory.schema(), writer);
-        }
-      }
-      written = directory.open(writer.finish(), 0);
-    }
+    int[] carriedOrdinals =
+        IntStream.range(0, delta.size())
+            .filter(ordinal -> isWorthCarrying(delta.getDocument(ordinal)))
+            .limit(MAX_CARRIED_DOCUMENTS)
+            .toArray();
+    List<DeltaDocument> carried =
+        Arrays.stream(carriedOrdinals).mapToObj(delta::getDocument).toList();
+    List<DocumentChange> patches =
+        directory
+            .validator()
+            .runRead(() -> carried.stream().map(lease.checkpoint().state()::computePatch).toList());
+    List<Path> files =
+        directory.writeSegments(
+            writer -> {
+              for (int ordinal = 0; ordinal < delta.size(); ordinal++) {
+                if (Arrays.binarySearch(carriedOrdinals, ordinal) < 0) {
+                  delta.copyDocument(ordinal, directory.schema(), writer);
+                }
+              }
+            });
+    List<SegmentView> written = directory.open(files, 0);
     try {
-      holder.completeFlush(lease, written, carried);
+      holder.completeFlush(lease, written, patches);
     } finally {
       SegmentDirectory.release(written);
     }
-    carriedRowCount = carriedRows;
+    carriedRowCount = carried.stream().mapToLong(DeltaDocument::getHeapRowCount).sum();
     carriedDocumentCount = carried.size();
   }
 
@@ -247,7 +245,7 @@ final class Compactor implements AutoCloseable {
         task.run();
       }
     } catch (CorruptSegmentException e) {
-      verifier.recordFailure(e);
+      scrubber.recordFailure(e);
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         LOG.error("cannot flush or merge the segments in {}", directory.path(), e);

@@ -19,7 +19,9 @@ import io.docfed.store.embedded.search.ReadContext;
 import io.docfed.store.embedded.search.Sampler;
 import io.docfed.store.embedded.search.Searcher;
 import io.docfed.store.embedded.segment.Prefetcher;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.StoreSchema;
+import io.docfed.store.embedded.state.StoreState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /**
  * A store of immutable, memory-mapped segments and a small delta of changed documents. Each read
@@ -37,10 +40,11 @@ import java.util.function.BiConsumer;
 final class EmbeddedStore implements Store {
   private final SegmentDirectory directory;
   private final Manifest manifest;
-  private final SegmentVerifier verifier;
+  private final Scrubber scrubber;
   private final StateHolder holder;
   private final ImportStaging staging;
   private final Compactor compactor;
+  private final ModificationCheck modificationCheck = new ModificationCheck();
   private final Prefetcher prefetcher = new Prefetcher();
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -48,12 +52,11 @@ final class EmbeddedStore implements Store {
     this.directory = directory;
     this.manifest = manifest;
     holder =
-        new StateHolder(
-            manifest, directory.settings(), StoreRecovery.openCheckpoint(directory, manifest));
-    verifier = new SegmentVerifier(directory, manifest, holder);
+        new StateHolder(manifest, directory, StoreRecovery.openCheckpoint(directory, manifest));
+    scrubber = new Scrubber(directory, manifest, holder);
     staging = new ImportStaging(directory, manifest);
-    compactor = new Compactor(directory, manifest, holder, verifier);
-    verifier.startScrubbing();
+    compactor = new Compactor(directory, manifest, holder, scrubber);
+    scrubber.startScrubbing();
     if (!compactor.selectLongMerge(holder.peek().checkpoint().getSegments()).isEmpty()) {
       compactor.scheduleMerge();
     }
@@ -64,7 +67,11 @@ final class EmbeddedStore implements Store {
     try {
       SegmentDirectory directory =
           new SegmentDirectory(
-              Files.createDirectories(path.resolve("segments")), schema, settings, durable);
+              Files.createDirectories(path.resolve("segments")),
+              schema,
+              settings,
+              durable,
+              new ReadValidator(path, settings.validation()));
       Manifest manifest = new Manifest(path.resolve("manifest"), durable);
       try {
         if (durable) {
@@ -83,39 +90,32 @@ final class EmbeddedStore implements Store {
 
   @Override
   public FindResult find(Subquery.Find find, ReadOptions options) {
-    try (StateHolder.Lease lease = acquireState()) {
-      return new Searcher(lease.state(), find.selection(), new ReadContext(options, prefetcher))
-          .find(find.order(), find.limit(), find.outputs());
-    }
+    return runRead(
+        options,
+        (state, context) ->
+            new Searcher(state, find.selection(), context)
+                .find(find.order(), find.limit(), find.outputs()));
   }
 
   @Override
   public FetchResult fetch(Subquery.Fetch fetch, ReadOptions options) {
-    try (StateHolder.Lease lease = acquireState()) {
-      return Fetcher.fetch(lease.state(), fetch, new ReadContext(options, prefetcher));
-    }
+    return runRead(options, (state, context) -> Fetcher.fetch(state, fetch, context));
   }
 
   @Override
   public long count(Selection selection, ReadOptions options) {
-    try (StateHolder.Lease lease = acquireState()) {
-      return new Searcher(lease.state(), selection, new ReadContext(options, prefetcher)).count();
-    }
+    return runRead(options, (state, context) -> new Searcher(state, selection, context).count());
   }
 
   @Override
   public IdRange getBounds(Selection selection, ReadOptions options) {
-    try (StateHolder.Lease lease = acquireState()) {
-      return new Searcher(lease.state(), selection, new ReadContext(options, prefetcher))
-          .getBounds();
-    }
+    return runRead(
+        options, (state, context) -> new Searcher(state, selection, context).getBounds());
   }
 
   @Override
   public StatisticsResult getStatistics(int sampleSize, ReadOptions options) {
-    try (StateHolder.Lease lease = acquireState()) {
-      return Sampler.getStatistics(lease.state(), sampleSize, new ReadContext(options, prefetcher));
-    }
+    return runRead(options, (state, context) -> Sampler.getStatistics(state, sampleSize, context));
   }
 
   @Override
@@ -125,13 +125,13 @@ final class EmbeddedStore implements Store {
 
   @Override
   public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
-    SchemaCheck.checkChanges(directory.schema(), changes);
+    ChangeCheck.checkChanges(directory.schema(), changes);
     return List.of();
   }
 
   @Override
   public void write(StoreWrite write) {
-    verifier.beginAccess();
+    checkFiles();
     List<DocumentChange> changes = List.copyOf(write.changes());
     checkChanges(changes);
     long previousPosition = getPosition();
@@ -197,7 +197,7 @@ final class EmbeddedStore implements Store {
     }
     try (manifest;
         holder;
-        verifier) {
+        scrubber) {
       compactor.close();
       if (!directory.durable()) {
         SegmentDirectory.delete(directory.listFiles());
@@ -209,11 +209,20 @@ final class EmbeddedStore implements Store {
 
   @VisibleForTesting
   void scrub() {
-    verifier.scrub();
+    scrubber.scrub();
   }
 
-  private StateHolder.Lease acquireState() {
-    verifier.beginAccess();
-    return holder.acquire();
+  private void checkFiles() {
+    scrubber.checkIntact();
+    modificationCheck.runIfDue(holder.peek().checkpoint().getSegments());
+  }
+
+  private <T> T runRead(ReadOptions options, BiFunction<StoreState, ReadContext, T> reader) {
+    checkFiles();
+    try (StateHolder.Lease lease = holder.acquire()) {
+      return directory
+          .validator()
+          .runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher)));
+    }
   }
 }

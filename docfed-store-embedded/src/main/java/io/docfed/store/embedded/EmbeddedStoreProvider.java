@@ -8,6 +8,9 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.store.embedded.segment.StoreSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -31,7 +34,15 @@ public final class EmbeddedStoreProvider implements StoreProvider {
               + " has no options, but got "
               + options.keySet());
     }
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return EmbeddedStore.open(
-        new StoreSchema(schema, shard.source()), directory, durable, StoreSettings.createDefault());
+        new StoreSchema(schema, shard.source()),
+        directory,
+        durable,
+        StoreSettings.createDefault(directory));
   }
 }

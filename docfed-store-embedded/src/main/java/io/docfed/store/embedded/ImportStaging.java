@@ -1,10 +1,12 @@
 package io.docfed.store.embedded;
 
+import io.docfed.model.id.DocumentId;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.state.SegmentView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -79,13 +81,19 @@ final class ImportStaging {
     try {
       for (int i = views.size() - newCount; i < views.size(); i++) {
         SegmentView view = views.get(i);
-        views.subList(0, i).stream()
-            .flatMapToInt(view::streamCommonOrdinals)
-            .findFirst()
-            .ifPresent(
-                ordinal -> {
-                  throw SegmentWriter.createDuplicateIdException(view.getId(ordinal));
-                });
+        List<SegmentView> earlier = views.subList(0, i);
+        Optional<DocumentId> duplicateId =
+            directory
+                .validator()
+                .runRead(
+                    () ->
+                        earlier.stream()
+                            .flatMapToInt(view::streamCommonOrdinals)
+                            .mapToObj(view::getId)
+                            .findFirst());
+        if (duplicateId.isPresent()) {
+          throw SegmentWriter.createDuplicateIdException(duplicateId.get());
+        }
       }
     } finally {
       SegmentDirectory.release(views);

@@ -1,6 +1,7 @@
 package io.docfed.store.embedded;
 
 import io.docfed.model.id.DocumentId;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
@@ -17,7 +18,17 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The directory of a store's segment files. */
-record SegmentDirectory(Path path, StoreSchema schema, StoreSettings settings, boolean durable) {
+record SegmentDirectory(
+    Path path,
+    StoreSchema schema,
+    StoreSettings settings,
+    boolean durable,
+    ReadValidator validator) {
+  /** Appends documents to a writer, and has no other effect. */
+  interface DocumentCopier {
+    void copyDocuments(SegmentWriter writer) throws IOException;
+  }
+
   SegmentWriter createWriter() {
     return new SegmentWriter(path, schema, settings.segmentLimits(), durable);
   }
@@ -28,12 +39,16 @@ record SegmentDirectory(Path path, StoreSchema schema, StoreSettings settings, b
     }
   }
 
+  Segment openSegment(Path file, long importPosition) throws IOException {
+    return Segment.open(file, schema.schema(), importPosition, validator);
+  }
+
   /** Opens the files. The caller releases the segments. */
   List<SegmentView> open(List<Path> files, long importPosition) throws IOException {
     List<SegmentView> views = new ArrayList<>();
     try {
       for (Path file : files) {
-        views.add(SegmentView.of(Segment.open(file, schema.schema(), importPosition)));
+        views.add(SegmentView.of(openSegment(file, importPosition)));
       }
       return views;
     } catch (IOException | RuntimeException e) {
@@ -42,35 +57,52 @@ record SegmentDirectory(Path path, StoreSchema schema, StoreSettings settings, b
     }
   }
 
+  /** Writes documents that may come from other segments, and returns the new files. */
+  List<Path> writeSegments(DocumentCopier copier) throws IOException {
+    try (SegmentWriter writer = createWriter()) {
+      return validator
+          .runRead(
+              () -> {
+                writer.discardOutput();
+                copier.copyDocuments(writer);
+                return writer;
+              })
+          .finish();
+    }
+  }
+
   /**
    * Writes the live documents of the inputs to disjoint segments. Throws INVALID_REQUEST if an id
    * is live twice.
    */
   List<Path> merge(List<SegmentView> inputs, BooleanSupplier cancelled) throws IOException {
+    return writeSegments(writer -> copyLiveDocuments(inputs, cancelled, writer));
+  }
+
+  private void copyLiveDocuments(
+      List<SegmentView> inputs, BooleanSupplier cancelled, SegmentWriter writer)
+      throws IOException {
     record Position(DocumentId id, SegmentView view, int ordinal) {}
     PriorityQueue<Position> queue = new PriorityQueue<>(Comparator.comparing(Position::id));
     inputs.forEach(view -> queue.add(new Position(view.getId(0), view, 0)));
-    try (SegmentWriter writer = createWriter()) {
-      DocumentId lastId = null;
-      while (!queue.isEmpty()) {
-        if (cancelled.getAsBoolean()) {
-          throw new CancellationException();
-        }
-        Position position = queue.remove();
-        SegmentView view = position.view();
-        if (view.isLive(position.ordinal())) {
-          if (position.id().equals(lastId)) {
-            throw SegmentWriter.createDuplicateIdException(position.id());
-          }
-          lastId = position.id();
-          view.copyDocument(position.ordinal(), schema, writer);
-        }
-        int next = position.ordinal() + 1;
-        if (next < view.size()) {
-          queue.add(new Position(view.getId(next), view, next));
-        }
+    DocumentId lastId = null;
+    while (!queue.isEmpty()) {
+      if (cancelled.getAsBoolean()) {
+        throw new CancellationException();
       }
-      return writer.finish();
+      Position position = queue.remove();
+      SegmentView view = position.view();
+      if (view.isLive(position.ordinal())) {
+        if (position.id().equals(lastId)) {
+          throw SegmentWriter.createDuplicateIdException(position.id());
+        }
+        lastId = position.id();
+        view.copyDocument(position.ordinal(), schema, writer);
+      }
+      int next = position.ordinal() + 1;
+      if (next < view.size()) {
+        queue.add(new Position(view.getId(next), view, next));
+      }
     }
   }
 

@@ -49,7 +49,7 @@ final class SegmentLoad implements BulkLoad {
     boolean needsVersion =
         !headers.isEmpty()
             && !(headers.getFirst().get(Schema.VERSION_FIELD) instanceof Long version
-                && (version != 0 || !directory.durable()));
+                && version != 0);
     SegmentWriter writer = needsVersion ? unversioned : versioned;
     List<FragmentView> views = directory.schema().views();
     boolean begun = false;

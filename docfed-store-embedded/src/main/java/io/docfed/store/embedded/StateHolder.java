@@ -2,6 +2,7 @@ package io.docfed.store.embedded;
 
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdList;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.state.SegmentView;
 import io.docfed.store.embedded.state.StoreState;
@@ -34,15 +35,17 @@ final class StateHolder implements AutoCloseable {
   }
 
   private final Manifest manifest;
-  private final StoreSettings settings;
+  private final ReadValidator validator;
+  private final int maxCopiedRowCount;
   private final ReentrantLock lock = new ReentrantLock();
   private List<Manifest.LoggedChanges> log;
   private volatile Lease current;
   private volatile boolean closed;
 
-  StateHolder(Manifest manifest, StoreSettings settings, Checkpoint checkpoint) {
+  StateHolder(Manifest manifest, SegmentDirectory directory, Checkpoint checkpoint) {
     this.manifest = manifest;
-    this.settings = settings;
+    validator = directory.validator();
+    maxCopiedRowCount = directory.settings().maxCopiedRowCount();
     log = new ArrayList<>(manifest.readChanges());
     current =
         replay(
@@ -62,7 +65,7 @@ final class StateHolder implements AutoCloseable {
     throw createClosedException();
   }
 
-  /** Returns the current state without a reference, for its sizes and position alone. */
+  /** Returns the current state without a reference, so its segments' bytes must not be read. */
   Lease peek() {
     return current;
   }
@@ -72,7 +75,7 @@ final class StateHolder implements AutoCloseable {
     runLocked(
         () -> {
           Lease old = current;
-          StoreState state = old.state().apply(changes, settings.maxCopiedRowCount());
+          StoreState state = applyChanges(old.state(), changes);
           Manifest.LoggedChanges logged =
               new Manifest.LoggedChanges(old.lastSequenceNumber() + 1, changes);
           if (!changes.isEmpty()) {
@@ -107,8 +110,10 @@ final class StateHolder implements AutoCloseable {
           List<SegmentView> existing = current.checkpoint().getSegments();
           List<SegmentView> segments = new ArrayList<>(existing);
           for (SegmentView view : imported) {
-            segments.add(
-                view.shadow(existing.stream().flatMapToInt(view::streamCommonOrdinals).toArray()));
+            int[] heldOrdinals =
+                validator.runRead(
+                    () -> existing.stream().flatMapToInt(view::streamCommonOrdinals).toArray());
+            segments.add(view.shadow(heldOrdinals));
           }
           Manifest.LoggedChanges logged =
               new Manifest.LoggedChanges(current.lastSequenceNumber() + 1, changes);
@@ -152,10 +157,7 @@ final class StateHolder implements AutoCloseable {
                   .build()
                   .subtract(IdList.copyOf(carried.stream().map(DocumentChange::id).toList()));
           List<SegmentView> segments = new ArrayList<>(written);
-          current
-              .checkpoint()
-              .getSegments()
-              .forEach(view -> segments.add(view.shadow(replacedIds)));
+          segments.addAll(shadowIds(current.checkpoint().getSegments(), replacedIds));
           install(batch, segments, newLog, current.position(), current.lastSequenceNumber());
         });
   }
@@ -176,13 +178,10 @@ final class StateHolder implements AutoCloseable {
             if (input == null) {
               segments.add(view);
             } else {
-              view.shadowed()
-                  .streamAdded(input.shadowed())
-                  .forEach(ordinal -> view.addIdTo(replacedIds, ordinal));
+              validator.runRead(() -> view.listIdsShadowedSince(input)).forEach(replacedIds::add);
             }
           }
-          IdList replacedDuringMerge = replacedIds.build();
-          outputs.forEach(view -> segments.add(view.shadow(replacedDuringMerge)));
+          segments.addAll(shadowIds(outputs, replacedIds.build()));
           install(
               manifest.beginBatch(),
               segments,
@@ -231,10 +230,20 @@ final class StateHolder implements AutoCloseable {
         entries.stream().flatMap(logged -> logged.changes().stream()).toList();
     return new Lease(
         checkpoint,
-        checkpoint.state().apply(changes, settings.maxCopiedRowCount()),
+        applyChanges(checkpoint.state(), changes),
         position,
         lastSequenceNumber,
         changes.size());
+  }
+
+  private StoreState applyChanges(StoreState state, List<DocumentChange> changes) {
+    return changes.isEmpty()
+        ? state
+        : validator.runRead(() -> state.apply(changes, maxCopiedRowCount));
+  }
+
+  private List<SegmentView> shadowIds(List<SegmentView> views, IdList ids) {
+    return validator.runRead(() -> views.stream().map(view -> view.shadow(ids)).toList());
   }
 
   private void runLocked(Runnable transition) {

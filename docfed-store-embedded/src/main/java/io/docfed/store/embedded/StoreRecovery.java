@@ -26,7 +26,7 @@ final class StoreRecovery {
     if (stored.isEmpty() && directory.durable() && !directory.listFiles().isEmpty()) {
       throw new IOException("the manifest of the segments in " + directory.path() + " is missing");
     }
-    SchemaCheck.checkCompatible(directory.path().resolve("..").normalize(), stored, schema);
+    StoreDescription.checkCompatible(directory.path().resolve("..").normalize(), stored, schema);
 
     Map<String, Long> attached = manifest.readSegments();
     Set<String> names = Sets.union(attached.keySet(), manifest.readStagedSegments().keySet());
@@ -38,10 +38,10 @@ final class StoreRecovery {
         if (Files.size(file) < directory.settings().minDeferredVerificationBytes()) {
           Segment.verify(file);
         }
-        segments.add(Segment.open(file, schema.schema(), attached.getOrDefault(name, 0L)));
+        segments.add(directory.openSegment(file, attached.getOrDefault(name, 0L)));
       }
 
-      SchemaCheck.describe(schema).forEach(batch::putDescription);
+      StoreDescription.describeSchema(schema).forEach(batch::putDescription);
       batch.commit();
       // The manifest that was read may not have been durable, and an older one needs other files.
       manifest.sync();

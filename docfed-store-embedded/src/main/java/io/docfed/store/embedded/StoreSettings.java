@@ -1,6 +1,9 @@
 package io.docfed.store.embedded;
 
+import io.docfed.store.embedded.segment.DiskReadCounter;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -13,8 +16,6 @@ import java.time.Duration;
  * @param maxHeapRowCount the writer flushes by itself at this many changed rows. Each flush
  *     rewrites a growing document, so a commit is applied fastest if all its rows fit
  * @param minDeferredVerificationBytes a smaller segment is always verified before the store opens
- * @param verificationLifetime a read verifies a block unless that was done within this time. It is
- *     below the time that a page stays cached after its use
  */
 record StoreSettings(
     int flushDocumentCount,
@@ -22,7 +23,7 @@ record StoreSettings(
     long maxHeapRowCount,
     SegmentWriter.Limits segmentLimits,
     long minDeferredVerificationBytes,
-    Duration verificationLifetime) {
+    ReadValidator.Settings validation) {
   private static final int ROWS_PER_FLUSHED_DOCUMENT = 16;
   private static final int CHANGES_PER_FLUSHED_DOCUMENT = 8;
   private static final int HEAP_FRACTION = 8;
@@ -31,7 +32,7 @@ record StoreSettings(
   private static final int HEAP_BYTES_PER_DELTA_ROW = 2048;
 
   /** Segments are as large as the heap allows, since each one adds a fixed cost to a search. */
-  static StoreSettings createDefault() {
+  static StoreSettings createDefault(Path directory) {
     long heapBytes = Math.min(Runtime.getRuntime().maxMemory() / HEAP_FRACTION, 256L << 20);
     return new StoreSettings(
         512,
@@ -39,7 +40,8 @@ record StoreSettings(
         Math.max(1 << 16, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DELTA_ROW),
         new SegmentWriter.Limits(8 << 20, 1L << 30, heapBytes),
         32 << 20,
-        Duration.ofSeconds(30));
+        new ReadValidator.Settings(
+            DiskReadCounter.forDirectory(directory), Duration.ofMillis(100)));
   }
 
   int getFlushRowCount() {

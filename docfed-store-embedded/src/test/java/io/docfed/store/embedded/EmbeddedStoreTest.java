@@ -198,7 +198,7 @@ class EmbeddedStoreTest {
             200_000,
             SmallSegmentsConformanceTest.SETTINGS.segmentLimits(),
             0,
-            Duration.ZERO);
+            SmallSegmentsConformanceTest.SETTINGS.validation());
     DocumentId id = DocumentId.of(1);
     List<Row> rows =
         IntStream.range(100_000, 200_000).mapToObj(i -> Row.of("tag-" + i, 1L, 1L)).toList();

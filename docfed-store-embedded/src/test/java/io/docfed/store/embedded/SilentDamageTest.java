@@ -3,38 +3,44 @@ package io.docfed.store.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.conformance.RandomDocuments;
 import io.docfed.source.store.conformance.ReferenceStore;
 import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes a segment's bytes under an open store, as a failing disk does. */
 class SilentDamageTest {
   private static final int BLOCK_BYTES = 1024;
   private static final int SUBQUERIES_PER_BLOCK = 25;
-  private static final StoreSettings SETTINGS =
-      new StoreSettings(
-          16, 3, 2048, new SegmentWriter.Limits(10_000, 1 << 30, 1 << 20), 0, Duration.ZERO);
 
   private final Schema schema = TestCatalog.createSchema(DataType.BIGINT);
   private final Source source = TestCatalog.createSource(schema, schema.fragments());
@@ -89,8 +95,138 @@ class SilentDamageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsDamageInVerifiedPageThatIsReadFromDiskAgain(boolean isReadByOtherProcess)
+      throws Exception {
+    assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs", "btrfs", "overlay");
+    try (EmbeddedStore store = openDefaultStore()) {
+      Path file = importSegment(store);
+      readRepeatedly(store);
+      overwriteFirstPageOnDisk(file);
+      if (isReadByOtherProcess) {
+        Process reader =
+            new ProcessBuilder("cat", file.toString())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(reader.waitFor(Duration.ofMinutes(1))).isTrue();
+      }
+      assertReadFails(store, file + " is corrupt");
+    }
+  }
+
+  @Test
+  void findsWriteOfAnotherProgram() throws IOException {
+    try (EmbeddedStore store = openStoreWithoutDiskReads()) {
+      Path file = importSegment(store);
+      exerciser.checkContent(store);
+      Uninterruptibles.sleepUninterruptibly(ModificationCheck.INTERVAL);
+      invertBlock(file, 0);
+      assertReadFails(store, file + " is corrupt");
+    }
+  }
+
+  @Test
+  void reportsUnreadablePageAsDamage() throws IOException {
+    try (EmbeddedStore store = openStore()) {
+      Files.write(importSegment(store), new byte[0]);
+      assertReadFails(store, directory + " cannot be read");
+    }
+  }
+
+  @Test
+  void scrubFindsDeletedSegment() throws IOException {
+    try (EmbeddedStore store = openStore()) {
+      Path file = importSegment(store);
+      Files.delete(file);
+      store.scrub();
+      assertReadFails(store, file.toString());
+    }
+  }
+
+  @Test
+  void failsLoadWhoseSpoolIsDamaged() throws IOException {
+    try (EmbeddedStore store = openStore();
+        BulkLoad load = store.beginLoad("damaged")) {
+      RandomDocuments documents = new RandomDocuments(schema, source, new Random(2), 5000, 300);
+      IntStream.range(0, documents.idCount()).mapToObj(documents::nextDocument).forEach(load::add);
+      invertBlock(findSpoolDescriptor(), 100L * BLOCK_BYTES);
+      assertThatThrownBy(load::finish)
+          .isInstanceOf(CorruptSegmentException.class)
+          .hasMessageContaining(".spool is corrupt");
+    }
+  }
+
+  /** A spool is deleted as soon as it is open. */
+  private Path findSpoolDescriptor() throws IOException {
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        Path target = Files.readSymbolicLink(descriptor);
+        if (target.startsWith(directory.toRealPath()) && target.toString().contains(".spool")) {
+          return descriptor;
+        }
+      }
+    }
+    throw new AssertionError("no spool is open in " + directory);
+  }
+
+  private void assertReadFails(EmbeddedStore store, String message) {
+    assertThatThrownBy(() -> exerciser.checkContent(store))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining(message);
+  }
+
+  /** Reads for longer than the quiet period, after which blocks are marked. */
+  private void readRepeatedly(EmbeddedStore store) {
+    Deadline deadline = Deadline.after(Duration.ofMillis(500));
+    while (!deadline.isExpired()) {
+      exerciser.checkContent(store);
+    }
+  }
+
+  /** Direct I/O changes the disk's bytes and evicts the cached page. */
+  private static void overwriteFirstPageOnDisk(Path file) throws Exception {
+    FileTime modifiedTime = Files.getLastModifiedTime(file);
+    Process writer =
+        new ProcessBuilder(
+                "dd",
+                "if=/dev/zero",
+                "of=" + file,
+                "bs=4096",
+                "count=1",
+                "oflag=direct",
+                "conv=notrunc")
+            .start();
+    assertThat(writer.waitFor(Duration.ofMinutes(1))).isTrue();
+    assertThat(writer.exitValue()).isZero();
+    Files.setLastModifiedTime(file, modifiedTime);
+  }
+
+  private EmbeddedStore openDefaultStore() {
+    return openStore(StoreSettings.createDefault(directory));
+  }
+
+  private EmbeddedStore openStoreWithoutDiskReads() {
+    return openStore(createSettings(() -> 0));
+  }
+
+  /** Opens a store that verifies the blocks of every read. */
   private EmbeddedStore openStore() {
-    return EmbeddedStore.open(new StoreSchema(schema, source), directory, true, SETTINGS);
+    return openStore(createSettings(System::nanoTime));
+  }
+
+  private EmbeddedStore openStore(StoreSettings settings) {
+    return EmbeddedStore.open(new StoreSchema(schema, source), directory, true, settings);
+  }
+
+  private static StoreSettings createSettings(LongSupplier diskReadCounter) {
+    return new StoreSettings(
+        16,
+        3,
+        2048,
+        new SegmentWriter.Limits(10_000, 1 << 30, 1 << 20),
+        0,
+        new ReadValidator.Settings(diskReadCounter, Duration.ZERO));
   }
 
   private Path importSegment(EmbeddedStore store) throws IOException {

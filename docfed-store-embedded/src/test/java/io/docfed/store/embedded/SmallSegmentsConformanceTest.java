@@ -4,6 +4,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.StoreConformanceSuite;
+import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.nio.file.Path;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
  * frequent.
  */
 class SmallSegmentsConformanceTest extends StoreConformanceSuite {
+  /** Reads then use marks, run again, and verify twice. */
+  private static final Duration DISK_READ_INTERVAL = Duration.ofMillis(3);
+
   static final StoreSettings SETTINGS =
       new StoreSettings(
           16,
@@ -22,7 +26,8 @@ class SmallSegmentsConformanceTest extends StoreConformanceSuite {
           2048,
           new SegmentWriter.Limits(400, 1 << 20, 12_000),
           1 << 20,
-          Duration.ofMillis(10));
+          new ReadValidator.Settings(
+              () -> System.nanoTime() / DISK_READ_INTERVAL.toNanos(), Duration.ofMillis(1)));
 
   @TempDir Path directory;
 

@@ -43,14 +43,15 @@ final class PreparedSelection {
     if (ids != null && ids.isEmpty()) {
       return null;
     }
+    IdRange searchedRange = ids == null ? range : ids.getRange();
     SourceSearch search =
         switch (source) {
           case SegmentView segment ->
-              new SegmentSearch(segment, ids == null ? range : ids.getRange(), ids, context, atoms);
+              new SegmentSearch(segment, searchedRange, ids, context, atoms);
           case Delta delta ->
               new DeltaSearch(
                   delta,
-                  ids == null ? range : ids.getRange(),
+                  searchedRange,
                   ids,
                   context,
                   atoms,

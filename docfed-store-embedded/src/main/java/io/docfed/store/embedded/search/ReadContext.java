@@ -2,6 +2,7 @@ package io.docfed.store.embedded.search;
 
 import io.docfed.source.store.ReadOptions;
 import io.docfed.store.embedded.segment.Prefetcher;
+import io.docfed.store.embedded.segment.SegmentRead;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.RowSet;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,13 @@ public final class ReadContext {
     return prefetcher;
   }
 
-  /** Throws TIMEOUT soon after the deadline ends. */
+  /** Throws TIMEOUT soon after the deadline ends, and validates a long read in parts. */
   void recordWork(int rowCount) {
     uncheckedRowCount += rowCount;
     if (uncheckedRowCount >= ROWS_PER_DEADLINE_CHECK) {
       uncheckedRowCount = 0;
       options.deadline().check();
+      SegmentRead.getCurrent().validateIfLarge();
     }
   }
 
@@ -60,7 +62,9 @@ public final class ReadContext {
     for (int i = from; requesting && i < to; i++) {
       RowSet rows = sets[i];
       if (rows != null && rows.table() != null) {
-        rows.table().requestRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
+        rows.table()
+            .rowSection()
+            .requestRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
       }
     }
     long startNanos = System.nanoTime();
@@ -68,7 +72,10 @@ public final class ReadContext {
     for (int i = from; i < to; i++) {
       RowSet rows = sets[i];
       if (rows != null && rows.table() != null && rows.from() < rows.to()) {
-        sum += rows.table().touchRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
+        sum +=
+            rows.table()
+                .rowSection()
+                .touchRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
       }
     }
     prefetcher.consume(sum);

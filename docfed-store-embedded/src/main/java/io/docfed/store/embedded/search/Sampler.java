@@ -43,7 +43,7 @@ public final class Sampler {
 
   /** Takes evenly spaced ids, live or not. */
   private static IdList sampleIds(StoreState state, int sampleSize) {
-    List<DocumentSource> sources = List.copyOf(state.getSources(false));
+    List<DocumentSource> sources = state.getSources(false);
     long step =
         1 + sources.stream().mapToLong(DocumentSource::size).sum() / Math.max(1, sampleSize);
     IdList.Builder ids = new IdList.Builder(sampleSize);

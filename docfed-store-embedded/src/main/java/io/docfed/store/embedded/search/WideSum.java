@@ -24,12 +24,11 @@ final class WideSum {
   }
 
   void writeTo(Column output, int index) {
-    if (empty || carries != 0) {
+    if (empty) {
+      output.set(index, null);
+    } else if (carries != 0) {
       output.set(
-          index,
-          empty
-              ? null
-              : BigInteger.valueOf(carries).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
+          index, BigInteger.valueOf(carries).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
     } else {
       output.setLong(index, low);
     }

@@ -26,7 +26,7 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
     memory.verifyElements(offset, stride, Long.BYTES, rows, count);
   }
 
-  /** Requires {@link #verify} or {@link Table#verifyRows}. */
+  /** Requires {@link #verify} or {@link RowSection#verifyRows}. */
   long getUnverified(int row) {
     return (memory.getUnverifiedLong(getAddress(row)) >>> shift) & mask;
   }

@@ -1,42 +1,52 @@
 package io.docfed.store.embedded.segment;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * The CRC-32C of each block of a segment's sections, and which blocks have been verified since the
- * last {@link #resetVerification}.
+ * The CRC-32C of each block of a segment's sections, and which blocks the {@link ReadValidator} has
+ * marked as intact.
  */
 final class BlockChecksums {
   /** Blocks divide a page, so a verification reads no page that the access itself would not. */
   private static final int BLOCK_BITS = 10;
 
-  private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+  static final int BLOCK_BYTES = 1 << BLOCK_BITS;
   private static final int WORD_BITS = 5;
 
   private final Path path;
   private final MemorySegment sections;
   private final MemorySegment checksums;
 
-  /** One bit for each block. A bit that racing threads lose only repeats a verification. */
-  private final int[] verifiedBits;
+  /** One bit for each block. Written only under the lock of the validator. */
+  private final int[] marks;
 
   BlockChecksums(Path path, MemorySegment file, long sectionBytes) {
     this.path = path;
     sections = file.asSlice(0, sectionBytes);
     checksums = file.asSlice(sectionBytes, getTableBytes(sectionBytes));
-    verifiedBits = new int[(getBlockCount(sectionBytes) >> WORD_BITS) + 1];
+    marks = new int[(getBlockCount(sectionBytes) >> WORD_BITS) + 1];
   }
 
   static long getTableBytes(long sectionBytes) {
     return (long) getBlockCount(sectionBytes) * Integer.BYTES;
   }
 
-  /** Computes and stores all checksums. */
-  void writeTable() {
+  /** Computes and stores all checksums. Throws unless the sections hold what was written. */
+  void writeTable(WriteChecksum expected) {
+    WriteChecksum actual = new WriteChecksum();
+    byte[] buffer = new byte[BLOCK_BYTES];
     for (int block = 0, count = getBlockCount(sections.byteSize()); block < count; block++) {
-      checksums.setAtIndex(SegmentFile.INT, block, computeChecksum(block));
+      int length = copyBlock(block, buffer);
+      actual.addBytes(getOffset(block), buffer, 0, length);
+      checksums.setAtIndex(SegmentFile.INT, block, SegmentFile.computeChecksum(buffer, 0, length));
+    }
+    if (actual.getValue() != expected.getValue()) {
+      throw new CorruptSegmentException(path, "the written data");
     }
   }
 
@@ -49,8 +59,8 @@ final class BlockChecksums {
   void verifyRange(long offset, long length) {
     int firstBlock = (int) (offset >>> BLOCK_BITS);
     int lastBlock = (int) ((offset + length - 1) >> BLOCK_BITS);
-    if (firstBlock != lastBlock || !isVerified(firstBlock)) {
-      verifyBlocks(firstBlock, lastBlock);
+    if (firstBlock != lastBlock || !isMarked(firstBlock)) {
+      verifyUnmarkedBlocks(firstBlock, lastBlock);
     }
   }
 
@@ -68,37 +78,52 @@ final class BlockChecksums {
   }
 
   void verifyAll() {
-    verifyRange(0, sections.byteSize());
+    verifyBlocks(IntSets.fromTo(0, getBlockCount(sections.byteSize())));
   }
 
-  /** Makes the next access to each block verify it again. */
-  void resetVerification() {
-    Arrays.fill(verifiedBits, 0);
+  /** Verifies the blocks, marked or not. */
+  void verifyBlocks(IntSet blocks) {
+    byte[] buffer = new byte[BLOCK_BYTES];
+    blocks.forEach((int block) -> verifyBlock(block, buffer));
   }
 
-  private boolean isVerified(int block) {
-    return (verifiedBits[block >>> WORD_BITS] & (1 << block)) != 0;
+  void markBlocks(IntSet blocks) {
+    blocks.forEach((int block) -> marks[block >>> WORD_BITS] |= 1 << block);
   }
 
-  private void verifyBlocks(int firstBlock, int lastBlock) {
+  void clearMarks() {
+    Arrays.fill(marks, 0);
+  }
+
+  private boolean isMarked(int block) {
+    return (marks[block >>> WORD_BITS] & (1 << block)) != 0;
+  }
+
+  private void verifyUnmarkedBlocks(int firstBlock, int lastBlock) {
     int block = firstBlock;
     while (block <= lastBlock) {
-      int verifiedCount =
-          Integer.numberOfTrailingZeros(~(verifiedBits[block >>> WORD_BITS] >>> block));
-      if (verifiedCount == 0) {
-        if (checksums.getAtIndex(SegmentFile.INT, block) != computeChecksum(block)) {
-          throw new CorruptSegmentException(path, "the block at offset " + getOffset(block));
-        }
-        verifiedBits[block >>> WORD_BITS] |= 1 << block;
+      int markedCount = Integer.numberOfTrailingZeros(~(marks[block >>> WORD_BITS] >>> block));
+      if (markedCount == 0) {
+        SegmentRead.getCurrent().verifyOnce(this, block);
       }
-      block += Math.max(1, verifiedCount);
+      block += Math.max(1, markedCount);
     }
   }
 
-  private int computeChecksum(int block) {
+  /** Overwrites the buffer, which has {@link #BLOCK_BYTES} bytes. */
+  void verifyBlock(int block, byte[] buffer) {
+    if (checksums.getAtIndex(SegmentFile.INT, block)
+        != SegmentFile.computeChecksum(buffer, 0, copyBlock(block, buffer))) {
+      throw new CorruptSegmentException(path, "the block at offset " + getOffset(block));
+    }
+  }
+
+  /** Returns the block's length. */
+  private int copyBlock(int block, byte[] target) {
     long offset = getOffset(block);
-    return SegmentFile.computeChecksum(
-        sections.asSlice(offset, Math.min(BLOCK_BYTES, sections.byteSize() - offset)));
+    int length = (int) Math.min(BLOCK_BYTES, sections.byteSize() - offset);
+    MemorySegment.copy(sections, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+    return length;
   }
 
   private static long getOffset(int block) {

@@ -1,24 +1,17 @@
 package io.docfed.store.embedded.segment;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import io.docfed.model.io.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Distinct byte strings on the heap, numbered in insertion order, without an object for each. */
 final class ByteStringSet {
-  private static final HashFunction HASH = Hashing.murmur3_32_fixed();
+
   private static final int OVERHEAD_BYTES_PER_STRING = 40;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Random, so that no input can be prepared to collide. */
   private final long seed = ThreadLocalRandom.current().nextLong();
@@ -31,11 +24,6 @@ final class ByteStringSet {
    * reads only the string that it looks for.
    */
   private long[] slots = new long[16];
-
-  /** Returns the non-negative hash that is part of the stored format. */
-  static int hash(byte[] array, int offset, int length) {
-    return HASH.hashBytes(array, offset, length).asInt() >>> 1;
-  }
 
   int size() {
     return offsets.size() - 1;
@@ -125,16 +113,16 @@ final class ByteStringSet {
     return slot;
   }
 
-  /** Reads whole words and allocates nothing, unlike {@link #hash}. */
+  /** Reads whole words and allocates nothing, unlike {@link Utf8Key#computeHash}. */
   private int computeSlotHash(byte[] array, int offset, int length) {
     long state = seed + length;
     int end = offset + length;
     long lastWord = 0;
     if (length >= Long.BYTES) {
       for (int position = offset; position < end - Long.BYTES; position += Long.BYTES) {
-        state = mixBits(state ^ (long) WORD.get(array, position));
+        state = mixBits(state ^ Memory.getLong(array, position));
       }
-      lastWord = (long) WORD.get(array, end - Long.BYTES);
+      lastWord = Memory.getLong(array, end - Long.BYTES);
     } else {
       for (int position = offset; position < end; position++) {
         lastWord = lastWord << Byte.SIZE | (array[position] & 0xFF);

@@ -3,21 +3,27 @@ package io.docfed.store.embedded.segment;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.FieldFilter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Strings as codes into a sorted dictionary. The code after the last one is null. */
 final class DictionaryColumn implements StoredColumn {
   private static final int MAX_CACHED_STRINGS = 1024;
+  private static final int MAX_CACHED_BYTES = 64 << 10;
 
   private final StringTable dictionary;
   private final BitField codes;
 
-  /** The decoded strings of a small dictionary. Threads that race store equal strings. */
-  private final @Nullable String[] strings;
+  private final boolean cachesStrings;
+
+  /** The decoded strings of a small dictionary. Threads that race store equal lists. */
+  private volatile @Nullable List<String> strings;
 
   DictionaryColumn(SegmentLayout.Dictionary layout, RowAllocator rows, SectionAllocator sections) {
     dictionary = new StringTable(layout.values(), sections);
-    strings = new String[dictionary.size() <= MAX_CACHED_STRINGS ? dictionary.size() : 0];
+    cachesStrings =
+        dictionary.size() <= MAX_CACHED_STRINGS && layout.values().byteCount() <= MAX_CACHED_BYTES;
     codes =
         rows.allocateCode(
             layout.hasNulls() ? dictionary.size() : Math.max(0, dictionary.size() - 1));
@@ -44,15 +50,21 @@ final class DictionaryColumn implements StoredColumn {
   @Override
   public @Nullable Object get(int row) {
     int code = (int) codes.get(row);
-    if (code >= strings.length) {
-      return code == dictionary.size() ? null : dictionary.getString(code);
+    if (code == dictionary.size()) {
+      return null;
     }
-    String value = strings[code];
-    if (value == null) {
-      value = dictionary.getString(code);
-      strings[code] = value;
+    return cachesStrings ? getStrings().get(code) : dictionary.getString(code);
+  }
+
+  private List<String> getStrings() {
+    List<String> decoded = strings;
+    if (decoded == null) {
+      decoded = IntStream.range(0, dictionary.size()).mapToObj(dictionary::getString).toList();
+      // The strings outlive this read.
+      SegmentRead.getCurrent().validate();
+      strings = decoded;
     }
-    return value;
+    return decoded;
   }
 
   @Override

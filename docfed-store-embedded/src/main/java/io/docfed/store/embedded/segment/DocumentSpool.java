@@ -24,10 +24,12 @@ import java.util.stream.IntStream;
  * twice with little heap.
  *
  * <p>A document is its import position, then for each row its view number plus one and its {@link
- * RowCodec} bytes, then 0. The file frames it in chunks that end between rows.
+ * RowCodec} bytes, then 0. The file frames it in chunks that end between rows. Each follows its
+ * length and its CRC-32C.
  */
 final class DocumentSpool implements AutoCloseable {
   private static final int CHUNK_BYTES = 1 << 16;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int BUFFER_BYTES = 1 << 18;
   private static final int HEAP_BYTES_PER_DOCUMENT = 20;
   private static final int HEAP_BYTES_PER_STRING = 48;
@@ -40,6 +42,7 @@ final class DocumentSpool implements AutoCloseable {
     void endDocument(int ordinal, DocumentId id, long importPosition);
   }
 
+  private final Path path;
   private final FileChannel channel;
   private final ByteWriter buffer = new ByteWriter();
   private final LongArrayList numericIds = new LongArrayList();
@@ -48,9 +51,11 @@ final class DocumentSpool implements AutoCloseable {
   private long flushedBytes;
   private long heapBytes;
   private int chunkStart;
+  private int maxChunkLength;
   private boolean ascending = true;
 
   DocumentSpool(Path path) throws IOException {
+    this.path = path;
     channel =
         FileChannel.open(
             path,
@@ -123,13 +128,13 @@ final class DocumentSpool implements AutoCloseable {
       for (int ordinal = 0; ordinal < order.length; ordinal++) {
         long offset = offsets.getLong(order[ordinal]);
         ByteReader input = readChunk(file, offset);
-        offset += Integer.BYTES + input.remaining();
+        offset += HEADER_BYTES + input.remaining();
         long importPosition = input.readVarLong();
         for (int tag = input.readVarInt(); tag != 0; tag = input.readVarInt()) {
           visitor.visitRow(ordinal, tag - 1, input);
           if (input.remaining() == 0) {
             input = readChunk(file, offset);
-            offset += Integer.BYTES + input.remaining();
+            offset += HEADER_BYTES + input.remaining();
           }
         }
         visitor.endDocument(ordinal, getId(order[ordinal]), importPosition);
@@ -143,10 +148,17 @@ final class DocumentSpool implements AutoCloseable {
   }
 
   private ByteReader readChunk(MemorySegment file, long offset) {
-    int length = file.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
-    byte[] array = buffer.reserve(length);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, offset + Integer.BYTES, array, 0, length);
-    return new ByteReader(array, 0, length);
+    int length = file.get(SegmentFile.INT, offset);
+    long start = offset + HEADER_BYTES;
+    if (length > 0 && length <= Math.min(maxChunkLength, file.byteSize() - start)) {
+      byte[] array = buffer.reserve(length);
+      MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, array, 0, length);
+      if (SegmentFile.computeChecksum(array, 0, length)
+          == file.get(SegmentFile.INT, offset + Integer.BYTES)) {
+        return new ByteReader(array, 0, length);
+      }
+    }
+    throw new CorruptSegmentException(path, "the chunk at offset " + offset);
   }
 
   private DocumentId getId(int number) {
@@ -162,15 +174,18 @@ final class DocumentSpool implements AutoCloseable {
   }
 
   private void beginChunk() {
-    buffer.reserve(Integer.BYTES);
-    buffer.setSize(buffer.size() + Integer.BYTES);
+    buffer.reserve(HEADER_BYTES);
+    buffer.setSize(buffer.size() + HEADER_BYTES);
     chunkStart = buffer.size();
   }
 
   private void endChunk() throws IOException {
-    ByteBuffer.wrap(buffer.array())
-        .order(ByteOrder.nativeOrder())
-        .putInt(chunkStart - Integer.BYTES, buffer.size() - chunkStart);
+    int length = buffer.size() - chunkStart;
+    maxChunkLength = Math.max(maxChunkLength, length);
+    ByteBuffer.wrap(buffer.array(), chunkStart - HEADER_BYTES, HEADER_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(length)
+        .putInt(SegmentFile.computeChecksum(buffer.array(), chunkStart, length));
     if (buffer.size() >= BUFFER_BYTES) {
       flush();
     }

@@ -6,14 +6,19 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Little-endian access to a segment's bytes. Every section is padded for an 8-byte read.
  *
  * @param checksums verify what is read; null while the segment is being written
+ * @param writeChecksum follows what is written; null once the segment is complete
  */
-record Memory(MemorySegment segment, @Nullable BlockChecksums checksums) {
+record Memory(
+    MemorySegment segment,
+    @Nullable BlockChecksums checksums,
+    @Nullable WriteChecksum writeChecksum) {
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle ARRAY_LONG =
@@ -21,6 +26,10 @@ record Memory(MemorySegment segment, @Nullable BlockChecksums checksums) {
 
   static void putLong(byte[] target, int position, long word) {
     ARRAY_LONG.set(target, position, word);
+  }
+
+  static long getLong(byte[] source, int position) {
+    return (long) ARRAY_LONG.get(source, position);
   }
 
   long getLong(long offset) {
@@ -47,10 +56,12 @@ record Memory(MemorySegment segment, @Nullable BlockChecksums checksums) {
 
   /** Sets bits in zero-filled memory. */
   void orLong(long offset, long bits) {
+    Objects.requireNonNull(writeChecksum).addLong(offset, bits);
     segment.set(LONG, offset, getUnverifiedLong(offset) | bits);
   }
 
   void putBytes(long offset, byte[] source, int sourceOffset, int length) {
+    Objects.requireNonNull(writeChecksum).addBytes(offset, source, sourceOffset, length);
     MemorySegment.copy(source, sourceOffset, segment, ValueLayout.JAVA_BYTE, offset, length);
   }
 

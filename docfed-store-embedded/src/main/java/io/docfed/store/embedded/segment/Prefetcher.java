@@ -17,11 +17,11 @@ public final class Prefetcher {
   /** A lost update only changes how long requests stay on. */
   private volatile int remainingBatchCount;
 
-  /** Keeps the compiler from removing the loads of {@link Table#touchRows}. */
+  /** Keeps the compiler from removing the loads of {@link RowSection#touchRows}. */
   @SuppressWarnings("UnusedVariable")
   private long touchedSum;
 
-  /** Returns whether the next batch should begin with {@link Table#requestRows}. */
+  /** Returns whether the next batch should begin with {@link RowSection#requestRows}. */
   public boolean isRequesting() {
     return remainingBatchCount > 0;
   }

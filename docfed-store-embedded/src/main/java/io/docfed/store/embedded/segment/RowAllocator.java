@@ -13,6 +13,10 @@ final class RowAllocator {
     this.stride = stride;
   }
 
+  RowSection getSection() {
+    return new RowSection(memory, offset, stride);
+  }
+
   int getByteCount() {
     return Math.ceilDiv(bitCount, Byte.SIZE);
   }

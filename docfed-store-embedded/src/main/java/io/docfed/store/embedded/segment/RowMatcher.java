@@ -213,11 +213,11 @@ public final class RowMatcher {
    * Moves the ordinals of the documents with a matching row to the front, and returns their count.
    */
   public int filterDocuments(int[] ordinals, int count) {
-    if (table.hasOneRowPerDocument()) {
-      return unsatisfiable ? 0 : filterScattered(predicates, ordinals, count);
-    }
     if (unsatisfiable) {
       return 0;
+    }
+    if (table.hasOneRowPerDocument()) {
+      return filterScattered(predicates, ordinals, count);
     }
     if (probe == null) {
       probe = new DocumentProbe(this, predicates);
@@ -231,7 +231,7 @@ public final class RowMatcher {
       return count;
     }
     if (prefetcher.isRequesting()) {
-      table.requestRows(rows, count);
+      table.rowSection().requestRows(rows, count);
     }
     long startNanos = System.nanoTime();
     int matchCount = filter(tests, rows, count);

@@ -18,7 +18,7 @@ final class SectionAllocator {
 
   /** Returns an allocator whose sections can be measured but not accessed. */
   static SectionAllocator createUnbacked() {
-    return new SectionAllocator(new Memory(MemorySegment.NULL, null));
+    return new SectionAllocator(new Memory(MemorySegment.NULL, null, null));
   }
 
   Memory memory() {

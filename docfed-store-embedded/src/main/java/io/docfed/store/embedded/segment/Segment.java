@@ -21,6 +21,7 @@ public final class Segment {
   static final long MIN_RANDOM_ACCESS_BYTES = 32 << 20;
 
   private final Path path;
+  private final ReadValidator validator;
   private final Arena arena;
   private final long byteSize;
   private final long importPosition;
@@ -29,27 +30,44 @@ public final class Segment {
   private final SegmentData data;
   private final IdRange idRange;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private long modifiedMillis;
 
-  private Segment(Path path, Schema schema, long importPosition, Arena arena, MemorySegment file)
+  private Segment(
+      Path path,
+      Schema schema,
+      long importPosition,
+      ReadValidator validator,
+      Arena arena,
+      MemorySegment file)
       throws IOException {
     this.path = path;
+    this.validator = validator;
     this.arena = arena;
     this.importPosition = importPosition;
     byteSize = file.byteSize();
-    checksums = SegmentFile.readChecksums(path, file);
-    layout = SegmentFile.readLayout(file);
+    modifiedMillis = path.toFile().lastModified();
+    SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
+    checksums = new BlockChecksums(path, file, footer.sectionBytes());
+    layout = footer.layout();
     data =
         SegmentData.allocate(
-            schema, layout, importPosition, new SectionAllocator(new Memory(file, checksums)));
-    idRange = IdRange.closed(data.ids().get(0), data.ids().get(layout.documentCount() - 1));
+            schema,
+            layout,
+            importPosition,
+            new SectionAllocator(new Memory(file, checksums, null)));
+    idRange =
+        validator.runRead(
+            () -> IdRange.closed(data.ids().get(0), data.ids().get(layout.documentCount() - 1)));
   }
 
   /**
    * Returns the segment with one reference.
    *
    * @param importPosition where an imported segment was attached, else 0
+   * @param validator must run every read of the segment
    */
-  public static Segment open(Path path, Schema schema, long importPosition) throws IOException {
+  public static Segment open(Path path, Schema schema, long importPosition, ReadValidator validator)
+      throws IOException {
     Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
@@ -57,7 +75,7 @@ public final class Segment {
       if (file.byteSize() >= MIN_RANDOM_ACCESS_BYTES) {
         MemoryAdvice.adviseRandom(file);
       }
-      return new Segment(path, schema, importPosition, arena, file);
+      return new Segment(path, schema, importPosition, validator, arena, file);
     } catch (IOException | RuntimeException e) {
       arena.close();
       throw e;
@@ -68,15 +86,21 @@ public final class Segment {
   public static void verify(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(path)) {
-      SegmentFile.readChecksums(
-              path, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena))
-          .verifyAll();
+      MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      new BlockChecksums(path, file, SegmentFile.readFooter(path, file).sectionBytes()).verifyAll();
+    } catch (InternalError e) {
+      throw new CorruptSegmentException(path, e);
     }
   }
 
-  /** Makes the next read of each block verify it again. */
-  public void resetVerification() {
-    checksums.resetVerification();
+  /** Makes reads verify their blocks again if the file's modification time has changed. */
+  public synchronized void clearMarksIfModified() {
+    long currentMillis = path.toFile().lastModified();
+    // The time of a file that a merge has deleted is 0.
+    if (currentMillis != modifiedMillis && currentMillis != 0) {
+      modifiedMillis = currentMillis;
+      validator.clearMarks();
+    }
   }
 
   /** Reads the block checksums into the page cache. */
@@ -141,6 +165,7 @@ public final class Segment {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
+      validator.removeSegment(checksums);
       arena.close();
     }
   }

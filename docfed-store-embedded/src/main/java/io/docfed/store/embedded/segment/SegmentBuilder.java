@@ -47,10 +47,9 @@ final class SegmentBuilder {
         layout,
         measured.size(),
         durable,
-        file -> {
+        memory -> {
           SegmentData data =
-              SegmentData.allocate(
-                  schema.schema(), layout, 0, new SectionAllocator(new Memory(file, null)));
+              SegmentData.allocate(schema.schema(), layout, 0, new SectionAllocator(memory));
           for (TableBuilder table : tables) {
             table.beginWrite(data);
           }

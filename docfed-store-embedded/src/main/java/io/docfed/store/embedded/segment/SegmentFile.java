@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -28,10 +29,16 @@ final class SegmentFile {
   private static final int TRAILER_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int CHUNK_BYTES = 2 << 20;
 
+  /** Bounds the copy that a damaged size causes. A field takes about 200 bytes. */
+  private static final int MAX_FOOTER_BYTES = 16 << 20;
+
   /** Fills the zeroed sections of a new file. */
   interface SectionWriter {
-    void write(MemorySegment file) throws IOException;
+    void write(Memory memory) throws IOException;
   }
+
+  /** The verified end of a file. */
+  record Footer(SegmentLayout layout, long sectionBytes) {}
 
   private SegmentFile() {}
 
@@ -39,9 +46,9 @@ final class SegmentFile {
   static void write(
       Path path, SegmentLayout layout, long sectionBytes, boolean durable, SectionWriter writer)
       throws IOException {
-    byte[] footer = JSON.writeValueAsBytes(layout);
+    byte[] footer = encodeFooter(layout, sectionBytes);
     long footerOffset = getFooterOffset(sectionBytes);
-    long size = footerOffset + footer.length + TRAILER_BYTES;
+    long size = footerOffset + footer.length;
     try (FileChannel channel =
             FileChannel.open(
                 path,
@@ -56,12 +63,10 @@ final class SegmentFile {
             zeros.asSlice(0, Math.min(zeros.byteSize(), size - channel.position())).asByteBuffer());
       }
       MemorySegment file = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena);
-      writer.write(file);
-      new BlockChecksums(path, file, sectionBytes).writeTable();
+      WriteChecksum written = new WriteChecksum();
+      writer.write(new Memory(file, null, written));
+      new BlockChecksums(path, file, sectionBytes).writeTable(written);
       file.asSlice(footerOffset).copyFrom(MemorySegment.ofArray(footer));
-      file.set(LONG, size - TRAILER_BYTES, sectionBytes);
-      file.set(INT, size - 2 * Integer.BYTES, MAGIC);
-      file.set(INT, size - Integer.BYTES, computeFooterChecksum(file, footerOffset));
       if (durable) {
         file.force();
         channel.force(true);
@@ -69,46 +74,42 @@ final class SegmentFile {
     }
   }
 
-  /** Verifies the footer, and returns the checksums of the sections. */
-  static BlockChecksums readChecksums(Path path, MemorySegment file) {
+  /** Verifies a copy of the footer, and decodes that copy. */
+  static Footer readFooter(Path path, MemorySegment file) throws IOException {
     long size = file.byteSize();
-    long sectionBytes = size < TRAILER_BYTES ? -1 : readSectionBytes(file);
-    if (sectionBytes < 0
-        || sectionBytes > size
-        || getFooterOffset(sectionBytes) > size - TRAILER_BYTES
-        || file.get(INT, size - 2 * Integer.BYTES) != MAGIC
-        || file.get(INT, size - Integer.BYTES)
-            != computeFooterChecksum(file, getFooterOffset(sectionBytes))) {
-      throw new CorruptSegmentException(path, "the footer");
+    long sectionBytes = size < TRAILER_BYTES ? -1 : file.get(LONG, size - TRAILER_BYTES);
+    long length =
+        sectionBytes < 0 || sectionBytes > size ? 0 : size - getFooterOffset(sectionBytes);
+    if (length >= TRAILER_BYTES && length <= MAX_FOOTER_BYTES) {
+      byte[] footer = file.asSlice(size - length).toArray(ValueLayout.JAVA_BYTE);
+      int jsonLength = footer.length - TRAILER_BYTES;
+      ByteBuffer trailer =
+          ByteBuffer.wrap(footer, jsonLength, TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      if (trailer.getLong() == sectionBytes
+          && trailer.getInt() == MAGIC
+          && trailer.getInt() == computeChecksum(footer, 0, footer.length - Integer.BYTES)) {
+        return new Footer(JSON.readValue(footer, 0, jsonLength, SegmentLayout.class), sectionBytes);
+      }
     }
-    return new BlockChecksums(path, file, sectionBytes);
+    throw new CorruptSegmentException(path, "the footer");
   }
 
-  /** Requires that {@link #readChecksums} has accepted the file. */
-  static SegmentLayout readLayout(MemorySegment file) throws IOException {
-    long offset = getFooterOffset(readSectionBytes(file));
-    return JSON.readValue(
-        file.asSlice(offset, file.byteSize() - TRAILER_BYTES - offset)
-            .toArray(ValueLayout.JAVA_BYTE),
-        SegmentLayout.class);
-  }
-
-  static int computeChecksum(MemorySegment bytes) {
+  static int computeChecksum(byte[] array, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.asByteBuffer());
+    checksum.update(array, offset, length);
     return (int) checksum.getValue();
   }
 
-  private static long readSectionBytes(MemorySegment file) {
-    return file.get(LONG, file.byteSize() - TRAILER_BYTES);
+  private static byte[] encodeFooter(SegmentLayout layout, long sectionBytes) throws IOException {
+    byte[] json = JSON.writeValueAsBytes(layout);
+    byte[] footer = new byte[json.length + TRAILER_BYTES];
+    ByteBuffer output = ByteBuffer.wrap(footer).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(json).putLong(sectionBytes).putInt(MAGIC);
+    output.putInt(computeChecksum(footer, 0, output.position()));
+    return footer;
   }
 
   private static long getFooterOffset(long sectionBytes) {
     return sectionBytes + BlockChecksums.getTableBytes(sectionBytes);
-  }
-
-  private static int computeFooterChecksum(MemorySegment file, long footerOffset) {
-    return computeChecksum(
-        file.asSlice(footerOffset, file.byteSize() - Integer.BYTES - footerOffset));
   }
 }

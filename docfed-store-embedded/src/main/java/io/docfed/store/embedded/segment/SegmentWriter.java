@@ -98,15 +98,21 @@ public final class SegmentWriter implements AutoCloseable {
     return finished;
   }
 
-  /** Deletes the files unless they were finished. */
-  @Override
-  public void close() throws IOException {
+  /** Deletes the documents and files since the last {@link #finish}. */
+  public void discardOutput() throws IOException {
     if (spool != null) {
       spool.close();
+      spool = null;
     }
     for (Path path : paths) {
       Files.deleteIfExists(path);
     }
+    paths.clear();
+  }
+
+  @Override
+  public void close() throws IOException {
+    discardOutput();
   }
 
   private void endSegment() throws IOException {

@@ -32,7 +32,7 @@ final class StringTable {
     long start = offsets.get(code);
     memory.putBytes(bytesOffset + start, array, offset, length);
     offsets.set(code + 1, start + length);
-    int slot = ByteStringSet.hash(array, offset, length) & slotMask;
+    int slot = Utf8Key.computeHash(array, offset, length) & slotMask;
     while (slots.get(slot) != 0) {
       slot = (slot + 1) & slotMask;
     }
@@ -89,13 +89,14 @@ final class StringTable {
 
   /** Returns the key's code, or -1. */
   int find(Utf8Key key) {
-    int slot = key.hash() & slotMask;
-    int code = slots.getInt(slot) - 1;
-    while (code >= 0 && compare(code, key.bytes()) != 0) {
-      slot = (slot + 1) & slotMask;
-      code = slots.getInt(slot) - 1;
+    // The bound ends the search in a damaged table that has no empty slot.
+    for (int probe = 0; probe <= slotMask; probe++) {
+      int code = slots.getInt((key.hash() + probe) & slotMask) - 1;
+      if (code < 0 || compare(code, key.bytes()) == 0) {
+        return code;
+      }
     }
-    return code;
+    return -1;
   }
 
   /** Returns the first code from fromCode whose string is at least the given one, or the size. */

@@ -7,7 +7,6 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,14 +20,12 @@ public final class Table {
   /** Rows store their document's ordinal as a distance from that of their block's first row. */
   static final int BLOCK_BITS = 6;
 
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int TOUCHED_LINE_COUNT = 4;
-
   private final Fragment fragment;
   private final int rowCount;
   private final boolean oneRowPerDocument;
   private final PackedArray firstRows;
   private final PackedArray blockOrdinals;
+  private final RowSection rowSection;
   private final BitField ordinalDeltas;
   private final StoredColumn[] columns;
   private final @Nullable PackedArray[] sums;
@@ -57,14 +54,9 @@ public final class Table {
         fragment, layout, 0, measured, unbacked, new StoredColumn[fragment.fields().size()]);
     columns = new StoredColumn[fragment.fields().size()];
     Arrays.fill(columns, DictionaryColumn.createAllNull(sections.memory()));
-    ordinalDeltas =
-        allocateRow(
-            fragment,
-            layout,
-            importPosition,
-            new RowAllocator(sections, rowCount, measured.getByteCount()),
-            sections,
-            columns);
+    RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());
+    rowSection = rows.getSection();
+    ordinalDeltas = allocateRow(fragment, layout, importPosition, rows, sections, columns);
 
     for (List<SegmentLayout.IndexPart> parts : layout.indexes()) {
       KeyMapping[] mappings =
@@ -160,53 +152,8 @@ public final class Table {
     return new Row(values);
   }
 
-  /**
-   * Asks the kernel to read the rows' pages, without waiting. Read-ahead does that in a small
-   * segment.
-   */
-  public void requestRows(int firstRow, int count) {
-    MemorySegment mapping = ordinalDeltas.memory().segment();
-    if (count > 0 && mapping.byteSize() >= Segment.MIN_RANDOM_ACCESS_BYTES) {
-      MemoryAdvice.requestPages(
-          mapping, ordinalDeltas.getAddress(firstRow), (long) count * ordinalDeltas.stride());
-    }
-  }
-
-  /** Requests the pages of the rows, with one call for each run of rows that lie close together. */
-  void requestRows(int[] rows, int count) {
-    int maxGap = MemoryAdvice.PAGE_BYTES / Math.max(1, ordinalDeltas.stride());
-    for (int i = 0; i < count; ) {
-      int first = rows[i];
-      int last = first;
-      for (i++; i < count && rows[i] > first - maxGap && rows[i] < last + maxGap; i++) {
-        first = Math.min(first, rows[i]);
-        last = Math.max(last, rows[i]);
-      }
-      requestRows(first, last - first + 1);
-    }
-  }
-
-  /** Verifies the checksums of the rows, so that loops over them can read without that. */
-  void verifyRows(int[] rows, int count) {
-    // The ordinal delta is a row's first field.
-    ordinalDeltas
-        .memory()
-        .verifyElements(
-            ordinalDeltas.offset(), ordinalDeltas.stride(), ordinalDeltas.stride(), rows, count);
-  }
-
-  /** Loads the first cache lines of the rows, and returns a meaningless sum of them. */
-  public long touchRows(int firstRow, int count) {
-    long start = ordinalDeltas.getAddress(firstRow);
-    long lastOffset = (long) count * ordinalDeltas.stride();
-    long sum = 0;
-    for (int line = 0; line < TOUCHED_LINE_COUNT; line++) {
-      sum +=
-          ordinalDeltas
-              .memory()
-              .getUnverifiedLong(start + Math.min(lastOffset, (long) line * CACHE_LINE_BYTES));
-    }
-    return sum;
+  public RowSection rowSection() {
+    return rowSection;
   }
 
   /** Appends the fields in the encoding of {@link RowCodec}. */

@@ -95,7 +95,7 @@ final class TextColumn implements StoredColumn {
   @Override
   public long getIndexValue(int row) {
     ByteWriter bytes = readBytes(row);
-    return ByteStringSet.hash(bytes.array(), 0, bytes.size());
+    return Utf8Key.computeHash(bytes.array(), 0, bytes.size());
   }
 
   /**

@@ -5,6 +5,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.store.embedded.segment.Segment;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -38,6 +39,11 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
             .map(i -> findOrdinal(candidates, i))
             .filter(ordinal -> ordinal >= 0 && isLive(ordinal))
             .toArray());
+  }
+
+  /** Returns the ids that were shadowed since this view was derived from ancestor. */
+  public List<DocumentId> listIdsShadowedSince(SegmentView ancestor) {
+    return shadowed.streamAdded(ancestor.shadowed).mapToObj(this::getId).toList();
   }
 
   /** Returns the ordinals of the documents here whose ids are live in other. */

@@ -6,6 +6,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +38,6 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
    * patched instead of copied.
    */
   public StoreState apply(List<DocumentChange> changes, int maxCopiedRowCount) {
-    if (changes.isEmpty()) {
-      return this;
-    }
     List<SegmentView> newSegments = new ArrayList<>(segments);
     TreeMap<DocumentId, DeltaDocument> changed = new TreeMap<>();
     for (DocumentChange change : changes) {
@@ -65,11 +63,17 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
     return new StoreState(schema, newSegments, delta.with(schema, changed.values()));
   }
 
+  /** Returns the change that turns a segment's live version of the document into the given one. */
+  public DocumentChange computePatch(DeltaDocument document) {
+    Location location = Objects.requireNonNull(locate(document.id()));
+    return document.diffFrom(segments.get(location.segmentIndex()), location.ordinal());
+  }
+
   /** A document in one of the segments. */
-  public record Location(int segmentIndex, int ordinal) {}
+  private record Location(int segmentIndex, int ordinal) {}
 
   /** Returns where the id is live in a segment, or null. */
-  public @Nullable Location locate(DocumentId id) {
+  private @Nullable Location locate(DocumentId id) {
     IdList ids = IdList.of(id);
     for (int i = 0; i < segments.size(); i++) {
       int ordinal = segments.get(i).findOrdinal(ids, 0);

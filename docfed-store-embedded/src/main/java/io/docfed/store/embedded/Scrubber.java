@@ -5,7 +5,6 @@ import io.docfed.store.embedded.segment.CorruptSegmentException;
 import io.docfed.store.embedded.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -14,12 +13,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when segments are verified again. A read verifies the blocks that it uses. That result
- * expires, because the kernel may evict a page and later read it from a damaged disk. A daily scrub
- * finds damage in blocks that nothing reads, while another replica still has them.
+ * Verifies all segments daily, which finds damage in blocks that nothing reads, while another
+ * replica still has them.
  */
-final class SegmentVerifier implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentVerifier.class);
+final class Scrubber implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
   private static final Duration SCRUB_INTERVAL = Duration.ofDays(1);
 
@@ -27,12 +25,11 @@ final class SegmentVerifier implements AutoCloseable {
   private final Manifest manifest;
   private final StateHolder holder;
   private final Thread thread =
-      Thread.ofPlatform().name("store-verify").daemon().unstarted(this::scrubPeriodically);
+      Thread.ofPlatform().name("store-scrub").daemon().unstarted(this::scrubPeriodically);
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable UncheckedIOException failure;
-  private volatile long expiryNanos = System.nanoTime();
 
-  SegmentVerifier(SegmentDirectory directory, Manifest manifest, StateHolder holder) {
+  Scrubber(SegmentDirectory directory, Manifest manifest, StateHolder holder) {
     this.directory = directory;
     this.manifest = manifest;
     this.holder = holder;
@@ -44,14 +41,11 @@ final class SegmentVerifier implements AutoCloseable {
     }
   }
 
-  /** Precedes each use of the segments. Throws once background work has found a corrupt file. */
-  void beginAccess() {
+  /** Throws once background work has found a corrupt file. */
+  void checkIntact() {
     UncheckedIOException found = failure;
     if (found != null) {
       throw new UncheckedIOException(found.getMessage(), found.getCause());
-    }
-    if (System.nanoTime() - expiryNanos >= 0) {
-      resetExpiredVerification();
     }
   }
 
@@ -70,10 +64,11 @@ final class SegmentVerifier implements AutoCloseable {
       Path file = directory.path().resolve(name);
       try {
         Segment.verify(file);
-      } catch (NoSuchFileException e) {
-        LOG.debug("{} was merged before its verification", file);
       } catch (IOException e) {
-        recordFailure(new UncheckedIOException(e));
+        // A merge may have deleted the file.
+        if (manifest.readSegments().containsKey(name)) {
+          recordFailure(new UncheckedIOException(e));
+        }
       } catch (CorruptSegmentException e) {
         recordFailure(e);
       }
@@ -84,16 +79,6 @@ final class SegmentVerifier implements AutoCloseable {
   public void close() {
     closed.countDown();
     Uninterruptibles.joinUninterruptibly(thread);
-  }
-
-  private synchronized void resetExpiredVerification() {
-    long now = System.nanoTime();
-    if (now - expiryNanos >= 0) {
-      try (StateHolder.Lease lease = holder.acquire()) {
-        lease.checkpoint().getSegments().forEach(view -> view.segment().resetVerification());
-      }
-      expiryNanos = now + directory.settings().verificationLifetime().toNanos();
-    }
   }
 
   private void scrubPeriodically() {

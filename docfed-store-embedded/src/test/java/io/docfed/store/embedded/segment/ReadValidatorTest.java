@@ -1,0 +1,127 @@
+package io.docfed.store.embedded.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Simulates a page that is read from the disk again at each point of a read. */
+class ReadValidatorTest {
+  private static final Path PATH = Path.of("tested.segment");
+  private static final int SECTION_BYTES = 2 * BlockChecksums.BLOCK_BYTES;
+  private static final int OFFSET = 64;
+
+  private final byte[] bytes = new byte[SECTION_BYTES + 2 * Integer.BYTES];
+  private final MemorySegment file = MemorySegment.ofArray(bytes);
+  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES);
+  private final WriteChecksum written = new WriteChecksum();
+  private final Memory memory = new Memory(file, checksums, null);
+  private final AtomicLong diskReadCount = new AtomicLong();
+  private final ReadValidator validator = createValidator(Duration.ZERO);
+
+  /** The dictionary's only byte is at OFFSET. */
+  @BeforeEach
+  void writeSegment() {
+    createColumn(new Memory(file, null, written))
+        .dictionary()
+        .set(0, "a".getBytes(StandardCharsets.UTF_8), 0, 1);
+    checksums.writeTable(written);
+  }
+
+  @Test
+  void skipsVerifiedBlockOnlyUntilDiskRead() {
+    assertThat(validator.runRead(this::readWord)).isEqualTo('a');
+    bytes[OFFSET + Long.BYTES] = 1;
+    assertThat(validator.runRead(this::readWord)).isEqualTo('a');
+    diskReadCount.incrementAndGet();
+    assertCorrupt(validator, this::readWord);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void findsDamageBetweenVerificationAndUse(int quietHours) {
+    assertCorrupt(
+        createValidator(Duration.ofHours(quietHours)),
+        () -> {
+          memory.verifyRange(OFFSET, Long.BYTES);
+          reloadByte('b');
+          return memory.getUnverifiedLong(OFFSET);
+        });
+  }
+
+  @Test
+  void reportsDamageInsteadOfExceptionThatItCauses() {
+    validator.runRead(this::readWord);
+    reloadByte('\0');
+    assertCorrupt(validator, () -> 1 / readWord());
+  }
+
+  @Test
+  void retriesOnceWhileOtherReadsAndDiskReadsContinue() {
+    AtomicInteger runCount = new AtomicInteger();
+    long word =
+        validator.runRead(
+            () -> {
+              runCount.incrementAndGet();
+              validator.runRead(this::readWord);
+              reloadByte('a');
+              return readWord();
+            });
+    assertThat(word).isEqualTo('a');
+    assertThat(runCount).hasValue(2);
+  }
+
+  @Test
+  void cachesNoStringFromDamagedPage() {
+    DictionaryColumn column = createColumn(memory);
+    validator.runRead(this::readWord);
+    reloadByte('b');
+    assertCorrupt(validator, () -> String.valueOf(column.get(0)));
+    reloadByte('a');
+    assertThat(validator.runRead(() -> String.valueOf(column.get(0)))).isEqualTo("a");
+  }
+
+  @Test
+  void computesNoChecksumsOverPageDamagedWhileWriting() {
+    reloadByte('b');
+    assertThatThrownBy(() -> checksums.writeTable(written))
+        .isInstanceOf(CorruptSegmentException.class);
+  }
+
+  private ReadValidator createValidator(Duration quietPeriod) {
+    return new ReadValidator(PATH, new ReadValidator.Settings(diskReadCount::get, quietPeriod));
+  }
+
+  private static DictionaryColumn createColumn(Memory memory) {
+    SectionAllocator sections = new SectionAllocator(memory);
+    return new DictionaryColumn(
+        new SegmentLayout.Dictionary(0, false, new SegmentLayout.Strings(1, 1)),
+        new RowAllocator(sections, 1, 0),
+        sections);
+  }
+
+  private long readWord() {
+    return memory.getLong(OFFSET);
+  }
+
+  private void reloadByte(char value) {
+    diskReadCount.incrementAndGet();
+    bytes[OFFSET] = (byte) value;
+  }
+
+  private static void assertCorrupt(
+      ReadValidator validator, ScopedValue.CallableOp<?, RuntimeException> reader) {
+    assertThatThrownBy(() -> validator.runRead(reader))
+        .isInstanceOf(CorruptSegmentException.class)
+        .hasMessageContaining(PATH + " is corrupt");
+  }
+}
