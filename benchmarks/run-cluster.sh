@@ -4,7 +4,9 @@ set -euo pipefail
 
 print_usage() {
   cat <<USAGE
-Usage: benchmarks/run-cluster.sh [OPTION]... [-- ARGUMENTS OF docfed bench]
+Usage: benchmarks/run-cluster.sh [OPTION]... [-- ARGUMENTS OF docfed bench]...
+
+Each -- starts another run of docfed bench on the same processes.
 
   --dossiers N         $dossier_count
   --seed S             $seed
@@ -13,6 +15,8 @@ Usage: benchmarks/run-cluster.sh [OPTION]... [-- ARGUMENTS OF docfed bench]
   --replicas R         $replica_count
   --port P             $port; uses ports below P+500
   --config FILE        the federation file; examples/customs/federation.yaml
+  --checkout DIR       run the nodes from another checkout, under this checkout's driver. One whose
+                       cluster up lacks --no-warm-up needs a --data-dir that it has already loaded
   --data-dir DIR       keep the data there, and reuse it if it exists; default: a temporary directory
   --no-load            the sources' databases already hold the data set
   --source-delay SPEC  milliseconds added to each source's responses: 10 for all, lab=100 for one
@@ -27,9 +31,9 @@ USAGE
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
 dossier_count=3000000 seed=1 mediator_count=1 replica_count=1 port=21000
 cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status)
-federation_file=$root/examples/customs/federation.yaml
+checkout=$root federation_file=''
 data_directory='' security='' temporary_directory='' is_cold=false is_loaded=false has_shapes=false
-warm_up_options=() load_options=()
+warm_up_options=() load_options=() driver_options=()
 while (($#)); do
   case $1 in
     --dossiers) dossier_count=$2 && shift ;;
@@ -39,6 +43,7 @@ while (($#)); do
     --replicas) replica_count=$2 && shift ;;
     --port) port=$2 && shift ;;
     --config) federation_file=$2 && shift ;;
+    --checkout) checkout=$2 && shift ;;
     --data-dir) data_directory=$2 && shift ;;
     --source-delay) export DOCFED_SOURCE_DELAY_MS=$2 && shift ;;
     --security) security=$2 && shift ;;
@@ -54,9 +59,14 @@ while (($#)); do
 done
 
 [[ $security =~ ^(on|off|)$ ]] || { echo "--security is $security, expected on or off" >&2 && exit 2; }
+federation_file=${federation_file:-$checkout/examples/customs/federation.yaml}
 
 run_docfed() {
-  taskset -c "$cores" "$root/docfed" "$@" --data-dir "$data_directory"
+  taskset -c "$cores" "$checkout/docfed" "$@" --data-dir "$data_directory"
+}
+
+run_driver() {
+  taskset -c "$cores" "$root/docfed" bench "$@" --data-dir "$data_directory"
 }
 
 start_cluster() {
@@ -105,15 +115,23 @@ SECONDS=0
 start_cluster "${warm_up_options[@]}"
 echo "cluster up took $SECONDS s" >&2
 if $is_loaded; then
-  set -- --dossiers "$dossier_count" --seed "$seed" "$@"
+  driver_options+=(--dossiers "$dossier_count" --seed "$seed")
 fi
 if [[ $security == on ]]; then
   # The filter is evaluated for every dossier and hides none, because the driver checks whole answers.
   run_docfed user set benchmark --role officer --row-filter "status <> 'CLASSIFIED'" >&2
   (umask 077 && run_docfed token issue benchmark >"$data_directory/benchmark.token")
-  set -- --token-file "$data_directory/benchmark.token" "$@"
+  driver_options+=(--token-file "$data_directory/benchmark.token")
 fi
-run_docfed bench "$@"
+run_options=()
+for argument in "$@" --; do
+  if [[ $argument == -- ]]; then
+    run_driver "${driver_options[@]}" "${run_options[@]}"
+    run_options=()
+  else
+    run_options+=("$argument")
+  fi
+done
 if $has_shapes; then
-  run_docfed bench shapes "$root/benchmarks/query-shapes.yaml"
+  run_driver shapes "$root/benchmarks/query-shapes.yaml"
 fi
