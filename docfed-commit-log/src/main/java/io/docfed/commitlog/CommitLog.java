@@ -6,6 +6,7 @@ import io.docfed.model.id.DocumentId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public interface CommitLog extends AutoCloseable {
   /** A snapshot stays readable for at least this long after a newer commit supersedes it. */
   Duration SNAPSHOT_RETENTION = Duration.ofMinutes(10);
+
+  /** A metadata key with this prefix keeps its first value. */
+  String WRITE_ONCE_PREFIX = "write-once/";
 
   /**
    * Returns a head that includes every write acknowledged before the call. Concurrent callers share
@@ -95,6 +99,12 @@ public interface CommitLog extends AutoCloseable {
    * one {@link #readHead} and returns the same instance.
    */
   Map<String, byte[]> readMetadata(Deadline deadline);
+
+  /**
+   * Makes {@link #readHead} throw whatever {@code check} throws for the current metadata. The check
+   * runs only until it has passed for one {@link LogHead#metadataVersion}.
+   */
+  void setMetadataCheck(Consumer<Map<String, byte[]>> check);
 
   @Override
   void close();

@@ -182,6 +182,34 @@ class CommitLogTest {
   }
 
   @Test
+  void writeOnceMetadataKeepsItsFirstValue() {
+    String key = CommitLog.WRITE_ONCE_PREFIX + "a";
+    log.putMetadata(key, new byte[] {1}, NO_DEADLINE);
+    log.putMetadata(key, new byte[] {2}, NO_DEADLINE);
+    log.putMetadata(key, null, NO_DEADLINE);
+    assertThat(log.readMetadata(NO_DEADLINE).get(key)).containsExactly(1);
+  }
+
+  @Test
+  void metadataCheckRunsUntilItPassesForEachVersion() {
+    AtomicLong checkCount = new AtomicLong();
+    log.setMetadataCheck(
+        metadata -> {
+          checkCount.incrementAndGet();
+          if (metadata.containsKey("b")) {
+            throw new IllegalStateException("b is set");
+          }
+        });
+    log.putMetadata("a", new byte[0], NO_DEADLINE);
+    assertThat(log.readHead(NO_DEADLINE)).isEqualTo(log.readHead(NO_DEADLINE));
+    assertThat(checkCount).hasValue(1);
+
+    log.putMetadata("b", new byte[0], NO_DEADLINE);
+    assertThatThrownBy(() -> log.readHead(NO_DEADLINE)).hasMessage("b is set");
+    assertThatThrownBy(() -> log.resolveSnapshot(0, NO_DEADLINE)).hasMessage("b is set");
+  }
+
+  @Test
   void metadataIsSetAndRemoved() {
     log.putMetadata("a", new byte[] {1}, NO_DEADLINE);
     log.putMetadata("b", new byte[] {2}, NO_DEADLINE);

@@ -18,6 +18,8 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Routes;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.ViewPoll;
+import io.docfed.source.client.ViewRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,7 @@ public final class Mediator implements AutoCloseable {
     this.federation = federation;
     this.commitLog = commitLog;
     this.sources = sources;
+    commitLog.setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     readers = new FederatedReaderFactory(federation, sources.reader(), commitLog, settings.cache());
@@ -124,6 +127,7 @@ public final class Mediator implements AutoCloseable {
   public Routes createPeerRoutes() {
     Routes routes = new Routes();
     amendments.addRoutes(routes);
+    ViewPoll.addRoutes(routes, federation);
     return routes;
   }
 

@@ -3,7 +3,6 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -11,6 +10,7 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.RegionDatabases;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -19,39 +19,13 @@ import org.junit.jupiter.api.Test;
 
 /** The ids and the unique indexes that owners bring with their PostgreSQL tables. */
 class OwnerRowsTest {
-  private static final String FEDERATION =
-      """
-      document: orders
-      identity: {id: BIGINT}
-      fields: {region: VARCHAR, reference: VARCHAR}
-      collections:
-        lines: {n: INTEGER}
-      sources:
-        north: {view: "SELECT id, region, reference, lines FROM orders WHERE region = 'N'"}
-        south: {view: "SELECT id, region, reference, lines FROM orders WHERE region = 'S'"}
-      """;
-  private static final String TABLES =
-      """
-      CREATE TABLE orders (id bigint PRIMARY KEY, region text NOT NULL, reference text NOT NULL UNIQUE);
-      CREATE TABLE lines (id bigint, n integer, PRIMARY KEY (id, n));
-      """;
   private static final String SEARCH = "SELECT id FROM orders ORDER BY id";
 
   @AutoClose private final PostgresServer fixture = PostgresServer.start();
   private final LocalPostgres server = fixture.getServer();
-  private final ObjectNode config = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
+  private final ObjectNode config = RegionDatabases.createDatabases(server);
 
-  OwnerRowsTest() throws Exception {
-    for (String name : List.of("north", "south")) {
-      server.execute("postgres", "CREATE DATABASE " + name);
-      server.execute(name, TABLES);
-      config
-          .withObject("/sources/" + name + "/store")
-          .put("type", "postgresql")
-          .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(name)));
-    }
-    server.execute("north", "INSERT INTO orders SELECT i, 'N', i FROM generate_series(1, 4) i");
-  }
+  OwnerRowsTest() throws Exception {}
 
   @Test
   void answersNothingWhileAdoptedPartitionsShareAnId() throws Exception {

@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Test;
  * database.
  */
 class PostgresSourceTest {
+  private static final int NO_ANSWER = -1;
   private static final String DATABASE = "harbour";
   private static final String SEARCH =
       "SELECT dossier_id, status, CAST(declared_value AS VARCHAR) AS amount, lodged_at FROM dossiers WHERE carrier = 'C0001' ORDER BY dossier_id";
@@ -76,17 +79,28 @@ class PostgresSourceTest {
     }
   }
 
-  /** A client that tries the other mediator gets an answer at every moment. */
+  /**
+   * A client that tries the other mediator gets an answer at every moment, and never a smaller one.
+   */
   private static void attachWhileQuerying(ProcessCluster cluster) throws Exception {
     List<ApiClient> clients = List.of(cluster.createClient(0), cluster.createClient(1));
     AtomicBoolean isAttached = new AtomicBoolean();
+    AtomicInteger previousCount = new AtomicInteger();
+    Predicate<ApiClient> answers =
+        client -> {
+          int rowCount = countRows(client);
+          if (rowCount != NO_ANSWER) {
+            assertThat(rowCount).isGreaterThanOrEqualTo(previousCount.getAndSet(rowCount));
+          }
+          return rowCount != NO_ANSWER;
+        };
     CompletableFuture<Void> queries =
         CompletableFuture.runAsync(
             () -> {
               while (!isAttached.get()) {
                 assertThat(
-                        clients.stream().anyMatch(PostgresSourceTest::answersSearch)
-                            || answersSearch(clients.getFirst()))
+                        !clients.stream().filter(answers).toList().isEmpty()
+                            || answers.test(clients.getFirst()))
                     .isTrue();
                 LockSupport.parkNanos(20_000_000);
               }
@@ -100,10 +114,15 @@ class PostgresSourceTest {
   }
 
   private static boolean answersSearch(ApiClient client) {
+    return countRows(client) != NO_ANSWER;
+  }
+
+  private static int countRows(ApiClient client) {
     try {
-      return client.sendQuery(SEARCH).status() == 200;
+      ApiResponse response = client.sendQuery(SEARCH);
+      return response.status() == 200 ? response.body().get("rows").size() : NO_ANSWER;
     } catch (UncheckedIOException e) {
-      return false;
+      return NO_ANSWER;
     }
   }
 

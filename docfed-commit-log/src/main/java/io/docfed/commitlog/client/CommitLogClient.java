@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ final class CommitLogClient implements CommitLog {
   private final HeadTracker tracker;
   private final LogConnection connection;
   private volatile Query.Metadata.Content metadata = new Query.Metadata.Content(0, Map.of());
+  private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
+  private volatile long checkedMetadataVersion;
 
   CommitLogClient(HeadTracker tracker, LogConnection connection) {
     this.tracker = tracker;
@@ -48,7 +51,19 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public LogHead readHead(Deadline deadline) {
-    return connection.readHead(deadline);
+    LogHead head = connection.readHead(deadline);
+    Consumer<Map<String, byte[]>> check = metadataCheck;
+    if (check != null && head.metadataVersion() > checkedMetadataVersion) {
+      check.accept(readMetadata(head, deadline));
+      checkedMetadataVersion = head.metadataVersion();
+    }
+    return head;
+  }
+
+  @Override
+  public void setMetadataCheck(Consumer<Map<String, byte[]>> check) {
+    metadataCheck = check;
+    checkedMetadataVersion = 0;
   }
 
   @Override
@@ -146,7 +161,8 @@ final class CommitLogClient implements CommitLog {
     if (!(commit instanceof Commit.Amendment amendment)) {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
-          "another import committed during this one, as snapshot " + commit.number());
+          "another import committed during this one, or a source was attached, as snapshot "
+              + commit.number());
     }
     if (amendment.info().kind() == AmendmentInfo.Kind.CREATE
         && isImported.test(amendment.documentId())) {
@@ -196,7 +212,11 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public Map<String, byte[]> readMetadata(Deadline deadline) {
-    LogHead head = readHead(deadline);
+    return readMetadata(readHead(deadline), deadline);
+  }
+
+  private Map<String, byte[]> readMetadata(LogHead minimumHead, Deadline deadline) {
+    LogHead head = minimumHead;
     Query.Metadata.Content content = metadata;
     while (content.version() < head.metadataVersion()) {
       deadline.check();
@@ -204,7 +224,7 @@ final class CommitLogClient implements CommitLog {
       if (content.version() >= head.metadataVersion()) {
         metadata = content;
       } else {
-        head = readHead(deadline);
+        head = connection.readHead(deadline);
       }
     }
     return content.entries();

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.model.id.DocumentId;
 import java.util.ArrayList;
@@ -49,10 +50,7 @@ final class Transition {
       case Command.Upload upload -> storeChunk(upload);
       case Command.Import request -> commitImport(request);
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
-      case Command.PutMetadata put -> {
-        put(Table.METADATA.createKey(put.key()), put.value());
-        yield new Decision.Accepted(++state.metadataVersion);
-      }
+      case Command.PutMetadata entry -> putMetadata(entry);
     };
   }
 
@@ -61,6 +59,14 @@ final class Transition {
     put(Table.STATE.getStartKey(), Codecs.encode(state::write));
     store.write(writes);
     return state;
+  }
+
+  private Decision putMetadata(Command.PutMetadata entry) {
+    byte[] key = Table.METADATA.createKey(entry.key());
+    if (!entry.key().startsWith(CommitLog.WRITE_ONCE_PREFIX) || store.get(key) == null) {
+      put(key, entry.value());
+    }
+    return new Decision.Accepted(++state.metadataVersion);
   }
 
   private Decision commitAmendments(AmendmentBatch batch) {

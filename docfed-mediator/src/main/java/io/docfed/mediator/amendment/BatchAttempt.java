@@ -8,7 +8,6 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
-import io.docfed.source.client.AdoptedPartitions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,11 +54,6 @@ final class BatchAttempt {
         return false;
       }
       batch = writer.prepare();
-      // A create is alone in its batch.
-      if (members.getFirst().request.operation() instanceof AmendmentRequest.Create) {
-        AdoptedPartitions.checkAllAreKnown(
-            context.log(), context.federation(), Deadline.unlimited());
-      }
     } catch (DocfedException e) {
       // The failed source may concern only some of them.
       selected.forEach(amendment -> amendment.runsAlone = true);

@@ -10,6 +10,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
@@ -32,6 +33,7 @@ public final class SubqueryRunner {
   private final ReaderOptions options;
   private final CachedViewAccess cachedViews;
   private final List<SubqueryTrace> trace;
+  private final SharedIdCheck idCheck;
 
   /** A subquery and the shard that answers it. */
   public record Call<R>(Shard shard, Subquery<R> subquery) {}
@@ -52,6 +54,7 @@ public final class SubqueryRunner {
     this.options = options;
     cachedViews = CachedViewAccess.NONE;
     trace = new ArrayList<>(0);
+    idCheck = new SharedIdCheck(federation);
   }
 
   private SubqueryRunner(SubqueryRunner original, CachedViewAccess cachedViews) {
@@ -61,6 +64,7 @@ public final class SubqueryRunner {
     snapshot = original.snapshot;
     options = original.options;
     trace = original.trace;
+    idCheck = original.idCheck;
     this.cachedViews = cachedViews;
   }
 
@@ -146,6 +150,49 @@ public final class SubqueryRunner {
     if (calls.isEmpty()) {
       return new ArrayList<>();
     }
+    @SuppressWarnings("unchecked") // Each call's subquery fixes the type of its result.
+    List<@Nullable R> results = (List<@Nullable R>) runWithProbes(calls);
+    return results;
+  }
+
+  /** Returns whether the source's ids are verified, so that its counts cannot be used. */
+  public boolean verifiesIds(Source source) {
+    return idCheck.isNeeded(source);
+  }
+
+  /**
+   * Completes the {@link SharedIdCheck} of all results so far. Must precede their use in an answer.
+   */
+  public void finishIdCheck() {
+    while (idCheck.hasProbes()) {
+      var _ = runWithProbes(List.of());
+    }
+  }
+
+  private List<@Nullable Object> runWithProbes(List<? extends Call<?>> calls) {
+    List<SharedIdCheck.PendingProbe> probes = idCheck.takeProbes();
+    List<@Nullable Object> results;
+    if (probes.isEmpty()) {
+      results = runRound(calls);
+    } else {
+      List<Call<?>> allCalls = new ArrayList<>(calls);
+      probes.forEach(probe -> allCalls.add(probe.toCall()));
+      results = runRound(allCalls);
+      List<Source> unreachable = new ArrayList<>(0);
+      for (SharedIdCheck.PendingProbe pending : probes.reversed()) {
+        if (results.removeLast() instanceof FindResult result) {
+          idCheck.checkResult(pending, result);
+        } else {
+          unreachable.add(pending.probe().shard().source());
+        }
+      }
+      reportUnreachable(unreachable);
+    }
+    idCheck.addResults(calls, results);
+    return results;
+  }
+
+  private List<@Nullable Object> runRound(List<? extends Call<?>> calls) {
     Deadline deadline = context.deadline();
     deadline.check();
     SourceClient.CallOptions callOptions =
@@ -153,13 +200,13 @@ public final class SubqueryRunner {
             snapshot, deadline, context.governor().beforeWork(context), context.queryId());
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
-    List<CompletableFuture<Response<R>>> futures = new ArrayList<>(calls.size());
+    List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     AtomicInteger pendingCount = new AtomicInteger(calls.size());
     try {
-      for (Call<R> call : calls) {
+      for (Call<?> call : calls) {
         int index = futures.size();
-        CompletableFuture<Response<R>> future = send(call, callOptions);
+        CompletableFuture<? extends Response<?>> future = send(call, callOptions);
         futures.add(future);
         var unused =
             future.whenComplete(
@@ -181,9 +228,9 @@ public final class SubqueryRunner {
       }
     }
     int round = trace.isEmpty() ? 1 : trace.getLast().round() + 1;
-    List<@Nullable R> results = new ArrayList<>(calls.size());
+    List<@Nullable Object> results = new ArrayList<>(calls.size());
     for (int i = 0; i < calls.size(); i++) {
-      Response<R> response =
+      Response<?> response =
           futures.get(i).isCompletedExceptionally() ? null : futures.get(i).resultNow();
       results.add(response == null ? null : response.result());
       if (response != null) {
@@ -222,7 +269,7 @@ public final class SubqueryRunner {
         && error.code() == ErrorCode.SOURCE_UNREACHABLE;
   }
 
-  private <R> void record(Call<R> call, Response<R> response, int round, long elapsedNanos) {
+  private void record(Call<?> call, Response<?> response, int round, long elapsedNanos) {
     Source source = call.shard().source();
     int boundIdCount = SubqueryDescriptions.countBoundIds(call.subquery());
     int rowCount = SubqueryDescriptions.countDocuments(response.result());

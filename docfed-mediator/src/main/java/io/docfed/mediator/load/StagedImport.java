@@ -11,7 +11,6 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
-import io.docfed.source.client.AdoptedPartitions;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.store.BulkLoad;
@@ -100,7 +99,6 @@ final class StagedImport {
    */
   long commit(CommitLog log, long checkedSnapshot, Predicate<DocumentId> isImported) {
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
-    AdoptedPartitions.checkAllAreKnown(log, federation, commitDeadline);
     mayHaveCommitted = true;
     while (true) {
       try {

@@ -78,7 +78,9 @@ final class FederatedReader implements DocumentReader {
         if (documents == null) {
           documents = open(scan, condition, after, createContext(views.get()));
         }
-        if (!documents.hasNext()) {
+        boolean hasNext = documents.hasNext();
+        runner.finishIdCheck();
+        if (!hasNext) {
           return endOfData();
         }
         AssembledDocument document = documents.next();
@@ -173,15 +175,14 @@ final class FederatedReader implements DocumentReader {
                                   .createRootLookup(List.of(), List.of()),
                               context)
                           .filter(IdList.copyOf(batch));
-              return assembler
-                  .assemble(
+              List<FetchedDocument> documents =
+                  assembler.assemble(
                       batch.stream()
                           .filter(existingIds::contains)
                           .map(id -> new Scan.Position(null, id))
-                          .toList())
-                  .stream()
-                  .filter(recheck)
-                  .iterator();
+                          .toList());
+              runner.finishIdCheck();
+              return documents.stream().filter(recheck).iterator();
             }));
   }
 
@@ -196,9 +197,12 @@ final class FederatedReader implements DocumentReader {
   }
 
   private long count(Condition condition, CachedViewAccess views) {
-    return narrower
-        .narrow(Search.create(condition, true, createContext(views)), Long.MAX_VALUE)
-        .count();
+    long count =
+        narrower
+            .narrow(Search.create(condition, true, createContext(views)), Long.MAX_VALUE)
+            .count();
+    runner.finishIdCheck();
+    return count;
   }
 
   @Override
@@ -210,6 +214,7 @@ final class FederatedReader implements DocumentReader {
     } catch (CachedViewAccess.ViewExpiredException e) {
       counter.count(createContext(CachedViewAccess.NONE));
     }
+    runner.finishIdCheck();
   }
 
   /** A partial answer needs the items, to tell which of its groups and values are certain. */
@@ -231,6 +236,7 @@ final class FederatedReader implements DocumentReader {
     } catch (CachedViewAccess.ViewExpiredException e) {
       aggregator.aggregate(sourceContext, sourceContext);
     }
+    runner.finishIdCheck();
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The union of one subquery over the sources that may hold matching rows. */
@@ -77,6 +78,14 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
 
   SearchPlan.Lookup lookup() {
     return lookup;
+  }
+
+  /** Returns the same lookup at only the sources that satisfy {@code predicate}. */
+  LookupOperator selectSources(Predicate<Source> predicate) {
+    List<Branch> branches =
+        lookup.branches().stream().filter(branch -> predicate.test(branch.source())).toList();
+    return new LookupOperator(
+        new SearchPlan.Lookup(lookup.atoms(), branches, lookup.exclusive()), context);
   }
 
   boolean isCached() {

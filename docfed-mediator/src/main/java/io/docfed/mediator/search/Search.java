@@ -3,6 +3,7 @@ package io.docfed.mediator.search;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A filter's operators, and the id range that they search.
@@ -127,15 +129,31 @@ record Search(
       SearchOperator only =
           root.operands().isEmpty() ? root.chooseDriver() : root.operands().getFirst();
       if (only instanceof LookupOperator operator && canCount(operator.lookup())) {
-        return operator
-            .scatter(
-                (branch, _) -> new Subquery.Count(new Selection(range, null, branch.pushedAtoms())),
-                0)
-            .stream()
-            .mapToLong(SubqueryRunner.Reply::result)
-            .sum();
+        return countAtSources(operator);
       }
     }
+    return countIds();
+  }
+
+  /** A source whose ids must be verified lists them instead. */
+  private long countAtSources(LookupOperator operator) {
+    Predicate<Source> isVerified = context.runner()::verifiesIds;
+    if (operator.lookup().sources().stream().noneMatch(isVerified)) {
+      return operator
+          .scatter(
+              (branch, _) -> new Subquery.Count(new Selection(range, null, branch.pushedAtoms())),
+              0)
+          .stream()
+          .mapToLong(SubqueryRunner.Reply::result)
+          .sum();
+    }
+    IntersectOperator listed =
+        new IntersectOperator(List.of(operator.selectSources(isVerified)), null, context);
+    return countAtSources(operator.selectSources(isVerified.negate()))
+        + new Search(listed, range, headerFilters, context).countIds();
+  }
+
+  private long countIds() {
     LongAdder count = new LongAdder();
     forEachWindow(
         window -> {

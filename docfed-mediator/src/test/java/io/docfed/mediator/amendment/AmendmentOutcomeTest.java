@@ -3,16 +3,12 @@ package io.docfed.mediator.amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
-import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Source;
-import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import io.docfed.source.client.AdoptedPartitions;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -62,21 +58,6 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   void committedIdWithAnotherBodyAlreadyExists(String otherFields) {
     assertThat(amend("id", UPDATE)).isInstanceOf(AmendmentOutcome.Committed.class);
     assertThat(describeRefusal(amend("id", otherFields))).startsWith("ALREADY_EXISTS");
-  }
-
-  @Test
-  void createIsRefusedWhileAnAdoptedPartitionIsUnknown() {
-    AdoptedPartitions.registerSource(log, FEDERATION.findSource("north"), Deadline.unlimited());
-    commit("'drop': true");
-    commit(ORDER);
-
-    Source added =
-        FederationLoader.parse(
-                "{document: d, identity: {id: BIGINT}, fields: {a: DATE}, sources: {west: {view: SELECT * FROM d}}}")
-            .findSource("west");
-    AdoptedPartitions.registerSource(log, added, Deadline.unlimited());
-    commit("'drop': true");
-    assertThat(describeRefusal(amend(ORDER))).startsWith("SOURCE_UNREACHABLE: unreachable: west");
   }
 
   @Test

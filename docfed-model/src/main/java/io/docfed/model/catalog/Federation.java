@@ -104,6 +104,17 @@ public final class Federation {
     return getGroup(fragment.fields().getFirst());
   }
 
+  /** Returns the shards of the other sources that partition a part of the header with this one. */
+  public List<Shard> listOtherPartitions(Source source) {
+    return groups.stream()
+        .filter(group -> group.fragment().isHeader() && group.sources().contains(source))
+        .flatMap(group -> group.sources().stream())
+        .filter(other -> !other.equals(source))
+        .distinct()
+        .flatMap(other -> getShards(other).stream())
+        .toList();
+  }
+
   public @Nullable Source findSource(String name) {
     List<Shard> own = shardsBySource.get(name);
     return own == null ? null : own.getFirst().source();

@@ -22,4 +22,9 @@ public record FragmentView(Fragment fragment, List<Field> fields, List<FieldFilt
   public boolean selects(Row row) {
     return FieldFilter.matchesAll(selection, row);
   }
+
+  /** Returns whether the view selects the row, and has a field for each of its non-null values. */
+  public boolean coversRow(Row row) {
+    return selects(row) && row.project(fields).equals(row);
+  }
 }

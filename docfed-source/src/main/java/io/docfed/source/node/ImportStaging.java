@@ -7,6 +7,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.BulkLoad;
@@ -58,9 +59,9 @@ final class ImportStaging {
     final DocumentDecoder decoder;
     int nextSequence;
 
-    Load(Schema schema, BulkLoad target) {
+    Load(Schema schema, Source source, BulkLoad target) {
       this.target = target;
-      decoder = new DocumentDecoder(schema, target);
+      decoder = new DocumentDecoder(schema, source, target);
     }
   }
 
@@ -124,7 +125,8 @@ final class ImportStaging {
   void addChunk(LoadChunk chunk) {
     Unfinished staged = begin(chunk.importId());
     if (chunk.sequence() == 0) {
-      staged.loads.put(chunk.loadId(), new Load(schema, store.beginLoad(chunk.importId())));
+      staged.loads.put(
+          chunk.loadId(), new Load(schema, shard.source(), store.beginLoad(chunk.importId())));
     }
     Load load = staged.loads.get(chunk.loadId());
     if (load == null) {

@@ -133,7 +133,6 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   private void followLog() throws IOException {
     if (readySnapshot == null) {
-      partitionGate.registerAdoption(log, shard.source(), lifetime);
       LogHead head = log.readHead(lifetime);
       if (head.position().number() < position.number()) {
         throw new LogDivergedException(position, head.position().number());
@@ -187,6 +186,13 @@ final class LogFollower implements Runnable, AutoCloseable {
               switch (commit) {
                 case Commit.Amendment amendment -> {
                   applyAmendment(data, amendment);
+                  yield true;
+                }
+                case Commit.Import committed when RowAttachment.isAttachment(committed) -> {
+                  data.versions.apply(
+                      committed.number(),
+                      List.of(),
+                      ShardData.advanceTo(committed.position(), List.of()));
                   yield true;
                 }
                 case Commit.Import committed ->

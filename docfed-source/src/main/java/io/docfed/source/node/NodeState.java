@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,11 @@ final class NodeState {
   private final CommitWaiters waiters = new CommitWaiters(this);
   private volatile Current current =
       new Current(State.RECOVERING, "it has not reached the commit log yet");
+
+  /** The state to report once the node has caught up. It does not decide what the node answers. */
+  private volatile Current activation = new Current(State.RECOVERING, "it is activating its views");
+
+  private volatile @Nullable Visibility visibility;
   private volatile long appliedCommit;
   private volatile boolean applying;
 
@@ -31,7 +37,31 @@ final class NodeState {
   }
 
   Current getCurrent() {
-    return current;
+    Current observed = current;
+    return observed.state() == State.READY ? activation : observed;
+  }
+
+  synchronized void reportActivation(State state, String reason) {
+    Current next = new Current(state, reason);
+    if (!next.equals(activation)) {
+      activation = next;
+      if (isReady()) {
+        LOG.info("Node {}", describe(next));
+      }
+    }
+  }
+
+  void setVisibility(Visibility visibility) {
+    this.visibility = visibility;
+  }
+
+  /** Throws SOURCE_UNREACHABLE until the node has read the registered views. */
+  Visibility getVisibility() {
+    Visibility observed = visibility;
+    if (observed == null) {
+      throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
+    }
+    return observed;
   }
 
   boolean isReady() {
@@ -47,7 +77,7 @@ final class NodeState {
     Current next = new Current(state, reason);
     if (!isStopped() && !next.equals(current)) {
       current = next;
-      LOG.info("Node {}", describe(next));
+      LOG.info("Node {}", describe(getCurrent()));
     }
   }
 

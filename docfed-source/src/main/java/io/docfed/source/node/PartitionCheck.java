@@ -19,6 +19,7 @@ import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.client.PartitionProbe;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
 import java.util.HashMap;
@@ -59,15 +60,7 @@ final class PartitionCheck {
     this.topology = topology;
     this.transport = transport;
     this.storage = storage;
-    otherShards =
-        federation.groups().stream()
-            .filter(
-                group -> group.fragment().isHeader() && group.sources().contains(shard.source()))
-            .flatMap(group -> group.sources().stream())
-            .filter(source -> !source.equals(shard.source()))
-            .distinct()
-            .flatMap(source -> federation.getShards(source).stream())
-            .toList();
+    otherShards = federation.listOtherPartitions(shard.source());
   }
 
   boolean isNeeded() {
@@ -113,6 +106,22 @@ final class PartitionCheck {
     }
   }
 
+  /** Makes the next {@link #findMisplacedId} begin at the first id. */
+  void restartPass() {
+    viewIndex = 0;
+    remainingRange = IdRange.ALL;
+  }
+
+  /** Returns whether this shard's rows would be misplaced if another partition held {@code id}. */
+  boolean collidesWith(DocumentId id, Snapshot snapshot, Deadline deadline) {
+    Subquery.Find find = createFind(Selection.of().withIds(IdList.of(id)), 1);
+    return !otherShards.isEmpty()
+        && !storage
+            .call(data -> data.versions.execute(find, snapshot.number(), deadline))
+            .ids()
+            .isEmpty();
+  }
+
   private @Nullable String checkPage(IdList ids, Snapshot snapshot, Deadline deadline) {
     String identityName = federation.schema().identityName();
     for (DocumentId id : ids) {
@@ -123,7 +132,7 @@ final class PartitionCheck {
       }
     }
     for (Shard other : otherShards) {
-      IdList shared = findSharedIds(other, ids, snapshot, deadline);
+      IdList shared = findSharedIds(PartitionProbe.createProbes(other, ids), snapshot, deadline);
       if (!shared.isEmpty()) {
         return "it has rows with %s %s, which is a document of source %s"
             .formatted(identityName, shared.getFirst(), other.source());
@@ -132,19 +141,13 @@ final class PartitionCheck {
     return null;
   }
 
-  /** Returns one of the ids that the other shard holds, or none. */
-  private IdList findSharedIds(Shard other, IdList ids, Snapshot snapshot, Deadline deadline) {
-    Source source = other.source();
-    IdList candidates = other.selectIds(ids);
-    Selection headers = Selection.of(Atom.of(federation.schema().header()));
-    if (candidates.isEmpty()
-        || (source.capabilities().scan()
-            && findFirstId(other, headers.withRange(candidates.getRange()), snapshot, deadline)
-                .isEmpty())) {
-      return IdList.EMPTY;
-    }
-    for (IdList batch : candidates.partition(source.capabilities().maxBoundIds())) {
-      IdList found = findFirstId(other, headers.withIds(batch), snapshot, deadline);
+  /** Returns one of the probes' ids that their shard holds, or none. */
+  private IdList findSharedIds(List<PartitionProbe> probes, Snapshot snapshot, Deadline deadline) {
+    for (PartitionProbe probe : probes) {
+      IdList found = findFirstId(probe.shard(), probe.find(), snapshot, deadline);
+      if (!found.isEmpty() && !probe.isExact()) {
+        found = findSharedIds(probe.createExactProbes(), snapshot, deadline);
+      }
       if (!found.isEmpty()) {
         return found;
       }
@@ -153,8 +156,7 @@ final class PartitionCheck {
   }
 
   private IdList findFirstId(
-      Shard other, Selection selection, Snapshot snapshot, Deadline deadline) {
-    Subquery.Find find = createFind(selection, 1);
+      Shard other, Subquery.Find find, Snapshot snapshot, Deadline deadline) {
     byte[] request = SubqueryCodec.encodeRequest(snapshot, other, true, find);
     DocfedException failure = null;
     for (Topology.Node node : topology.getReplicas(other.source().name(), other.number())) {

@@ -3,9 +3,7 @@ package io.docfed.source.node;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
-import io.docfed.source.client.AdoptedPartitions;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.version.JournalUpdate;
@@ -41,20 +39,11 @@ final class PartitionGate {
   private final PartitionCheck check;
   private final ShardStorage storage;
   private final Path markerFile;
-  private boolean isRegistered;
 
   PartitionGate(PartitionCheck check, ShardStorage storage) {
     this.check = check;
     this.storage = storage;
     markerFile = storage.getDirectory().resolve(PASSED_MARKER);
-  }
-
-  /** Stops the mediators that do not know the source from creating documents during the check. */
-  void registerAdoption(CommitLog log, Source source, Deadline deadline) {
-    if (!isRegistered && isCheckPending()) {
-      AdoptedPartitions.registerSource(log, source, deadline);
-      isRegistered = true;
-    }
   }
 
   private boolean isCheckPending() {
@@ -84,7 +73,7 @@ final class PartitionGate {
   }
 
   /** Clients see a node's reason in SOURCE_UNREACHABLE. */
-  private static String describeFailure(DocfedException failure) {
+  static String describeFailure(DocfedException failure) {
     return "it is comparing its ids with the other partitions: "
         + (failure instanceof StoredValueException invalid ? invalid.redact() : failure)
             .getMessage();

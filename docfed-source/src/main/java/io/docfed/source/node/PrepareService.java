@@ -45,6 +45,7 @@ final class PrepareService implements Runnable, AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     input.readVarLong();
     long lastCommit = input.readVarLong();
+    state.getVisibility().checkAmendable(lastCommit);
     state.runAfterCommit(lastCommit, call.getDeadline(), () -> enqueue(call), call::fail);
   }
 
@@ -98,6 +99,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             while (input.remaining() > 0) {
               DocumentChange change = DocumentChange.read(input);
               checkChange(change);
+              state.getVisibility().checkChange(change);
               intents.add(data.intents.checkAndEncode(snapshot, change, puts));
             }
             accepted.add(call);
@@ -125,7 +127,7 @@ final class PrepareService implements Runnable, AutoCloseable {
           .noneMatch(
               view ->
                   view.fragment().index() == row.fragmentIndex()
-                      && (after == null || view.selects(after)))) {
+                      && (after == null || view.coversRow(after)))) {
         throw new DocfedException(
             ErrorCode.SOURCE_ERROR,
             "a row of document %s is outside the view of source %s".formatted(change.id(), source));

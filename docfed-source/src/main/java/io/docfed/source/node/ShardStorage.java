@@ -147,7 +147,7 @@ public final class ShardStorage implements AutoCloseable {
     String importId = "copy-" + position.number();
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {
-      DocumentDecoder decoder = new DocumentDecoder(schema, load);
+      DocumentDecoder decoder = new DocumentDecoder(schema, shard.source(), load);
       chunks.forEachRemaining(decoder::readChunk);
       decoder.finish();
     }

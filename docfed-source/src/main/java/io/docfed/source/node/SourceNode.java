@@ -12,7 +12,9 @@ import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.ViewPoll;
 import io.docfed.source.wire.SourceMethods;
+import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,10 +32,12 @@ public final class SourceNode implements AutoCloseable {
   private final Transport transport;
   private final CommitLog log;
   private final LogFollower follower;
+  private final ViewActivation activation;
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
   private final Thread followerThread;
+  private final Thread activationThread;
   private final Thread prepareThread;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -58,10 +62,23 @@ public final class SourceNode implements AutoCloseable {
         new PartitionGate(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
     follower = new LogFollower(shard, log, state, storage, partitionGate, replicas);
+    activation =
+        new ViewActivation(
+            federation,
+            shard,
+            log,
+            state,
+            new RowAttachment(
+                federation,
+                shard,
+                log,
+                new PartitionCheck(federation, shard, topology, transport, storage)),
+            new ViewPoll.Client(topology, transport, SourceViews.of(shard.source())));
     subqueries = new SubqueryService(federation.schema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
     prepares = new PrepareService(shard, state, storage);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
+    activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);
   }
 
@@ -101,7 +118,7 @@ public final class SourceNode implements AutoCloseable {
         new SourceNode(
             federation, shard, topology, node, storage, transport, logFactory.apply(transport));
     try {
-      sourceNode.open(node);
+      sourceNode.open(federation, node);
     } catch (IOException | RuntimeException e) {
       sourceNode.close();
       throw e;
@@ -122,7 +139,7 @@ public final class SourceNode implements AutoCloseable {
                     "node " + node.name() + " holds no shard of the federation"));
   }
 
-  private void open(Topology.Node node) throws IOException {
+  private void open(Federation federation, Topology.Node node) throws IOException {
     follower.openStore();
     Routes routes =
         new Routes()
@@ -131,13 +148,15 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit);
     transfers.addRoutes(routes);
+    ViewPoll.addRoutes(routes, federation);
     transport.listen(node, routes);
     prepareThread.start();
+    activationThread.start();
     followerThread.start();
   }
 
   public boolean isReady() {
-    return state.isReady();
+    return state.getCurrent().state() == SourceNodeStatus.State.READY;
   }
 
   /** Returns a future that completes once a full or corrupt disk has stopped the node. */
@@ -175,12 +194,14 @@ public final class SourceNode implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     follower.close();
+    activation.close();
     prepares.close();
     log.close();
     transport.close();
     subqueries.close();
     transfers.close();
     Uninterruptibles.joinUninterruptibly(followerThread);
+    Uninterruptibles.joinUninterruptibly(activationThread);
     storage.close();
   }
 }

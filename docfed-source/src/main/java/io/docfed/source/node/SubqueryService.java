@@ -4,14 +4,21 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -72,17 +79,29 @@ final class SubqueryService implements AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
-    state.checkReady();
-    submitInAnyState(call);
+    submitSubquery(call, true);
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */
   void submitInAnyState(ServerCall call) {
+    submitSubquery(call, false);
+  }
+
+  private void submitSubquery(ServerCall call, boolean isFromMediator) {
     ByteReader input = new ByteReader(call.getPayload());
     long snapshot = input.readVarLong();
     long lastCommit = input.readVarLong();
     boolean bulk = input.readBoolean();
     Subquery<?> subquery = SubqueryCodec.read(schema, input);
+    if (isFromMediator) {
+      Visibility visibility = state.getVisibility();
+      if (visibility.hidesRows(lastCommit)) {
+        call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
+        return;
+      }
+      state.checkReady();
+      visibility.checkReadable();
+    }
     capabilityCheck.checkSubquery(subquery);
     Request request = new Request(call, subquery, snapshot, source.readOnly() ? 0 : lastCommit);
     state.runAfterCommit(
@@ -90,6 +109,27 @@ final class SubqueryService implements AutoCloseable {
         call.getDeadline(),
         () -> scheduler.schedule(subquery, bulk, call.getDeadline(), request),
         request::fail);
+  }
+
+  private Object createEmptyResult(Subquery<?> subquery) {
+    IdRange emptyRange = IdRange.empty(schema.identityType());
+    return switch (subquery) {
+      case Subquery.Find find ->
+          new FindResult(IdList.EMPTY, find.outputs().stream().map(_ -> new Column(0)).toList());
+      case Subquery.Fetch fetch -> new FetchResult.Builder(fetch).build();
+      case Subquery.Count _ -> 0L;
+      case Subquery.Bounds _ -> emptyRange;
+      case Subquery.Statistics _ ->
+          new StatisticsResult(
+              0,
+              emptyRange,
+              source.views().stream()
+                  .map(
+                      view ->
+                          new StatisticsResult.FragmentSample(
+                              view.fragment().index(), 0, List.of()))
+                  .toList());
+    };
   }
 
   @Override

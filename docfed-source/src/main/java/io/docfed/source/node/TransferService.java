@@ -89,6 +89,7 @@ final class TransferService implements AutoCloseable {
    * may count as a holder of this import only once it has applied all earlier ones.
    */
   private void finishImport(ServerCall call) {
+    state.getVisibility().checkImportable();
     state.awaitCommit(
         log.readSnapshot(call.getDeadline()).getLastCommit(shard), call.getDeadline());
     ByteReader input = new ByteReader(call.getPayload());

@@ -2,9 +2,14 @@ package io.docfed.source.wire;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
@@ -18,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** Reassembles the documents of a {@link DocumentEncoder} and adds them to a load. */
 public final class DocumentDecoder {
   private final Schema schema;
+  private final Source source;
   private final BulkLoad load;
   private @Nullable DocumentId id;
   private List<List<Row>> rowsByFragment = List.of();
   private long documentCount;
 
-  public DocumentDecoder(Schema schema, BulkLoad load) {
+  public DocumentDecoder(Schema schema, Source source, BulkLoad load) {
     this.schema = schema;
+    this.source = source;
     this.load = load;
   }
 
@@ -41,9 +48,22 @@ public final class DocumentDecoder {
         if (rowsByFragment.get(tag - 1).isEmpty()) {
           rowsByFragment.set(tag - 1, new CompactRows());
         }
-        rowsByFragment.get(tag - 1).add(Row.read(input));
+        rowsByFragment.get(tag - 1).add(readRow(input, schema.getFragment(tag - 1)));
       }
     }
+  }
+
+  /** A sender with a newer federation file may have values that the store would drop. */
+  private Row readRow(ByteReader input, Fragment fragment) {
+    Row row = Row.read(input);
+    FragmentView view = source.findView(fragment);
+    if (view == null || !view.coversRow(row)) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "a row of %s is outside the view that this node has of source %s"
+              .formatted(fragment, source));
+    }
+    return row;
   }
 
   /** Finishes the load, and returns the number of documents in it. */

@@ -31,5 +31,11 @@ public final class SourceMethods {
   /** A {@link #SUBQUERY} that a node also answers before it is ready, for another partition. */
   public static final int PARTITION_SUBQUERY = 110;
 
+  /**
+   * Mediators serve this too. Request: {@link SourceViews}. Response: one byte, 1 if the node's
+   * federation file covers them.
+   */
+  public static final int KNOWS_VIEWS = 111;
+
   private SourceMethods() {}
 }

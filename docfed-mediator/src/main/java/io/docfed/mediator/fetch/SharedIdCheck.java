@@ -1,0 +1,138 @@
+package io.docfed.mediator.fetch;
+
+import io.docfed.mediator.fetch.SubqueryRunner.Call;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.client.PartitionProbe;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies, for one query, that no other partition holds an id that a read-only partition has
+ * returned. Its owner writes without the checks that keep partitions disjoint. The probes travel
+ * with the query's next round of subqueries.
+ */
+final class SharedIdCheck {
+  private static final int MAX_REMEMBERED_IDS = 2 * Subquery.MAX_IDS;
+
+  private final Federation federation;
+  private final Map<Shard, IdList> checkedIds = new HashMap<>();
+  private List<PendingProbe> pendingProbes = new ArrayList<>(0);
+
+  /** A probe for ids that {@code origin} has returned. */
+  record PendingProbe(Source origin, PartitionProbe probe) {
+    Call<FindResult> toCall() {
+      return new Call<>(probe.shard(), probe.find());
+    }
+  }
+
+  SharedIdCheck(Federation federation) {
+    this.federation = federation;
+  }
+
+  boolean isNeeded(Source source) {
+    return source.readOnly()
+        && (source.shardCount() > 1 || !federation.listOtherPartitions(source).isEmpty());
+  }
+
+  /** Queues the probes for one round's results, of which those of unreachable shards are null. */
+  void addResults(List<? extends Call<?>> calls, List<@Nullable Object> results) {
+    for (int i = 0; i < calls.size(); i++) {
+      Shard shard = calls.get(i).shard();
+      if (!isNeeded(shard.source())) {
+        continue;
+      }
+      IdList checked = checkedIds.getOrDefault(shard, IdList.EMPTY);
+      IdList ids = getReturnedIds(calls.get(i), results.get(i)).subtract(checked);
+      if (ids.isEmpty()) {
+        continue;
+      }
+      if (shard.selectIds(ids).size() < ids.size()) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_ERROR,
+            "shard " + shard + " holds rows of a document that belongs to another shard");
+      }
+      checkedIds.put(
+          shard, checked.size() + ids.size() > MAX_REMEMBERED_IDS ? ids : checked.union(ids));
+      for (Shard other : federation.listOtherPartitions(shard.source())) {
+        PartitionProbe.createProbes(other, ids.subtract(findAbsentIds(other, calls, results)))
+            .forEach(probe -> pendingProbes.add(new PendingProbe(shard.source(), probe)));
+      }
+    }
+  }
+
+  /** Returns the ids whose header the round has fetched from the shard in vain. */
+  private static IdList findAbsentIds(
+      Shard shard, List<? extends Call<?>> calls, List<@Nullable Object> results) {
+    IdList absentIds = IdList.EMPTY;
+    for (int i = 0; i < calls.size(); i++) {
+      Call<?> call = calls.get(i);
+      if (call.shard().equals(shard)
+          && results.get(i) != null
+          && call.subquery() instanceof Subquery.Fetch fetch
+          && fetch.projections().stream()
+              .map(RowProjection::atom)
+              .anyMatch(atom -> atom.fragment().isHeader() && atom.filters().isEmpty())) {
+        absentIds = absentIds.union(fetch.ids().subtract(getReturnedIds(call, results.get(i))));
+      }
+    }
+    return absentIds;
+  }
+
+  private static IdList getReturnedIds(Call<?> call, @Nullable Object result) {
+    if (call.subquery() instanceof Subquery.Fetch fetch && result instanceof FetchResult rows) {
+      return rows.ids()
+          .select(
+              documentIndex ->
+                  IntStream.range(0, fetch.projections().size())
+                      .anyMatch(index -> rows.getTotalCount(documentIndex, index) > 0));
+    }
+    return result instanceof FindResult found ? found.ids() : IdList.EMPTY;
+  }
+
+  /** Removes the queued probes. The caller passes each one's result to {@link #checkResult}. */
+  List<PendingProbe> takeProbes() {
+    if (pendingProbes.isEmpty()) {
+      return List.of();
+    }
+    List<PendingProbe> taken = pendingProbes;
+    pendingProbes = new ArrayList<>();
+    return taken;
+  }
+
+  boolean hasProbes() {
+    return !pendingProbes.isEmpty();
+  }
+
+  /** The error omits the id, which the user's policy may hide. */
+  void checkResult(PendingProbe pending, FindResult result) {
+    if (result.ids().isEmpty()) {
+      return;
+    }
+    if (pending.probe().isExact()) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "the sources %s and %s hold rows with the same %s"
+              .formatted(
+                  pending.origin(),
+                  pending.probe().shard().source(),
+                  federation.schema().identityName()));
+    }
+    pending
+        .probe()
+        .createExactProbes()
+        .forEach(probe -> pendingProbes.add(new PendingProbe(pending.origin(), probe)));
+  }
+}

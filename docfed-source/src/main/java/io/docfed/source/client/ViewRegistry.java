@@ -1,0 +1,79 @@
+package io.docfed.source.client;
+
+import com.google.common.hash.Hashing;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.wire.SourceViews;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit log's record of the sources that a federation began with, and of the views in use. A
+ * mediator whose federation file lacks such a view would omit rows, or erase values when it amends.
+ */
+public final class ViewRegistry {
+  private static final String INITIAL_SOURCES_KEY = CommitLog.WRITE_ONCE_PREFIX + "initial-sources";
+
+  /** Each definition has its own key, so a delayed write cannot replace a wider one. */
+  private static final String VIEWS_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "views/";
+
+  private ViewRegistry() {}
+
+  /** Returns the initial sources' names, which the first caller's federation determines. */
+  public static List<String> resolveInitialSources(
+      CommitLog log, Federation federation, Deadline deadline) {
+    byte[] names = log.readMetadata(deadline).get(INITIAL_SOURCES_KEY);
+    if (names == null) {
+      String ownNames =
+          federation.sources().stream().map(Source::name).collect(Collectors.joining("\n"));
+      log.putMetadata(INITIAL_SOURCES_KEY, ownNames.getBytes(StandardCharsets.UTF_8), deadline);
+      names = Objects.requireNonNull(log.readMetadata(deadline).get(INITIAL_SOURCES_KEY));
+    }
+    return new String(names, StandardCharsets.UTF_8).lines().toList();
+  }
+
+  /** Stops every mediator whose federation file does not cover the views. */
+  public static void registerViews(CommitLog log, SourceViews views, Deadline deadline) {
+    byte[] encoded = views.encode();
+    log.putMetadata(VIEWS_PREFIX + Hashing.sha256().hashBytes(encoded), encoded, deadline);
+  }
+
+  /** Returns the source's widest registered views that {@code schema} can express, or null. */
+  public static @Nullable SourceViews findViews(
+      CommitLog log, Schema schema, Source source, Deadline deadline) {
+    return streamViews(log.readMetadata(deadline))
+        .filter(encoded -> SourceViews.decodeSourceName(encoded).equals(source.name()))
+        .flatMap(encoded -> Stream.ofNullable(SourceViews.decode(schema, encoded)))
+        .reduce((left, right) -> left.coversViews(right) ? left : right)
+        .orElse(null);
+  }
+
+  /** Throws SOURCE_UNREACHABLE unless the federation covers all views in the log's metadata. */
+  public static void checkAllAreKnown(Federation federation, Map<String, byte[]> metadata) {
+    List<String> unknownNames =
+        streamViews(metadata)
+            .filter(encoded -> !SourceViews.areKnown(federation, encoded))
+            .map(SourceViews::decodeSourceName)
+            .toList();
+    if (!unknownNames.isEmpty()) {
+      throw DocfedException.sourceUnreachable(
+          unknownNames,
+          "its view is not in this mediator's federation file: restart the mediator with the current one");
+    }
+  }
+
+  private static Stream<byte[]> streamViews(Map<String, byte[]> metadata) {
+    return metadata.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(VIEWS_PREFIX))
+        .map(Map.Entry::getValue);
+  }
+}

@@ -1,0 +1,103 @@
+package io.docfed.source.wire;
+
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A source's name and views, in the encoding that the commit log's metadata stores. */
+public record SourceViews(String sourceName, List<FragmentView> views) {
+  public static SourceViews of(Source source) {
+    return new SourceViews(source.name(), source.views());
+  }
+
+  /** Returns whether these views select every row and field that {@code other} does. */
+  public boolean coversViews(SourceViews other) {
+    return other.views.stream()
+        .allMatch(
+            view -> {
+              FragmentView own = findView(view.fragment().index());
+              return own != null && own.fields().containsAll(view.fields()) && coversRows(view);
+            });
+  }
+
+  /** Returns whether these views select every row that {@code view} does. */
+  public boolean coversRows(FragmentView view) {
+    FragmentView own = findView(view.fragment().index());
+    return own != null && toAtom(view).implies(toAtom(own));
+  }
+
+  /** Returns whether these views select the row and all of its values. */
+  public boolean coversRow(int fragmentIndex, Row row) {
+    FragmentView own = findView(fragmentIndex);
+    return own != null && own.coversRow(row);
+  }
+
+  private @Nullable FragmentView findView(int fragmentIndex) {
+    return views.stream()
+        .filter(view -> view.fragment().index() == fragmentIndex)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Atom toAtom(FragmentView view) {
+    return new Atom(view.fragment(), view.selection());
+  }
+
+  /** Returns whether the federation has the source, with views that cover the encoded ones. */
+  public static boolean areKnown(Federation federation, byte[] encoded) {
+    Source source = federation.findSource(decodeSourceName(encoded));
+    SourceViews decoded = decode(federation.schema(), encoded);
+    return source != null && decoded != null && of(source).coversViews(decoded);
+  }
+
+  public byte[] encode() {
+    ByteWriter output = new ByteWriter();
+    output.writeString(sourceName);
+    for (FragmentView view : views) {
+      output.writeVarLong(view.fragment().index());
+      output.writeVarLong(view.fields().size());
+      view.fields().forEach(field -> output.writeVarLong(field.index()));
+      SubqueryCodec.writeAtom(output, toAtom(view));
+    }
+    return output.toByteArray();
+  }
+
+  public static String decodeSourceName(byte[] encoded) {
+    return new ByteReader(encoded).readString();
+  }
+
+  /** Returns null if the views have a collection or a field that {@code schema} lacks. */
+  public static @Nullable SourceViews decode(Schema schema, byte[] encoded) {
+    ByteReader input = new ByteReader(encoded);
+    String sourceName = input.readString();
+    List<FragmentView> views = new ArrayList<>();
+    while (input.remaining() > 0) {
+      int fragmentIndex = input.readVarInt();
+      if (fragmentIndex >= schema.fragments().size()) {
+        return null;
+      }
+      Fragment fragment = schema.getFragment(fragmentIndex);
+      List<Integer> fieldIndexes =
+          Stream.generate(input::readVarInt).limit(input.readLength()).toList();
+      if (fieldIndexes.stream().anyMatch(index -> index >= fragment.fields().size())) {
+        return null;
+      }
+      views.add(
+          new FragmentView(
+              fragment,
+              fieldIndexes.stream().map(fragment.fields()::get).toList(),
+              SubqueryCodec.readAtom(schema, input).filters()));
+    }
+    return new SourceViews(sourceName, views);
+  }
+}

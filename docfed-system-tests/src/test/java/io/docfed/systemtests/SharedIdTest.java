@@ -1,0 +1,89 @@
+package io.docfed.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.Polling;
+import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.RegionDatabases;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Queries over a read-only partition, before its node's next periodic id check. */
+class SharedIdTest {
+  @AutoClose private final PostgresServer fixture = PostgresServer.start();
+  private final LocalPostgres server = fixture.getServer();
+  @AutoClose private final LocalFederation federation;
+  private final ApiClient client;
+
+  SharedIdTest() throws Exception {
+    ObjectNode config = RegionDatabases.createDatabases(server);
+    config.withObject("/sources/south").put("read_only", true);
+    server.execute(
+        "south", "INSERT INTO orders SELECT i, 'S', i FROM generate_series(10, 20008, 2) i");
+    server.execute(
+        "north", "INSERT INTO orders VALUES (15001, 'N', ''); INSERT INTO lines VALUES (15001, 1)");
+    // A node that started before north was added has no periodic check that could find the id
+    // first.
+    ObjectNode original = config.deepCopy();
+    original.withObjectProperty("sources").remove("north");
+    federation = LocalFederation.startBeforeEdit(original, config, 1);
+    federation.restartNode("north-s0-r0");
+    federation.restartNode("mediator-1");
+    federation.getClusterFile().waitUntilReady(federation.getClusterFile().nodes(), () -> {});
+    client = federation.getClient(0);
+    Polling.waitUntil("north is attached", () -> client.getDocument("orders", 1).status() == 200);
+  }
+
+  @Test
+  void failsEveryQueryThatReadsTheSharedId() throws Exception {
+    assertThat(client.sendQuery("SELECT count(*) FROM orders").getColumn("count"))
+        .containsExactly("10005");
+    server.execute(
+        "south",
+        "INSERT INTO orders VALUES (15001, 'S', 'shared'); INSERT INTO lines VALUES (15001, 2)");
+    for (String sql :
+        List.of(
+            "SELECT count(*) FROM orders",
+            "SELECT count(*) FROM orders WHERE region = 'S'",
+            "SELECT region, count(*) FROM orders WHERE id IN (1, 15001) GROUP BY region",
+            "SELECT sum(n) FROM lines",
+            "SELECT id FROM orders WHERE reference = 'shared'",
+            "SELECT * FROM orders WHERE region = 'S' AND id = 15001",
+            "SELECT id FROM orders o WHERE id = 15001 AND NOT EXISTS (SELECT 1 FROM o.lines WHERE n = 2)")) {
+      assertThat(client.sendQuery(sql).requireError(502, "SOURCE_ERROR"))
+          .as(sql)
+          .contains("north", "south")
+          .doesNotContain("15001");
+    }
+    assertThat(
+            client.sendQuery("SELECT n FROM orders o, o.lines WHERE region = 'N'").getColumn("n"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void sendsProbesWithTheFetchAndNeedsTheOtherPartitions() throws Exception {
+    String search = "SELECT * FROM orders WHERE region = 'S' LIMIT 5";
+    JsonNode plan = client.sendQuery("EXPLAIN ANALYZE " + search).requireSuccess().get("plan");
+    assertThat(plan.findValuesAsText("round")).containsExactly("1", "2", "2");
+    plan =
+        client
+            .sendQuery("EXPLAIN ANALYZE SELECT * FROM orders WHERE id = 10")
+            .requireSuccess()
+            .get("plan");
+    assertThat(plan.findValuesAsText("round")).containsExactly("1", "1");
+
+    federation.stopSource("north");
+    assertThat(client.sendQuery(search).requireError(503, "SOURCE_UNREACHABLE")).contains("north");
+    ApiResponse partial =
+        client.sendQuery(ApiClient.createQuery(search).put("allow_partial", true));
+    assertThat(partial.getColumn("id")).hasSize(5);
+    assertThat(partial.getStrings("/unreachable_sources")).containsExactly("north");
+  }
+}
