@@ -129,6 +129,12 @@ class OwnerRowsTest {
       federation.startStoppedSources();
       assertThat(setReference(client, 4, "moved").requireError(400, "INVALID_REQUEST"))
           .contains("reserved", "orders_reference_key");
+      assertThat(
+              client
+                  .sendPost(
+                      "/v1/imports", "{\"id\": 6, \"region\": \"N\", \"reference\": \"moved\"}")
+                  .requireError(400, "INVALID_REQUEST"))
+          .contains("a prepared amendment", "orders_reference_key");
       assertThat(client.sendQuery(SEARCH).getColumn("id")).hasSize(5);
     }
   }

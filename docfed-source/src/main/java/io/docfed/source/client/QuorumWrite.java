@@ -5,6 +5,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.source.wire.WriteAcknowledgement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +21,12 @@ final class QuorumWrite {
   private final ReplicaSet replicaSet;
   private final List<Replica> acknowledged = new ArrayList<>();
   private int pendingCount;
+  private int requiredCount;
+  private @Nullable DocfedException lastFailure;
 
   QuorumWrite(ReplicaSet replicaSet) {
     this.replicaSet = replicaSet;
+    requiredCount = replicaSet.getWriteQuorum();
   }
 
   void send(List<Replica> targets, Lane lane, int method, byte[] request, Deadline deadline) {
@@ -34,28 +38,45 @@ final class QuorumWrite {
           new ResponseListener() {
             @Override
             public void onResponse(byte[] payload) {
-              recordOutcome(replica, null);
+              recordResponse(replica, WriteAcknowledgement.decode(payload));
             }
 
             @Override
             public void onFailure(DocfedException failure) {
-              recordOutcome(replica, failure);
+              recordFailure(failure);
             }
           };
       replica.peer.send(lane, method, request, deadline, listener);
     }
   }
 
-  private synchronized void recordOutcome(Replica replica, @Nullable DocfedException failure) {
-    pendingCount--;
-    if (failure == null) {
-      acknowledged.add(replica);
-    } else if (failure.code() == ErrorCode.INVALID_REQUEST
-        || acknowledged.size() + pendingCount < replicaSet.getWriteQuorum()) {
+  private synchronized void recordResponse(Replica replica, WriteAcknowledgement acknowledgement) {
+    acknowledged.add(replica);
+    if (acknowledgement == WriteAcknowledgement.NEEDS_MAJORITY) {
+      requiredCount = replicaSet.replicas.size() / 2 + 1;
+    }
+    countOutcome();
+  }
+
+  private synchronized void recordFailure(DocfedException failure) {
+    lastFailure = failure;
+    if (failure.code() == ErrorCode.INVALID_REQUEST) {
       quorumReached.completeExceptionally(replicaSet.toShardFailure(failure));
     }
-    if (acknowledged.size() >= replicaSet.getWriteQuorum()) {
+    countOutcome();
+  }
+
+  private void countOutcome() {
+    pendingCount--;
+    if (acknowledged.size() >= requiredCount) {
       quorumReached.complete(null);
+    } else if (acknowledged.size() + pendingCount < requiredCount) {
+      quorumReached.completeExceptionally(
+          lastFailure == null
+              ? DocfedException.sourceUnreachable(
+                  List.of(replicaSet.shard.source().name()),
+                  "the write needs " + requiredCount + " replicas")
+              : replicaSet.toShardFailure(lastFailure));
     }
     if (pendingCount == 0) {
       allAnswered.complete(List.copyOf(acknowledged));

@@ -41,6 +41,7 @@ public final class FieldMapping {
   private final @Nullable Object constant;
   private final BiMap<String, Object> codes = HashBiMap.create();
   private final BigDecimal unit;
+  private final boolean mayBeAbsent;
 
   /** Reads the entry of {@code fields} for the field: absent, a name, or a mapping. */
   FieldMapping(Source source, Fragment fragment, Field field, StoreOptions fields) {
@@ -51,10 +52,17 @@ public final class FieldMapping {
       name = fields.findString(field.name()).orElse(field.name());
       constant = null;
       unit = BigDecimal.ONE;
+      mayBeAbsent = false;
       return;
     }
     StoreOptions entry =
-        fields.getMap(field.name()).checkKeys(List.of("name", "codes", "unit", "constant"));
+        fields
+            .getMap(field.name())
+            .checkKeys(List.of("name", "codes", "unit", "constant", "may_be_absent"));
+    mayBeAbsent = entry.getBoolean("may_be_absent", false);
+    if (mayBeAbsent && !field.nullable()) {
+      throw entry.createError("may_be_absent", "applies only to a nullable field");
+    }
     name = entry.findString("name").orElse(field.name());
     constant = entry.findValue("constant", field.type()).orElse(null);
     if (constant != null && (entry.listKeys().size() > 1 || field.index() == 0)) {
@@ -87,6 +95,7 @@ public final class FieldMapping {
     qualifiedName = qualifyName(fragment, field);
     constant = null;
     unit = BigDecimal.ONE;
+    mayBeAbsent = false;
   }
 
   private static String qualifyName(Fragment fragment, Field field) {
@@ -110,6 +119,14 @@ public final class FieldMapping {
   /** Returns the stored value of every row if the system does not hold the field, else null. */
   public @Nullable Object constant() {
     return constant;
+  }
+
+  /**
+   * Returns whether an absent property could be a misspelled name that would read as NULL: the
+   * field is nullable, and the mapping does not assert {@code may_be_absent}.
+   */
+  public boolean needsPresenceCheck() {
+    return field.nullable() && constant == null && !mayBeAbsent;
   }
 
   public boolean hasCodes() {
@@ -233,6 +250,12 @@ public final class FieldMapping {
   /** Returns a SOURCE_ERROR that names the source and the field. */
   public DocfedException createError(String problem) {
     return new DocfedException(ErrorCode.SOURCE_ERROR, describe(problem));
+  }
+
+  /** Returns a SOURCE_ERROR for a property that fails {@link #needsPresenceCheck its check}. */
+  public DocfedException createAbsenceError(String problem) {
+    return createError(
+        problem + "; correct its name in the mapping, or set may_be_absent: true on the field");
   }
 
   /** Returns a SOURCE_ERROR for the rows of one document. */

@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param name the table, collection or property. Defaults to the fragment's name
  * @param identity converts the identity, as a required field with index 0 and no constant
  * @param fields the view's fields in schema order, without {@code _version}
+ * @param mayBeAbsent whether name is correct even if no nested document has that property
  */
 public record FragmentMapping(
-    FragmentView view, String name, FieldMapping identity, List<FieldMapping> fields) {
+    FragmentView view,
+    String name,
+    FieldMapping identity,
+    List<FieldMapping> fields,
+    boolean mayBeAbsent) {
   /**
    * Reads {@code store.options.mapping}: for each fragment of the source, in order, its {@code
    * name}, {@code identity} and {@code fields}. Whatever is absent keeps its global name.
@@ -36,7 +41,7 @@ public record FragmentMapping(
 
   private static FragmentMapping readFragment(
       Schema schema, Source source, FragmentView view, StoreOptions entry) {
-    entry.checkKeys(List.of("name", "identity", "fields"));
+    entry.checkKeys(List.of("name", "identity", "fields", "may_be_absent"));
     Fragment fragment = view.fragment();
     List<Field> fields =
         view.fields().stream().filter(field -> !field.equals(Schema.VERSION_FIELD)).toList();
@@ -48,7 +53,8 @@ public record FragmentMapping(
         entry.findString("name").orElse(fragment.name()),
         new FieldMapping(
             source, fragment, identity, entry.findString("identity").orElse(identity.name())),
-        fields.stream().map(field -> new FieldMapping(source, fragment, field, entries)).toList());
+        fields.stream().map(field -> new FieldMapping(source, fragment, field, entries)).toList(),
+        entry.getBoolean("may_be_absent", false));
   }
 
   public Fragment fragment() {

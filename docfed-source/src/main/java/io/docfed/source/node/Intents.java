@@ -32,6 +32,10 @@ final class Intents {
   private final VersionedStore versions;
   private final Map<DocumentId, List<Intent>> intentsById = new HashMap<>();
   private final Reservations reservations = new Reservations();
+
+  /** Held from the check of a change until its values are reserved. */
+  private final Object checkLock = new Object();
+
   private volatile int count;
 
   Intents(Store store, VersionedStore versions) {
@@ -64,10 +68,7 @@ final class Intents {
       throw new DocfedException(
           ErrorCode.OVERLOADED, "the source holds " + count + " uncommitted intents");
     }
-    long checkedPosition = versions.getPosition();
-    List<UniqueValue> values = store.checkChanges(List.of(change));
-    reservations.checkAvailable(values, checkedPosition);
-    reservations.reserve(values);
+    List<UniqueValue> values = checkAndReserve(change);
     String key = PREFIX + snapshot + "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     ByteWriter output = new ByteWriter(512);
     output.writeVarLong(snapshot);
@@ -76,6 +77,26 @@ final class Intents {
     change.write(output);
     puts.put(key, output.toByteArray());
     return new Intent(key, change.id(), snapshot, values);
+  }
+
+  private List<UniqueValue> checkAndReserve(DocumentChange change) {
+    synchronized (checkLock) {
+      long checkedPosition = versions.getPosition();
+      List<UniqueValue> values = store.checkChanges(List.of(change));
+      reservations.checkAvailable(values, checkedPosition);
+      reservations.reserve(values);
+      return values;
+    }
+  }
+
+  /**
+   * Returns the reserved values of every change whose check has begun. A later check sees the loads
+   * that have finished by now.
+   */
+  List<UniqueValue> listReservedValues() {
+    synchronized (checkLock) {
+      return reservations.listValues(versions.getPosition());
+    }
   }
 
   /** Makes the intents durable with one flush, during which commits are still applied. */

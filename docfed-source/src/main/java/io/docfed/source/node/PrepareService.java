@@ -9,8 +9,10 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.wire.WriteAcknowledgement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -88,7 +90,7 @@ final class PrepareService implements Runnable, AutoCloseable {
   private void saveBatch(ShardData data, List<ServerCall> batch) {
     List<Intents.Intent> intents = new ArrayList<>();
     Map<String, byte[]> puts = new HashMap<>();
-    List<ServerCall> accepted = new ArrayList<>();
+    Map<ServerCall, WriteAcknowledgement> accepted = new LinkedHashMap<>();
     for (ServerCall call : batch) {
       call.runHandler(
           _ -> {
@@ -96,19 +98,21 @@ final class PrepareService implements Runnable, AutoCloseable {
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
             input.readVarLong();
+            boolean reservesValues = false;
             while (input.remaining() > 0) {
               DocumentChange change = DocumentChange.read(input);
               checkChange(change);
               state.getVisibility().checkChange(change);
               intents.add(data.intents.checkAndEncode(snapshot, change, puts));
+              reservesValues |= !intents.getLast().uniqueValues().isEmpty();
             }
-            accepted.add(call);
+            accepted.put(call, WriteAcknowledgement.of(reservesValues));
           });
     }
     if (!intents.isEmpty()) {
       data.intents.save(intents, puts);
     }
-    accepted.forEach(call -> call.respond(new byte[0]));
+    accepted.forEach((call, acknowledgement) -> call.respond(acknowledgement.encode()));
   }
 
   private void checkChange(DocumentChange change) {

@@ -37,18 +37,27 @@ final class Reservations {
    * @param checkedPosition the store's position before it checked the change that has the values
    */
   synchronized void checkAvailable(List<UniqueValue> values, long checkedPosition) {
-    while (!releases.isEmpty() && releases.element().position() <= checkedPosition) {
-      releases.remove().values().forEach(this::removeValue);
-    }
+    removeReleased(checkedPosition);
     for (UniqueValue value : values) {
       Multiset<String> rows = rowsByKey.get(new Key(value));
       if (rows != null && !rows.contains(value.row())) {
         throw new DocfedException(
             ErrorCode.INVALID_REQUEST,
-            "another amendment has reserved the same value of the unique index "
+            "another amendment has reserved a conflicting value of the constraint "
                 + value.indexName());
       }
     }
+  }
+
+  /** Returns the values that the store does not itself protect at checkedPosition. */
+  synchronized List<UniqueValue> listValues(long checkedPosition) {
+    removeReleased(checkedPosition);
+    List<UniqueValue> values = new ArrayList<>();
+    rowsByKey.forEach(
+        (key, rows) ->
+            rows.elementSet()
+                .forEach(row -> values.add(new UniqueValue(key.indexName(), key.hash(), row))));
+    return values;
   }
 
   synchronized void reserve(List<UniqueValue> values) {
@@ -70,6 +79,12 @@ final class Reservations {
     if (!settledValues.isEmpty()) {
       releases.add(new Release(position, List.copyOf(settledValues)));
       settledValues.clear();
+    }
+  }
+
+  private void removeReleased(long checkedPosition) {
+    while (!releases.isEmpty() && releases.element().position() <= checkedPosition) {
+      releases.remove().values().forEach(this::removeValue);
     }
   }
 

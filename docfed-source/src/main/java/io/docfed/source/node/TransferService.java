@@ -22,6 +22,7 @@ import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.LoadChunk;
 import io.docfed.source.wire.SourceMethods;
+import io.docfed.source.wire.WriteAcknowledgement;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,17 +53,27 @@ final class TransferService implements AutoCloseable {
   void addRoutes(Routes routes) {
     addRoute(routes, SourceMethods.LOAD_CHUNK, this::addChunk);
     addRoute(routes, SourceMethods.GENERATE_IMPORT, this::generateImport);
-    addRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
+    addRespondingRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
   }
 
   private void addRoute(Routes routes, int method, Routes.Handler handler) {
+    addRespondingRoute(
+        routes,
+        method,
+        call -> {
+          handler.handle(call);
+          call.respond(new byte[0]);
+        });
+  }
+
+  /** The handler sends the response itself. */
+  private void addRespondingRoute(Routes routes, int method, Routes.Handler handler) {
     Routes.Handler responder =
         call -> {
           state.checkReady();
           handler.handle(call);
-          call.respond(new byte[0]);
         };
     routes.addInline(method, call -> executor.execute(() -> call.runHandler(responder)));
   }
@@ -93,7 +104,17 @@ final class TransferService implements AutoCloseable {
     state.awaitCommit(
         log.readSnapshot(call.getDeadline()).getLastCommit(shard), call.getDeadline());
     ByteReader input = new ByteReader(call.getPayload());
-    storage.run(data -> data.imports.finish(input.readString(), input.readVarLong()));
+    String importId = input.readString();
+    long documentCount = input.readVarLong();
+    WriteAcknowledgement acknowledgement =
+        storage.call(
+            data -> {
+              boolean holdsValues =
+                  data.store.checkImport(importId, data.intents.listReservedValues());
+              data.imports.finish(importId, documentCount);
+              return WriteAcknowledgement.of(holdsValues);
+            });
+    call.respond(acknowledgement.encode());
   }
 
   private void discardImport(ServerCall call) {

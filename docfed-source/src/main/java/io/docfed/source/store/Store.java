@@ -45,12 +45,25 @@ public interface Store extends AutoCloseable {
   /**
    * Throws INVALID_REQUEST if the store could not hold the changed rows. Writes nothing.
    *
-   * @return the values that the changes enter in unique indexes other than the key's. The wrapper
+   * @return the values that the changes need in constraints that span documents. The wrapper
    *     refuses them to other rows until the changes have committed or expired
    */
   @CanIgnoreReturnValue
   default List<UniqueValue> checkChanges(List<DocumentChange> changes) {
     return List.of();
+  }
+
+  /**
+   * Throws INVALID_REQUEST if the store could not attach the import's finished loads, beside its
+   * rows, the reserved values and any other staged import. From the end of those loads on, {@link
+   * #checkChanges} must refuse a change that conflicts with them.
+   *
+   * @return whether the import can conflict with changes to other documents. A majority of the
+   *     replicas must then check it
+   */
+  @CanIgnoreReturnValue
+  default boolean checkImport(String importId, List<UniqueValue> reservedValues) {
+    return false;
   }
 
   /**

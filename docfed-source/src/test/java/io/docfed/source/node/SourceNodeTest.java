@@ -18,6 +18,7 @@ import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.UniqueValue;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;
@@ -100,6 +101,20 @@ class SourceNodeTest {
     cluster.amend(1);
     cluster.nodes[1].close();
     assertUnreachable(() -> cluster.amend(1), "is unreachable");
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void writeOfAUniqueValueNeedsBothOfTwoReplicas() throws Exception {
+    startCluster(2);
+    for (int i = 0; i < 2; i++) {
+      cluster.getStore(i).uniqueValues = List.of(new UniqueValue("index", 1, "row"));
+    }
+    cluster.amend(1);
+    importDocuments("second", 100, 1);
+    cluster.nodes[0].close();
+    assertUnreachable(() -> cluster.amend(1), "is unreachable");
+    assertUnreachable(() -> importDocuments("third", 101, 1), "needs 2 replicas");
     cluster.assertServesExpectedData();
   }
 

@@ -24,6 +24,7 @@ import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
+import io.docfed.source.store.UniqueValue;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,9 @@ public final class MemoryStore implements Store {
   public volatile Consumer<ReadOptions> readHook = _ -> {};
 
   public volatile Runnable writeHook = () -> {};
+
+  /** The values that every change and import needs. */
+  public volatile List<UniqueValue> uniqueValues = List.of();
 
   private final NavigableMap<DocumentId, Stored> documents = new ConcurrentSkipListMap<>();
   private final NavigableMap<String, byte[]> journal = new ConcurrentSkipListMap<>();
@@ -93,6 +97,16 @@ public final class MemoryStore implements Store {
       }
     }
     return selected;
+  }
+
+  @Override
+  public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
+    return uniqueValues;
+  }
+
+  @Override
+  public boolean checkImport(String importId, List<UniqueValue> reservedValues) {
+    return !uniqueValues.isEmpty();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.docfed.store.http;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
@@ -11,6 +12,8 @@ import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.source.scan.ScannedRow;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Where a service offers one fragment, and how its responses hold the rows. */
@@ -38,6 +41,9 @@ final class Endpoint {
   private final boolean hasIdInPath;
   private final boolean notFoundIsEmpty;
   private final int estimatedRowCount;
+
+  /** For each field that was read so far, whether any record had its property. */
+  private final Map<FieldMapping, Boolean> presenceByField = new ConcurrentHashMap<>();
 
   Endpoint(Source source, FragmentMapping mapping, StoreOptions options) {
     this.mapping = mapping;
@@ -129,12 +135,37 @@ final class Endpoint {
     return new ScannedRow(id, new Row(values));
   }
 
-  private static @Nullable Object readValue(JsonNode object, FieldMapping field) {
+  /**
+   * Returns the fields whose property was absent from all records so far, if there was a record.
+   */
+  List<FieldMapping> listAbsentFields() {
+    return mapping.fields().stream()
+        .filter(field -> !presenceByField.getOrDefault(field, true))
+        .toList();
+  }
+
+  private @Nullable Object readValue(JsonNode object, FieldMapping field) {
     JsonNode value =
-        object.has(field.name()) ? object.get(field.name()) : object.at(toPointer(field.name()));
+        object.has(field.name())
+            ? object.get(field.name())
+            : findValue(object, toPointer(field.name()));
     if (value.isContainerNode()) {
       throw field.createValueError(value, "is not a single value");
     }
+    if (value.isMissingNode() && field.needsPresenceCheck()) {
+      throw field.createAbsenceError("a record lacks the property " + field.name());
+    }
+    if (!presenceByField.getOrDefault(field, false)) {
+      presenceByField.merge(field, !value.isMissingNode(), Boolean::logicalOr);
+    }
     return value.isMissingNode() || value.isNull() ? null : value.asText();
+  }
+
+  /** Like {@link JsonNode#at}, but a value below a null is null. */
+  private static JsonNode findValue(JsonNode object, JsonPointer pointer) {
+    JsonNode value = object.at(pointer);
+    return value.isMissingNode() && findValue(object, pointer.head()).isNull()
+        ? NullNode.getInstance()
+        : value;
   }
 }

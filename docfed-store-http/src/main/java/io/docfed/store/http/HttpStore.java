@@ -5,12 +5,15 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScanningStore;
 import io.docfed.source.store.ReadOptions;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A read-only store over one HTTP service, with an endpoint for each fragment. */
@@ -18,6 +21,7 @@ final class HttpStore extends ScanningStore {
   private static final List<String> OPTION_KEYS =
       List.of(
           "url",
+          "allow_plaintext",
           "token_file",
           "token_env",
           "token_header",
@@ -60,6 +64,24 @@ final class HttpStore extends ScanningStore {
   @Override
   protected RowScanner openScanner(ReadOptions options) {
     return new HttpScanner(client, endpoints, maxRowCount, options.deadline());
+  }
+
+  /** Returns the warnings about the options, and about the records that were read so far. */
+  List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    for (Endpoint endpoint : endpoints) {
+      for (Field field : endpoint.planner().listUnvalidatedFields()) {
+        warnings.add(
+            "endpoints.%s.filters.%s lacks validated: true, so its parameters are not sent"
+                .formatted(endpoint.mapping().fragment(), field));
+      }
+      for (FieldMapping field : endpoint.listAbsentFields()) {
+        warnings.add(
+            "no checked record has the property %s of field %s; check its name in the mapping"
+                .formatted(field.name(), field.qualifiedName()));
+      }
+    }
+    return warnings;
   }
 
   @Override

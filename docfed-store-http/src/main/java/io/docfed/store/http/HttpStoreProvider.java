@@ -13,6 +13,7 @@ import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Opens stores of the type {@code http}. Opening one sends no request. */
@@ -39,16 +40,19 @@ public final class HttpStoreProvider implements StoreProvider {
         scans
             ? null
             : IdList.of(schema.identityType().isText() ? DocumentId.of("1") : DocumentId.of(1));
-    try (Store store = new HttpStore(schema, shard)) {
+    List<String> warnings = new ArrayList<>();
+    try (HttpStore store = new HttpStore(schema, shard)) {
       for (FragmentView view : source.views()) {
         var _ =
             store.count(
                 Selection.of(Atom.of(view.fragment())).withIds(ids),
                 ReadOptions.latest(Deadline.unlimited()));
       }
+      warnings.addAll(store.listWarnings());
     }
-    return scansValues && !scans
-        ? List.of("its values were not scanned, because its service requires a binding")
-        : List.of();
+    if (scansValues && !scans) {
+      warnings.add("its values were not scanned, because its service requires a binding");
+    }
+    return warnings;
   }
 }

@@ -57,13 +57,19 @@ record Paging(
     options.checkKeys(
         switch (type) {
           case NONE -> List.of("type", "total", "page_size");
-          case OFFSET, PAGE -> List.of("type", "parameter", "first", "total");
+          case OFFSET -> List.of("type", "parameter", "first", "total");
+          case PAGE -> List.of("type", "parameter", "first", "total", "monotonic");
           case CURSOR -> List.of("type", "parameter", "next", "total", "page_size");
           case LINK -> List.of("type", "next", "total", "page_size");
         });
     if (type == Type.PAGE && options.findString("first").isEmpty()) {
       throw options.createError(
           "first", "is required: 0 or 1. A wrong default would skip the service's first page");
+    }
+    if (type == Type.PAGE && !options.getBoolean("monotonic", false)) {
+      throw options.createError(
+          "monotonic",
+          "must be true. It asserts that the service adds records only at the end of its order, or never removes one; otherwise page numbers can skip a row undetected");
     }
     Optional<String> next =
         type == Type.CURSOR ? Optional.of(options.getString("next")) : options.findString("next");

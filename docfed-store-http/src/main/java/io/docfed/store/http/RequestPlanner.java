@@ -1,6 +1,7 @@
 package io.docfed.store.http;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
@@ -17,6 +18,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,8 @@ final class RequestPlanner {
    */
   private static final int MAX_OPTIONAL_REQUESTS = 16;
 
+  private static final String VALIDATED = "validated";
+
   /** A request, and the id in its path if it has one. */
   record PlannedRequest(Request request, @Nullable DocumentId pathId) {}
 
@@ -45,6 +49,8 @@ final class RequestPlanner {
 
   /** The query parameter of each of equals, prefix, min and max that the field has. */
   private final Map<Field, Map<String, String>> parametersByField = new HashMap<>();
+
+  private final List<Field> unvalidatedFields = new ArrayList<>();
 
   RequestPlanner(Source source, FragmentMapping mapping, StoreOptions options) {
     this.source = source;
@@ -61,9 +67,7 @@ final class RequestPlanner {
             .getMap("filters")
             .checkKeys(Lists.transform(mapping.fields(), field -> field.field().name()));
     for (String name : filters.listKeys()) {
-      parametersByField.put(
-          mapping.fragment().getField(name),
-          filters.getMap(name).checkKeys(List.of("equals", "prefix", "min", "max")).toStringMap());
+      readFilter(mapping.fragment().getField(name), filters.getMap(name));
     }
     if (!base.path()
         .replace(Endpoint.ID_PLACEHOLDER, "")
@@ -73,6 +77,30 @@ final class RequestPlanner {
           "expected a percent-encoded path that starts with /; put fixed parameters under query");
     }
     checkBindings(options);
+  }
+
+  /**
+   * A service's filter drops a row with an invalid value, which must fail the subquery. So the
+   * parameters are sent only if the operator asserts that the field has no such value.
+   */
+  private void readFilter(Field field, StoreOptions entry) {
+    entry.checkKeys(List.of("equals", "prefix", "min", "max", VALIDATED));
+    if (entry.getBoolean(VALIDATED, false)) {
+      parametersByField.put(
+          field, Maps.filterKeys(entry.toStringMap(), key -> !key.equals(VALIDATED)));
+    } else if (source.capabilities().bindingFields().contains(field)) {
+      throw entry.createError(
+          VALIDATED,
+          "must be true for a required_binding. It asserts that the service holds only values that fit %s, since its filter would hide the others"
+              .formatted(field));
+    } else {
+      unvalidatedFields.add(field);
+    }
+  }
+
+  /** Returns the fields whose parameters are configured, but never sent. */
+  List<Field> listUnvalidatedFields() {
+    return List.copyOf(unvalidatedFields);
   }
 
   List<PlannedRequest> planRequests(RowScan scan) {

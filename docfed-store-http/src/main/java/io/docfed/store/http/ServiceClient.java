@@ -9,6 +9,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.json.JsonInput;
+import io.docfed.rpc.Hosts;
 import io.docfed.source.mapping.StoreOptions;
 import java.io.IOException;
 import java.net.URI;
@@ -257,6 +258,12 @@ final class ServiceClient implements AutoCloseable {
           && url.getRawUserInfo() == null
           && url.getRawQuery() == null
           && url.getRawFragment() == null) {
+        if (url.getScheme().equals("http")
+            && !Hosts.isLoopback(url.getHost())
+            && !options.getBoolean("allow_plaintext", false)) {
+          throw options.createError(
+              "url", "needs https off loopback, or allow_plaintext: true on a trusted network");
+        }
         return url;
       }
     } catch (URISyntaxException e) {

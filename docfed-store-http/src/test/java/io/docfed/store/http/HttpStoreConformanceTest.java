@@ -41,7 +41,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
       List.of(
           Map.of("type", "offset", "parameter", "from"),
           Map.of("type", "cursor", "parameter", "from", "next", "meta.next"),
-          Map.of("type", "page", "parameter", "page", "first", "1"));
+          Map.of("type", "page", "parameter", "page", "first", "1", "monotonic", "true"));
 
   private record Entry(DocumentId id, Row row, ObjectNode json) {}
 
@@ -60,9 +60,14 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
               field ->
                   filters.put(
                       field.name(),
-                      Stream.of("equals", "prefix", "min", "max")
+                      Stream.of("equals", "prefix", "min", "max", "validated")
                           .collect(
-                              Collectors.toMap(kind -> kind, kind -> field.name() + "_" + kind))));
+                              Collectors.toMap(
+                                  kind -> kind,
+                                  kind ->
+                                      kind.equals("validated")
+                                          ? "true"
+                                          : field.name() + "_" + kind))));
       endpoints.put(
           fragment.name(),
           Map.of(

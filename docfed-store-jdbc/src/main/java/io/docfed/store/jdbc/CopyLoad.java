@@ -110,11 +110,7 @@ final class CopyLoad implements BulkLoad {
   @Override
   public void finish() {
     runTransaction(this::copyBuffers);
-    runTransaction(
-        connection -> {
-          loads.finish(connection, name, importId);
-          loads.checkAttachable(connection, importId, tables);
-        });
+    runTransaction(connection -> loads.finish(connection, name, importId));
     isFinished = true;
   }
 

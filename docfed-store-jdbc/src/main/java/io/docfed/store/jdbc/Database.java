@@ -8,6 +8,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -136,6 +137,26 @@ final class Database implements AutoCloseable {
     } catch (SQLException e) {
       throw translateError(settings, e);
     }
+  }
+
+  /**
+   * Runs the work within the connection's transaction, and undoes it. Returns its error, or null if
+   * it succeeded. An error that a retry may not repeat is thrown.
+   */
+  static @Nullable SQLException runAndUndo(
+      PostgresSettings settings, Connection connection, Work<?> work) throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    SQLException error = null;
+    try {
+      var _ = work.run(connection);
+    } catch (SQLException e) {
+      if (translateError(settings, e).code() == ErrorCode.SOURCE_UNREACHABLE) {
+        throw e;
+      }
+      error = e;
+    }
+    connection.rollback(savepoint);
+    return error;
   }
 
   /** Classifies by SQLSTATE, as listed in appendix A of PostgreSQL's manual. */

@@ -3,6 +3,7 @@ package io.docfed.store.jdbc;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
@@ -209,14 +210,21 @@ final class ManagedStore extends PostgresStore {
   public void checkConnection() {
     writer.checkOpen();
     if (System.nanoTime() - checkNanos > CHECK_INTERVAL_NANOS) {
-      commit(List.of(Sql.of("SELECT {}", sameTablesCondition)));
+      detectRestore(
+          () ->
+              writer.commit(
+                  connection -> {
+                    Sql.of("SELECT {}", sameTablesCondition).execute(connection);
+                    SideTables.checkGuards(connection, settings);
+                    return true;
+                  }));
+      checkNanos = System.nanoTime();
     }
   }
 
   /** Sends the statements together. Each list includes {@link #sameTablesCondition}. */
   private void commit(List<Sql> statements) {
     detectRestore(() -> writer.commit(connection -> executeAll(connection, statements)));
-    checkNanos = System.nanoTime();
   }
 
   @CanIgnoreReturnValue
@@ -238,21 +246,35 @@ final class ManagedStore extends PostgresStore {
       // A read that might see the import must find this position when it ends.
       importPosition = write.position();
     }
-    List<Sql> statements = listBookkeeping(write);
-    if (importId == null && write.changes().size() <= 1) {
-      write.changes().forEach(change -> statements.addAll(listStatements(change)));
-      commit(statements);
-    } else {
-      detectRestore(() -> writer.commit(connection -> writeInSteps(connection, write, statements)));
-    }
+    detectRestore(() -> commitWrite(write));
     sumCaches.forEach(cache -> cache.invalidate(write));
     zoneMaps.values().removeIf(zoneMap -> !zoneMap.tryAddWrite(write));
     position = write.position();
   }
 
-  private boolean writeInSteps(Connection connection, StoreWrite write, List<Sql> bookkeeping)
-      throws SQLException {
-    executeAll(connection, bookkeeping);
+  private boolean commitWrite(StoreWrite write) {
+    Database.Work<Boolean> work = connection -> applyWrite(connection, write);
+    try {
+      return writer.commit(work);
+    } catch (DocfedException e) {
+      if (e.code() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
+        throw e;
+      }
+      return writer.commit(
+          connection -> {
+            new ConstraintOverride(settings, connection, work).applyWrite(getTables());
+            return true;
+          });
+    }
+  }
+
+  private boolean applyWrite(Connection connection, StoreWrite write) throws SQLException {
+    List<Sql> statements = listBookkeeping(write);
+    if (write.attachedImportId() == null && write.changes().size() <= 1) {
+      write.changes().forEach(change -> statements.addAll(listStatements(change)));
+      return executeAll(connection, statements);
+    }
+    executeAll(connection, statements);
     if (write.attachedImportId() != null) {
       loads.attach(connection, write.attachedImportId(), write.position(), getTables());
     }
@@ -322,17 +344,42 @@ final class ManagedStore extends PostgresStore {
     List<UniqueValue> values = new ArrayList<>();
     writer.rollBack(
         connection -> {
+          ConstrainedValues constrained = new ConstrainedValues(connection, loads, getTables());
           for (DocumentChange change : changes) {
             List<Sql> statements = new ArrayList<>(listStatements(change));
             statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
+            values.addAll(constrained.listRemoved(change));
             executeAll(connection, statements);
-            for (MappedTable table : getTables()) {
-              values.addAll(new UniqueIndexes(loads, table).listValues(connection, change));
-            }
+            values.addAll(constrained.listEntered(change));
+          }
+          if (!values.isEmpty()) {
+            constrained.checkStagedLoads(
+                loads.listAll(connection), values, "an import in progress");
           }
           return true;
         });
     return values;
+  }
+
+  @Override
+  public boolean checkImport(String importId, List<UniqueValue> reservedValues) {
+    return database.call(
+        Deadline.unlimited(),
+        connection -> {
+          connection.setAutoCommit(false);
+          try {
+            new ConstrainedValues(connection, loads, getTables())
+                .checkStagedLoads(
+                    loads.listFinished(connection, importId),
+                    reservedValues,
+                    "a prepared amendment");
+            return loads.checkAttachable(connection, importId, getTables());
+          } catch (SQLException e) {
+            throw Database.translateWriteError(settings, e);
+          } finally {
+            connection.rollback();
+          }
+        });
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.Optional;
  *
  * @param sideSchema the quoted name of the schema that holds the side tables of managed mode
  * @param timeZone the zone of the values in columns of type timestamp without time zone
+ * @param overridesConstraints whether a refused commit gets a {@link ConstraintOverride}
  */
 record PostgresSettings(
     Schema schema,
@@ -32,6 +33,7 @@ record PostgresSettings(
     String sideSchema,
     ZoneId timeZone,
     boolean createsTables,
+    boolean overridesConstraints,
     List<FragmentMapping> mappings) {
   private static final String SHARD_PLACEHOLDER = "{shard}";
   private static final String SOURCE_PLACEHOLDER = "{source}";
@@ -50,6 +52,7 @@ record PostgresSettings(
             "side_schema",
             "time_zone",
             "create_tables",
+            "override_constraints",
             "mapping"));
     String url = options.getString("url");
     if (source.shardCount() > 1 && !url.contains(SHARD_PLACEHOLDER)) {
@@ -75,6 +78,7 @@ record PostgresSettings(
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
         readTimeZone(options),
         createsTables,
+        options.getBoolean("override_constraints", true),
         FragmentMapping.readAll(schema, source));
   }
 

@@ -166,8 +166,7 @@ final class SideTables {
   }
 
   /** pg_restore creates a table's triggers after its rows, so this also waits for a restore. */
-  private static void checkGuards(Connection connection, PostgresSettings settings)
-      throws SQLException {
+  static void checkGuards(Connection connection, PostgresSettings settings) throws SQLException {
     List<String> names =
         Sql.of(
                 "SELECT name FROM {}, unnest(guarded_tables) name WHERE NOT {}",
@@ -192,7 +191,7 @@ final class SideTables {
   /**
    * Returns the relation {@code t(id)} of a table, its partitions and the tables that inherit it.
    */
-  private static Sql selectDescendants(MappedTable table) {
+  static Sql selectDescendants(MappedTable table) {
     return Sql.of(
         "(WITH RECURSIVE d(id) AS (SELECT {} UNION SELECT inhrelid::regclass FROM pg_inherits, d WHERE inhparent = id) TABLE d) t",
         Sql.bind(table.getSqlName(), "regclass"));

@@ -9,8 +9,8 @@ import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loads of imports that are not attached yet. A load has one table for each fragment, with the
@@ -122,30 +122,72 @@ final class StagedLoads {
 
   /**
    * Inserts the finished loads and undoes that, if a table has rules that a load's own tables
-   * cannot check: another unique index, a foreign key, a trigger or partition bounds.
+   * cannot check: a {@link CrossRowConstraint}, a foreign key, a trigger or partition bounds.
+   *
+   * @return whether a table has a {@link CrossRowConstraint}. The loads are then also tried after
+   *     each other staged import, which may commit first
    */
-  void checkAttachable(Connection connection, String importId, List<MappedTable> tables)
+  boolean checkAttachable(Connection connection, String importId, List<MappedTable> tables)
       throws SQLException {
-    Sql tableIds = Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass");
-    if (tables.stream().allMatch(table -> table.listOtherUniqueIndexes().isEmpty())
-        && !Sql.of(
-                "SELECT FROM pg_class c WHERE oid = ANY({}) AND (relkind = 'p' OR relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}')))",
-                tableIds,
-                SideTables.GUARD_TRIGGER,
-                SideTables.ROW_TRIGGER)
-            .queryExists(connection)) {
-      return;
+    boolean hasConstraints = new ConstrainedValues(connection, this, tables).hasConstraints();
+    if (hasConstraints) {
+      // Two checks that insert each other's rows would deadlock.
+      Sql.of("SELECT pg_advisory_xact_lock({}, 1)", loadTable.hashCode()).execute(connection);
+      for (String otherId :
+          Sql.of(
+                  "SELECT DISTINCT import_id FROM {} WHERE is_finished AND import_id <> {}",
+                  loadTable,
+                  Sql.bind(importId, "text"))
+              .queryStrings(connection)) {
+        // An import that fails alone, or has been attached meanwhile, cannot conflict here.
+        if (tryInsert(connection, List.of(otherId), tables) == null) {
+          checkInsertable(connection, List.of(otherId, importId), tables);
+        }
+      }
     }
-    Savepoint savepoint = connection.setSavepoint();
-    List<String> loadNames = listFinished(connection, importId);
-    for (String name : loadNames) {
-      dropLiveIds(connection, name, tables);
+    if (hasConstraints || hasRulesOrPartitions(connection, tables)) {
+      checkInsertable(connection, List.of(importId), tables);
     }
-    for (MappedTable table : tables) {
-      copyRows(connection, loadNames, table);
+    return hasConstraints;
+  }
+
+  private static boolean hasRulesOrPartitions(Connection connection, List<MappedTable> tables)
+      throws SQLException {
+    return Sql.of(
+            "SELECT FROM pg_class c WHERE oid = ANY({}) AND (relkind = 'p' OR relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}')))",
+            Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"),
+            SideTables.GUARD_TRIGGER,
+            SideTables.ROW_TRIGGER)
+        .queryExists(connection);
+  }
+
+  private void checkInsertable(
+      Connection connection, List<String> importIds, List<MappedTable> tables) throws SQLException {
+    SQLException error = tryInsert(connection, importIds, tables);
+    if (error != null) {
+      throw error;
     }
-    Sql.of("SET CONSTRAINTS ALL IMMEDIATE").execute(connection);
-    connection.rollback(savepoint);
+  }
+
+  /** Inserts the imports in order and undoes that. Returns the error, or null if there is none. */
+  private @Nullable SQLException tryInsert(
+      Connection connection, List<String> importIds, List<MappedTable> tables) throws SQLException {
+    return Database.runAndUndo(
+        settings,
+        connection,
+        _ -> {
+          for (String importId : importIds) {
+            List<String> loadNames = listFinished(connection, importId);
+            for (String name : loadNames) {
+              dropLiveIds(connection, name, tables);
+            }
+            for (MappedTable table : tables) {
+              copyRows(connection, loadNames, table);
+            }
+          }
+          Sql.of("SET CONSTRAINTS ALL IMMEDIATE").execute(connection);
+          return true;
+        });
   }
 
   private void insertRows(Connection connection, List<String> loadNames, MappedTable table)
@@ -218,7 +260,7 @@ final class StagedLoads {
     return Sql.of("SELECT name FROM {}", loadTable).queryStrings(connection);
   }
 
-  private List<String> listFinished(Connection connection, String importId) throws SQLException {
+  List<String> listFinished(Connection connection, String importId) throws SQLException {
     return Sql.of(
             "SELECT name FROM {} WHERE import_id = {} AND is_finished ORDER BY name",
             loadTable,

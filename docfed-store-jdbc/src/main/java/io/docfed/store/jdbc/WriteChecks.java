@@ -28,7 +28,7 @@ final class WriteChecks {
   static Sql selectRuleErrors(MappedTable table) {
     return Sql.of(
         "SELECT format('table %s has the rule %s, which only a read-only source allows', ev_class::regclass, rulename)"
-            + " AS message FROM pg_rewrite WHERE ev_class = {}",
+            + " AS message FROM pg_rewrite WHERE ev_class = {} AND ev_enabled <> 'D'",
         Sql.bind(table.getSqlName(), "regclass"));
   }
 

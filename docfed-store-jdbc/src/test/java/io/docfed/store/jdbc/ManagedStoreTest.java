@@ -1,9 +1,6 @@
 package io.docfed.store.jdbc;
 
-import static com.google.common.collect.Iterables.getOnlyElement;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
 import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,43 +12,14 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
-import io.docfed.source.store.UniqueValue;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ManagedStoreTest {
-  @RegisterExtension static final TestServer SERVER = new TestServer();
-
-  private final Path directory;
-  private final TestSource source =
-      new TestSource(
-          SERVER,
-          """
-          CREATE TABLE orders (id integer PRIMARY KEY, region char(2), total numeric(6, 1) CHECK (total >= 0), memo text DEFAULT 'new');
-          CREATE TABLE lines (id integer REFERENCES orders, n integer, PRIMARY KEY (id, n));
-          INSERT INTO orders VALUES (1, 'N', 1.5, 'kept');
-          INSERT INTO lines VALUES (1, 1)""",
-          "identity: {id: BIGINT}, fields: {region: VARCHAR, total: 'DECIMAL(15,2)'}, collections: {lines: {n: INTEGER}}",
-          "SELECT id, region, total, lines FROM orders WHERE region LIKE 'N%'");
-
-  ManagedStoreTest(@TempDir Path directory) {
-    this.directory = directory;
-  }
-
-  private static DocumentChange createOrder(long id, String region, long total) {
-    return new DocumentChange(
-        DocumentId.of(id),
-        List.of(
-            new RowChange(1, null, Row.of(1L)), new RowChange(0, null, Row.of(5L, region, total))));
-  }
-
+/** Adoption, the guard, the checks of a write, and restores. */
+class ManagedStoreTest extends ManagedFixture {
   @Test
   void adoptsRowsAndKeepsUnmappedColumns() {
     try (Store store = source.openManaged("", directory)) {
@@ -97,26 +65,6 @@ class ManagedStoreTest {
         .hasMessageContaining("managed by docfed");
   }
 
-  @Test
-  void refusesImportThatViolatesUniqueIndex() {
-    source.execute("CREATE UNIQUE INDEX one_per_region ON orders (region)");
-    Function<String, List<Document>> createImport =
-        region ->
-            List.of(
-                new Document(
-                    DocumentId.of(2), List.of(List.of(Row.of(null, region, 0L)), List.of())));
-    try (Store store = source.openManaged("", directory)) {
-      assertFails(
-          () -> stage(store, "first", createImport.apply("N")),
-          ErrorCode.INVALID_REQUEST,
-          "one_per_region");
-      stage(store, "second", createImport.apply("NW"));
-      assertThat(source.findIds(store)).containsExactly("1");
-      store.write(createAttach(2, "second"));
-      assertThat(source.readValues(store, "region")).containsExactly("N", "NW");
-    }
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -139,19 +87,17 @@ class ManagedStoreTest {
           ErrorCode.INVALID_REQUEST,
           "source shop",
           expected);
-      assertFails(
-          () -> store.write(createWrite(5, change)),
-          ErrorCode.SOURCE_ERROR,
-          "source shop",
-          expected);
+
       Document document =
           new Document(
               DocumentId.of(2), List.of(List.of(Row.of(null, "N", 10L)), List.of(Row.of(1L))));
       assertFails(
-          () -> stage(store, "import", List.of(document)), ErrorCode.INVALID_REQUEST, expected);
+          () -> stageAndCheck(store, "import", List.of(document)),
+          ErrorCode.INVALID_REQUEST,
+          expected);
       assertThat(source.readValues(store, "total")).containsExactly("1.50");
 
-      source.execute("DROP FUNCTION run_owner_trigger CASCADE");
+      // A change that has committed is stored exactly, without the trigger.
       store.write(createWrite(5, change));
       assertThat(source.readValues(store, "total")).containsExactly("1.50", "0.10");
     }
@@ -196,56 +142,6 @@ class ManagedStoreTest {
         () -> source.openManaged("", directory), ErrorCode.SOURCE_ERROR, "rule reset_total");
   }
 
-  private void createTrigger(String event, String body) {
-    source.execute(
-        "CREATE FUNCTION run_owner_trigger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$; CREATE TRIGGER owner_trigger %s FOR EACH ROW EXECUTE FUNCTION run_owner_trigger()"
-            .formatted(body, event));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          CREATE UNIQUE INDEX ON orders (region)                    | NE | false
-          CREATE UNIQUE INDEX ON orders (total, upper(region))      | Ne | false
-          CREATE UNIQUE INDEX ON orders (region) WHERE total > 0    | NE | false
-          CREATE UNIQUE INDEX ON orders (region COLLATE caseless)   | Ne | false
-          ALTER TABLE orders ADD EXCLUDE (region WITH =)            | NE | true
-          """)
-  void listsEqualUniqueValuesForChangesThatWouldCollide(
-      String definition, String collidingRegion, boolean isExclusion) {
-    source.execute(
-        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level1', deterministic = false); "
-            + definition);
-    try (Store store = source.openManaged("", directory)) {
-      UniqueValue first = getOnlyElement(store.checkChanges(List.of(createOrder(2, "NE", 10))));
-      UniqueValue colliding =
-          getOnlyElement(store.checkChanges(List.of(createOrder(3, collidingRegion, 10))));
-      UniqueValue other = getOnlyElement(store.checkChanges(List.of(createOrder(3, "NW", 10))));
-      assertThat(colliding.hash()).isEqualTo(first.hash());
-      assertThat(colliding.row()).isNotEqualTo(first.row());
-      assertThat(other.hash() == first.hash()).isEqualTo(isExclusion);
-      RowChange newVersion = new RowChange(0, Row.of(1L, "N", 150L), Row.of(2L, "N", 150L));
-      assertThat(
-              store.checkChanges(
-                  List.of(new DocumentChange(DocumentId.of(1), List.of(newVersion)))))
-          .isEmpty();
-
-      stage(
-          store,
-          "import",
-          List.of(
-              new Document(
-                  DocumentId.of(4), List.of(List.of(Row.of(null, "NE", 10L)), List.of()))));
-      assertFails(
-          () -> store.checkChanges(List.of(createOrder(3, collidingRegion, 10))),
-          ErrorCode.INVALID_REQUEST,
-          "an import in progress");
-    }
-  }
-
   @Test
   void guardsPartitionThatIsCreatedLater() {
     source.execute(
@@ -279,6 +175,17 @@ class ManagedStoreTest {
   }
 
   @Test
+  void noticesDisabledGuardWhileOpen() throws InterruptedException {
+    try (Store store = source.openManaged("", directory)) {
+      source.execute("ALTER TABLE lines DISABLE TRIGGER USER");
+      // checkConnection sends nothing for 400 ms after its last check.
+      Thread.sleep(500);
+      assertFails(
+          store::checkConnection, ErrorCode.SOURCE_UNREACHABLE, "lacks the enabled trigger");
+    }
+  }
+
+  @Test
   void refusesWhatTheTablesWouldChangeOrReject() {
     try (Store store = source.openManaged("", directory)) {
       Map.of(
@@ -296,7 +203,7 @@ class ManagedStoreTest {
       Document negative =
           new Document(DocumentId.of(2), List.of(List.of(Row.of(null, "N", -10L)), List.of()));
       assertFails(
-          () -> stage(store, "import", List.of(negative)),
+          () -> stageAndCheck(store, "import", List.of(negative)),
           ErrorCode.INVALID_REQUEST,
           "orders_total_check");
 

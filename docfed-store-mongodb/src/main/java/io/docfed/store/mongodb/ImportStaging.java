@@ -54,14 +54,7 @@ final class ImportStaging {
 
   /** Copies the finished loads: first the versions, which hide each document, and then the rows. */
   void copyIntoPlace(String importId, long position) {
-    Bson isFinished =
-        Aggregates.match(
-            Filters.in(
-                LOAD,
-                database
-                    .getCollection(side.getLoadsName())
-                    .distinct(SideCollections.ID, Filters.eq(IMPORT_ID, importId), BsonValue.class)
-                    .into(new ArrayList<>())));
+    Bson isFinished = Aggregates.match(matchFinishedLoads(importId));
     Bson version =
         new org.bson.Document("$ifNull", List.of("$" + SideCollections.VERSION, position));
     Bson toVersions =
@@ -87,6 +80,22 @@ final class ImportStaging {
           fragment.listSortPaths(),
           MergeOptions.WhenMatched.KEEP_EXISTING);
     }
+  }
+
+  /** Returns the most rows that {@link #copyIntoPlace} adds to the fragment's collection. */
+  long countRows(String importId, MappedFragment fragment) {
+    return database
+        .getCollectionWithoutTimeout(side.getStagedRowsName(importId, fragment.getFragment()))
+        .countDocuments(matchFinishedLoads(importId));
+  }
+
+  private Bson matchFinishedLoads(String importId) {
+    return Filters.in(
+        LOAD,
+        database
+            .getCollection(side.getLoadsName())
+            .distinct(SideCollections.ID, Filters.eq(IMPORT_ID, importId), BsonValue.class)
+            .into(new ArrayList<>()));
   }
 
   /** Makes the staged documents unattachable, as part of the attaching transaction. */

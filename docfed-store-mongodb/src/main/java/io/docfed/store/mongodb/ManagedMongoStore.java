@@ -6,6 +6,7 @@ import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.bulk.BulkWriteResult;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.DeleteManyModel;
@@ -18,6 +19,7 @@ import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.WriteModel;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -40,7 +42,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,10 +63,7 @@ final class ManagedMongoStore extends MongoStore {
 
   private final SideCollections side;
   private final ImportStaging staging;
-  private final RowCounts rowCounts;
-
-  /** Held during a write, whose rows MongoDB's estimates count before it commits. */
-  private final StampedLock writeLock = new StampedLock();
+  private final WriteMonitor monitor;
 
   private volatile long position;
   private volatile long writeCount;
@@ -73,16 +71,31 @@ final class ManagedMongoStore extends MongoStore {
   /** Is set before the first imported row is written. */
   private volatile long lastImportPosition;
 
+  private long checkpointedImportPosition;
+
   ManagedMongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
     super(shard, database, fragments);
     side = new SideCollections(shard.source());
     staging = new ImportStaging(database, fragments, side);
     BsonDocument state = ManagedSetup.prepare(database, fragments, side);
-    rowCounts = new RowCounts(database, fragments);
-    rowCounts.check(state);
+    RowCounts.checkCounts(database, fragments, state);
     position = SideCollections.readNumber(state, SideCollections.POSITION);
     writeCount = SideCollections.readNumber(state, SideCollections.WRITE_COUNT);
     lastImportPosition = SideCollections.readNumber(state, SideCollections.IMPORT_POSITION);
+    monitor = new WriteMonitor(database, fragments, side, state);
+    try {
+      // Again, for a delete that preceded a new checkpoint.
+      RowCounts.checkCounts(database, fragments, state);
+    } catch (RuntimeException e) {
+      monitor.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+    super.close();
   }
 
   @Override
@@ -96,13 +109,20 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
-  public synchronized void checkConnection() {
+  public void checkConnection() {
     database.run(
-        () -> {
-          BsonDocument state = database.getCollection(side.getStateName()).find().first();
-          checkState(state, writeCount);
-          rowCounts.check(Objects.requireNonNull(state));
-        });
+        () ->
+            verifyDatabase(
+                database.getCollection(side.getStateName()), writeCount, Deadline.unlimited()));
+  }
+
+  /** Throws if the database is an older copy, or another client has written to it. */
+  private void verifyDatabase(
+      MongoCollection<BsonDocument> states, long expectedWriteCount, Deadline deadline) {
+    try (ClientSession session = database.client().startSession()) {
+      checkState(states.find(session).first(), expectedWriteCount);
+      monitor.verifyWrites(session, deadline);
+    }
   }
 
   @Override
@@ -128,19 +148,11 @@ final class ManagedMongoStore extends MongoStore {
 
   @Override
   public synchronized void write(StoreWrite write) {
-    long stamp = writeLock.writeLock();
-    try {
-      applyWrite(write);
-    } finally {
-      writeLock.unlockWrite(stamp);
-    }
-  }
-
-  private void applyWrite(StoreWrite write) {
     Map<String, List<WriteModel<BsonDocument>>> modelsByCollection = createModels(write);
     String importId = write.attachedImportId();
     database.run(
         () -> {
+          checkpointLastImport();
           if (importId != null) {
             lastImportPosition = write.position();
             commit(Updates.set(SideCollections.IMPORT_POSITION, write.position()), _ -> {});
@@ -154,7 +166,7 @@ final class ManagedMongoStore extends MongoStore {
                     stateUpdates.add(
                         Updates.set(
                             RowCounts.getProperty(fragment),
-                            RowCounts.countExactly(database, fragment))));
+                            countRowsAfterImport(importId, fragment))));
           }
           commit(
               Updates.combine(stateUpdates),
@@ -164,11 +176,40 @@ final class ManagedMongoStore extends MongoStore {
                   staging.deleteLoads(session, importId);
                 }
               });
+          if (importId != null) {
+            RowCounts.checkCounts(database, fragments, readState());
+          }
           position = write.position();
           if (importId != null) {
             staging.discard(importId);
           }
         });
+  }
+
+  /** Leaves out the rows beyond the import's own, so that {@link RowCounts} reports them. */
+  private long countRowsAfterImport(String importId, MappedFragment fragment) {
+    return Math.min(
+        RowCounts.countExactly(database, fragment),
+        SideCollections.readNumber(readState(), RowCounts.getProperty(fragment))
+            + staging.countRows(importId, fragment));
+  }
+
+  private BsonDocument readState() {
+    BsonDocument state = database.getCollection(side.getStateName()).find().first();
+    checkState(state, writeCount);
+    return Objects.requireNonNull(state);
+  }
+
+  /**
+   * The monitor recognizes an import's rows by their version records, which a later commit may
+   * delete or replace. So its stored checkpoint must pass the import first.
+   */
+  private void checkpointLastImport() {
+    if (checkpointedImportPosition != lastImportPosition && lastImportPosition <= position) {
+      checkConnection();
+      monitor.saveCheckpoint();
+      checkpointedImportPosition = lastImportPosition;
+    }
   }
 
   @Override
@@ -353,9 +394,11 @@ final class ManagedMongoStore extends MongoStore {
   private final class VersionScanner extends MongoScanner {
     private final long expectedWriteCount = writeCount;
     private final long maxImportPosition;
+    private final Deadline deadline;
 
     VersionScanner(ReadOptions options) {
       super(ManagedMongoStore.this.database, ManagedMongoStore.this.fragments, options.deadline());
+      deadline = options.deadline();
       maxImportPosition = Math.min(options.maxImportPosition(), position);
     }
 
@@ -375,23 +418,11 @@ final class ManagedMongoStore extends MongoStore {
 
     /**
      * Every stored value was checked on first use or written by the engine, so only the database's
-     * age and deletes by other clients are in doubt.
+     * age and writes by other clients are in doubt.
      */
     @Override
     public void verifyResult() {
-      long stamp = writeLock.tryOptimisticRead();
-      BsonDocument state = find(side.getStateName(), Filters.empty()).first();
-      checkState(state, expectedWriteCount);
-      for (MappedFragment fragment : scannedFragments) {
-        if (writeLock.validate(stamp)
-            && rowCounts.differsFromEstimate(
-                fragment,
-                Objects.requireNonNull(state),
-                getCollection(fragment.collectionName()).estimatedDocumentCount())
-            && writeLock.validate(stamp)) {
-          checkConnection();
-        }
-      }
+      verifyDatabase(getCollection(side.getStateName()), expectedWriteCount, deadline);
     }
 
     /** Spares reading every row of a hidden document only to drop it. */

@@ -4,6 +4,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,9 @@ final class ManagedSetup {
               + ", but this version reads "
               + SideCollections.FORMAT_VERSION);
     }
+    // A state without the list belongs to a database that was adopted without this check.
+    boolean checksProperties = state == null || state.containsKey(SideCollections.CHECKED_PATHS);
+    PropertyCheck properties = PropertyCheck.fromState(state);
     for (MappedFragment fragment : fragments) {
       if (state == null) {
         createIfAbsent(database, fragment.collectionName());
@@ -48,6 +52,12 @@ final class ManagedSetup {
         SourceCheck.checkDocuments(database, fragment, 0);
       }
       MongoScanner.checkExists(database, fragment);
+      if (checksProperties) {
+        properties.checkFields(
+            database.getCollectionWithoutTimeout(fragment.collectionName()),
+            fragment,
+            fragment.fields());
+      }
       createKeyIndex(database, fragment);
     }
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));
@@ -68,6 +78,9 @@ final class ManagedSetup {
       }
       states.insertOne(state);
     }
+    states.updateOne(
+        Filters.empty(),
+        Updates.set(SideCollections.CHECKED_PATHS, PropertyCheck.listPaths(fragments)));
     return state;
   }
 

@@ -21,12 +21,9 @@ import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScannedRow;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One subquery's reads. Each has the time left until the deadline, and a cancellation kills the one
  * that is running.
  */
-class MongoScanner implements RowScanner {
+abstract class MongoScanner implements RowScanner {
   private static final int MIN_BATCH_SIZE = 101;
   private static final int MAX_BATCH_SIZE = 10_000;
 
@@ -51,7 +48,6 @@ class MongoScanner implements RowScanner {
   private final Deadline deadline;
   private final String comment = "docfed-" + UUID.randomUUID();
   private final Runnable canceller;
-  final Set<MappedFragment> scannedFragments = Collections.newSetFromMap(new IdentityHashMap<>());
 
   MongoScanner(Database database, List<MappedFragment> fragments, Deadline deadline) {
     this.database = database;
@@ -64,7 +60,7 @@ class MongoScanner implements RowScanner {
   @Override
   public Stream<ScannedRow> scanRows(RowScan scan) {
     MappedFragment fragment = getFragment(scan.atom().fragment());
-    scannedFragments.add(fragment);
+
     List<BsonField> fields = fragment.selectFields(scan.fields());
     List<String> sortPaths = fragment.listSortPaths();
     MongoCursor<BsonDocument> cursor =
@@ -154,26 +150,6 @@ class MongoScanner implements RowScanner {
     return first == null || last == null ? IdRange.ALL : IdRange.closed(first, last);
   }
 
-  /**
-   * A query by id passes over rows whose identity has another type, and finds nothing in a
-   * collection that was dropped.
-   */
-  @Override
-  public void verifyResult() {
-    for (MappedFragment fragment : scannedFragments) {
-      BsonDocument invalid =
-          find(
-                  fragment.collectionName(),
-                  FilterTranslator.matchWrongType(
-                      fragment.identity(), fragment.identity().getPath()))
-              .first();
-      if (invalid != null) {
-        var _ = fragment.readRows(invalid, fragment.fields());
-      }
-      checkExists(database, fragment);
-    }
-  }
-
   static void checkExists(Database database, MappedFragment fragment) {
     if (database.findCollectionInfo(fragment.collectionName()) == null) {
       throw database.createError(
@@ -222,7 +198,7 @@ class MongoScanner implements RowScanner {
         : fragment.mapping().toDocumentId(fragment.identity().readExternalValue(document));
   }
 
-  private MappedFragment getFragment(Fragment fragment) {
+  final MappedFragment getFragment(Fragment fragment) {
     return fragments.stream()
         .filter(mapped -> mapped.getFragment().equals(fragment))
         .findFirst()

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 class MongoStore extends ScanningStore {
   final Database database;
   final List<MappedFragment> fragments;
+  private final PropertyCheck properties = new PropertyCheck();
 
   MongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
     super(shard);
@@ -20,7 +21,7 @@ class MongoStore extends ScanningStore {
 
   @Override
   protected RowScanner openScanner(ReadOptions options) {
-    return new MongoScanner(database, fragments, options.deadline());
+    return new ReadOnlyScanner(database, fragments, properties, options.deadline());
   }
 
   @Override
@@ -34,7 +35,7 @@ class MongoStore extends ScanningStore {
   }
 
   @Override
-  public final void close() {
+  public void close() {
     database.close();
   }
 }

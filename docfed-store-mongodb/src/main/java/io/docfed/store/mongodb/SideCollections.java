@@ -28,9 +28,17 @@ record SideCollections(Source source) {
   static final String IMPORT_POSITION = "import_position";
   static final String VALUE = "value";
 
+  /** The mapped properties that have passed the {@link PropertyCheck}. */
+  static final String CHECKED_PATHS = "checked_paths";
+
   /** One record: the position, the write count and the position of the last import that began. */
   String getStateName() {
     return getName("state");
+  }
+
+  /** One record: how far the {@link WriteMonitor} has verified the change stream. */
+  String getCheckpointName() {
+    return getName("checkpoint");
   }
 
   String getJournalName() {
@@ -72,6 +80,12 @@ record SideCollections(Source source) {
 
   static long readNumber(BsonDocument record, String name) {
     return record.getNumber(name, new BsonInt64(0)).longValue();
+  }
+
+  /** Returns the position of the import that the state shows as begun and not attached, or 0. */
+  static long readPendingImport(BsonDocument state) {
+    long importPosition = readNumber(state, IMPORT_POSITION);
+    return importPosition > readNumber(state, POSITION) ? importPosition : 0;
   }
 
   /** An import id may hold any character, and a collection name may not. */

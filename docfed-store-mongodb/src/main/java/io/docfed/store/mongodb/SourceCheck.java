@@ -1,16 +1,11 @@
 package io.docfed.store.mongodb;
 
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.model.Aggregates;
-import com.mongodb.client.model.Filters;
 import io.docfed.model.catalog.Source;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.conversions.Bson;
 
 /** Tests a configuration against a live database, and changes nothing there. */
 final class SourceCheck {
@@ -25,6 +20,14 @@ final class SourceCheck {
     if (!source.readOnly()) {
       ManagedSetup.checkDeployment(database, fragments);
     }
+    PropertyCheck properties =
+        PropertyCheck.fromState(
+            source.readOnly()
+                ? null
+                : database
+                    .getCollection(new SideCollections(source).getStateName())
+                    .find()
+                    .first());
     List<String> warnings = new ArrayList<>();
     for (MappedFragment fragment : fragments) {
       if (!source.readOnly() && database.findCollectionInfo(fragment.collectionName()) == null) {
@@ -35,7 +38,10 @@ final class SourceCheck {
       MongoScanner.checkExists(database, fragment);
       checkDocuments(database, fragment, scansValues ? 0 : SAMPLE_SIZE);
       MongoCollection<BsonDocument> collection = database.getCollection(fragment.collectionName());
-      warnings.addAll(listAbsentProperties(collection, fragment, scansValues));
+      properties.checkFields(
+          database.getCollectionWithoutTimeout(fragment.collectionName()),
+          fragment,
+          fragment.fields());
       List<BsonDocument> indexes =
           collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
       if (!source.readOnly()) {
@@ -67,34 +73,6 @@ final class SourceCheck {
                           + path));
     }
     return warnings;
-  }
-
-  /** A missing property is NULL, so a misspelled name of a nullable field causes no error. */
-  private static List<String> listAbsentProperties(
-      MongoCollection<BsonDocument> collection, MappedFragment fragment, boolean scansValues) {
-    List<Bson> scanned = scansValues ? List.of() : List.of(Aggregates.limit(SAMPLE_SIZE));
-    Predicate<Bson> hasMatch =
-        filter ->
-            collection
-                    .withTimeout(0, TimeUnit.MILLISECONDS)
-                    .aggregate(
-                        Stream.concat(
-                                scanned.stream(),
-                                Stream.of(Aggregates.match(filter), Aggregates.limit(1)))
-                            .toList())
-                    .first()
-                != null;
-    return !hasMatch.test(Filters.empty())
-        ? List.of()
-        : fragment.fields().stream()
-            .filter(field -> field.mapping().constant() == null)
-            .map(fragment::getPath)
-            .filter(path -> !hasMatch.test(Filters.exists(path)))
-            .map(
-                path ->
-                    "no checked document of %s has the property %s; check its name in the mapping"
-                        .formatted(fragment.collectionName(), path))
-            .toList();
   }
 
   /** Throws SOURCE_ERROR if a document does not fit the view. A limit of 0 reads all. */

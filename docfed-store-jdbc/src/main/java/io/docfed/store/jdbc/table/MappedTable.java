@@ -321,13 +321,6 @@ public final class MappedTable {
                     && keyNames.containsAll(index.columnNames()));
   }
 
-  /** Returns the unique indexes that two rows with different keys can violate. */
-  public List<CatalogTable.Index> listOtherUniqueIndexes() {
-    return catalog.indexes().stream()
-        .filter(index -> index.isUnique() && !index.columnNames().containsAll(listKeyNames()))
-        .toList();
-  }
-
   private List<String> listKeyNames() {
     return Lists.transform(listKeyColumns(), column -> column.column.name());
   }

@@ -1,0 +1,141 @@
+package io.docfed.store.http;
+
+import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.ErrorCode;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.Store;
+import io.docfed.store.http.FakeService.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scans of several pages. */
+class PagingTest extends LicencesFixture {
+  @Test
+  void followsLinkHeaderThroughEmptyPage() {
+    endpoint.put("paging", Map.of("type", "link", "page_size", 2));
+    service.setHandler(
+        call ->
+            call.get("page", "1").equals("1")
+                ? new Reply(
+                    200, "[]", Map.of("Link", "<?page=9>; rel=\"last\", <?page=2>; rel=\"next\""))
+                : Reply.of(ONE_ROW));
+    assertThat(count(Selection.of())).isEqualTo(1);
+    assertThat(service.listCalls())
+        .extracting(call -> call.path() + call.get("page", ""))
+        .containsExactly("/licences", "/licences2");
+  }
+
+  @Test
+  void reportsServiceThatIgnoresPaging() {
+    endpoint.put("paging", Map.of("type", "offset", "parameter", "skip"));
+    service.setHandler(_ -> Reply.of(ONE_ROW));
+    assertCountFails(ErrorCode.SOURCE_ERROR, "repeated a row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"offset, 1", "offset, 3", "page, 1", "page, 3"})
+  void losesNoRowThatADeletionMovesToAnEarlierPage(String type, int pageSize) {
+    endpoint.put(
+        "paging",
+        type.equals("page")
+            ? Map.of("type", type, "parameter", "at", "first", 0, "monotonic", true)
+            : Map.of("type", type, "parameter", "at"));
+    options.putAll(Map.of("requests_per_second", 10_000, "max_rows", 10));
+    for (int deletingCall = 2; deletingCall <= 4; deletingCall++) {
+      List<Integer> ids = new ArrayList<>(IntStream.range(0, 10).boxed().toList());
+      AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
+      service.setHandler(
+          call -> {
+            if (callsUntilDeletion.decrementAndGet() == 0) {
+              ids.removeFirst();
+            }
+            long start = Long.parseLong(call.get("at", "")) * (type.equals("page") ? pageSize : 1);
+            return Reply.of(formatRecords(ids.stream().skip(start).limit(pageSize)));
+          });
+      try (Store store = openStore()) {
+        Subquery.Find find =
+            new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 100, List.of());
+        assertThat(store.find(find, LATEST).ids())
+            .map(id -> Integer.valueOf(id.toString()))
+            .containsAll(ids);
+      }
+    }
+  }
+
+  @Test
+  void reportsPagesInAnUnstableOrder() {
+    endpoint.put(
+        "paging", Map.of("type", "page", "parameter", "page", "first", 0, "monotonic", true));
+    List<List<Integer>> pages = List.of(List.of(1, 2), List.of(2, 4), List.of());
+    service.setHandler(
+        call ->
+            Reply.of(formatRecords(pages.get(Integer.parseInt(call.get("page", ""))).stream())));
+    assertCountFails(ErrorCode.SOURCE_ERROR, "the pages of licences shifted, repeated a row");
+  }
+
+  /** The service has pages of two records, and omits its cursor from the last one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {type: cursor, parameter: at, next: cursor}               | 4 |
+      {type: cursor, parameter: at, next: cursor}               | 0 |
+      {type: cursor, parameter: at, next: cursor, page_size: 2} | 1 |
+      {type: cursor, parameter: at, next: cursor, total: count} | 2 |
+      {type: offset, parameter: at, total: count}               | 5 |
+      {type: cursor, parameter: at, next: curser}               | 3 | nothing at paging.next (/curser)
+      {type: cursor, parameter: at, next: curser, page_size: 2} | 3 | is a full page
+      {type: cursor, parameter: at, next: curser, total: count} | 3 | differed from paging.total
+      {type: cursor, parameter: at, next: cursor, total: cont}  | 3 | no integer at paging.total
+      {type: link, page_size: 2}                                | 3 | is a full page
+      {type: link}                                              | 3 | page_size: is required
+      {type: none, total: count}                                | 3 | differed from paging.total
+      {type: offset, parameter: at, first: 1, total: count}     | 3 | differed from paging.total
+      {type: page, parameter: at}                               | 3 | first: is required
+      {type: page, parameter: at, first: 0}                     | 3 | monotonic: must be true
+      """)
+  void acceptsOnlyAnEvidentLastPage(String paging, int recordCount, String message) {
+    endpoint.putAll(
+        Map.of("records", "data", "paging", ConfigNode.parse("paging", paging).toPlainMap()));
+    service.setHandler(
+        call -> {
+          int start = Integer.parseInt(call.get("at", "0"));
+          return Reply.of(
+              "{\"data\": %s, \"count\": %d%s}"
+                  .formatted(
+                      formatRecords(IntStream.range(start, recordCount).limit(2).boxed()),
+                      recordCount,
+                      start + 2 < recordCount ? ", \"cursor\": " + (start + 2) : ""));
+        });
+    if (message == null) {
+      assertThat(count(Selection.of())).isEqualTo(recordCount);
+    } else {
+      assertCountFails(ErrorCode.SOURCE_ERROR, message);
+    }
+  }
+
+  @Test
+  void reportsNextLinkOfAnEndpointWithoutPaging() {
+    service.setHandler(_ -> new Reply(200, ONE_ROW, Map.of("Link", "<?page=2>; rel=next")));
+    assertCountFails(ErrorCode.SOURCE_ERROR, "has a next page in its Link header");
+  }
+
+  private static String formatRecords(Stream<Integer> ids) {
+    return ids.map("{\"id\": \"%d\", \"number\": 1, \"status\": \"V\"}"::formatted)
+        .toList()
+        .toString();
+  }
+}

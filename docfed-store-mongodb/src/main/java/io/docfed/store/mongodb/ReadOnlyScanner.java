@@ -1,0 +1,63 @@
+package io.docfed.store.mongodb;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.schema.Field;
+import io.docfed.source.scan.RowScan;
+import io.docfed.source.scan.ScannedRow;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/** Scans collections that their owner writes to, and then looks for what a query would skip. */
+final class ReadOnlyScanner extends MongoScanner {
+  private final Database database;
+  private final PropertyCheck properties;
+  private final IdentityHashMap<MappedFragment, Set<Field>> scannedFields = new IdentityHashMap<>();
+
+  ReadOnlyScanner(
+      Database database,
+      List<MappedFragment> fragments,
+      PropertyCheck properties,
+      Deadline deadline) {
+    super(database, fragments, deadline);
+    this.database = database;
+    this.properties = properties;
+  }
+
+  @Override
+  public Stream<ScannedRow> scanRows(RowScan scan) {
+    scannedFields
+        .computeIfAbsent(getFragment(scan.atom().fragment()), _ -> new HashSet<>())
+        .addAll(scan.fields());
+    return super.scanRows(scan);
+  }
+
+  /**
+   * A query by id passes over rows whose identity has another type, and finds nothing in a
+   * collection that was dropped, or under a misspelled name.
+   */
+  @Override
+  public void verifyResult() {
+    scannedFields.forEach(this::verifyFragment);
+  }
+
+  private void verifyFragment(MappedFragment fragment, Set<Field> fields) {
+    BsonField identity = fragment.identity();
+    BsonDocument invalid =
+        find(
+                fragment.collectionName(),
+                FilterTranslator.matchWrongType(identity, identity.getPath()))
+            .first();
+    if (invalid != null) {
+      var _ = fragment.readRows(invalid, fragment.fields());
+    }
+    checkExists(database, fragment);
+    properties.checkFields(
+        getCollection(fragment.collectionName()),
+        fragment,
+        fragment.selectFields(List.copyOf(fields)));
+  }
+}

@@ -1,0 +1,194 @@
+package io.docfed.store.mongodb;
+
+import com.mongodb.MongoException;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.ReplaceOptions;
+import io.docfed.model.Deadline;
+import io.docfed.store.mongodb.WriteClassifier.Checkpoint;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+import org.bson.BsonObjectId;
+import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves from the change stream that no other client has written up to a cluster time. A validator
+ * cannot refuse a delete or a client that bypasses validation. The checkpoint is stored in the
+ * database, so the proof also covers the time while the node was down. Thread-safe.
+ */
+final class WriteMonitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteMonitor.class);
+  private static final String CHECKPOINT_ID = "checkpoint";
+  private static final String TIME = "time";
+  private static final String COLLECTION_IDS = "collection_ids";
+  private static final int CHANGE_STREAM_HISTORY_LOST = 286;
+  private static final long POLL_INTERVAL_MILLIS = 500;
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A cluster time may lack an oplog entry, or its entry a flush. A write ends both waits. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final Database database;
+  private final MongoCollection<BsonDocument> checkpoints;
+  private final WriteClassifier classifier;
+  private final ChangeFeed feed;
+  private final BsonArray collectionIds = new BsonArray();
+  private final ReentrantLock feedLock = new ReentrantLock(true);
+  private final ScheduledExecutorService poller;
+  private volatile Checkpoint verified;
+  private volatile long saveNanos = System.nanoTime();
+
+  /** Continues from the stored checkpoint. A new or restored database starts at the present. */
+  WriteMonitor(
+      Database database, List<MappedFragment> fragments, SideCollections side, BsonDocument state) {
+    this.database = database;
+    checkpoints = database.getCollection(side.getCheckpointName());
+    classifier = new WriteClassifier(database, fragments, side);
+    feed = new ChangeFeed(database, classifier.listCollectionNames(), classifier.listEventPaths());
+    for (String name : classifier.listCollectionNames()) {
+      BsonDocument info = database.findCollectionInfo(name);
+      if (info == null) {
+        throw database.createUnreachableException("its database lacks the collection " + name);
+      }
+      collectionIds.add(info.getDocument("info").getBinary("uuid"));
+    }
+    try (ClientSession session = database.client().startSession()) {
+      BsonDocument stored = checkpoints.find(session).first();
+      // mongorestore gives each collection a new UUID. If only some have one, the stream has a
+      // drop.
+      if (stored == null || Collections.disjoint(stored.getArray(COLLECTION_IDS), collectionIds)) {
+        verified =
+            new Checkpoint(getClusterTime(session), SideCollections.readPendingImport(state));
+        checkpoints.replaceOne(
+            Filters.eq(CHECKPOINT_ID),
+            formatCheckpoint(verified),
+            new ReplaceOptions().upsert(true));
+      } else {
+        verified =
+            new Checkpoint(
+                stored.getTimestamp(TIME),
+                SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
+      }
+    }
+    poller = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    var _ =
+        poller.scheduleWithFixedDelay(
+            this::pollFeed, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Throws SOURCE_ERROR if another client made a write that any operation up to the session's last
+   * one could have seen. Sends nothing if the server has had no write since the last call.
+   */
+  void verifyWrites(ClientSession session, Deadline deadline) {
+    BsonTimestamp time = getClusterTime(session);
+    long startNanos = System.nanoTime();
+    while (verified.time().compareTo(time) < 0) {
+      deadline.check();
+      if (!verifyNextBatch(time, deadline)
+          && verified.time().compareTo(time) < 0
+          && System.nanoTime() - startNanos > MAX_IDLE_NANOS
+          && System.nanoTime() - saveNanos > MAX_IDLE_NANOS) {
+        saveCheckpoint();
+      }
+    }
+  }
+
+  /** Always makes an oplog entry, and never moves the stored checkpoint back. */
+  synchronized void saveCheckpoint() {
+    saveNanos = System.nanoTime();
+    // An upsert, or a match of a restored record, would disturb a restore that is under way.
+    if (checkpoints
+            .replaceOne(Filters.eq(COLLECTION_IDS, collectionIds), formatCheckpoint(verified))
+            .getMatchedCount()
+        == 0) {
+      throw database.createUnreachableException("its checkpoint was dropped or restored");
+    }
+  }
+
+  private BsonDocument formatCheckpoint(Checkpoint checkpoint) {
+    return new BsonDocument(TIME, checkpoint.time())
+        .append(SideCollections.IMPORT_POSITION, new BsonInt64(checkpoint.pendingImport()))
+        .append(COLLECTION_IDS, collectionIds)
+        .append("nonce", new BsonObjectId());
+  }
+
+  /**
+   * The cluster time advances before a write becomes visible, and the operation time only after.
+   */
+  private static BsonTimestamp getClusterTime(ClientSession session) {
+    BsonDocument clusterTime = session.getClusterTime();
+    return clusterTime == null
+        ? session.getOperationTime()
+        : clusterTime.getTimestamp("clusterTime");
+  }
+
+  /** Returns whether it read an event. Reads nothing once endTime is verified. */
+  private boolean verifyNextBatch(@Nullable BsonTimestamp endTime, Deadline deadline) {
+    lockFeed(deadline);
+    try {
+      if (endTime != null && verified.time().compareTo(endTime) >= 0) {
+        return false;
+      }
+      ChangeFeed.Batch batch = feed.readBatch(verified.time());
+      verified = classifier.verifyBatch(verified, batch);
+      return !batch.events().isEmpty();
+    } catch (RuntimeException e) {
+      // The next call reads the same events, so a write of another client fails it too.
+      feed.closeCursor();
+      if (e instanceof MongoException cause && cause.getCode() == CHANGE_STREAM_HISTORY_LOST) {
+        throw database.createError(
+            "the oplog no longer reaches back to the node's checkpoint; restore the database, or drop the collection %s if no other client has written"
+                .formatted(checkpoints.getNamespace().getCollectionName()));
+      }
+      throw e;
+    } finally {
+      feedLock.unlock();
+    }
+  }
+
+  private void lockFeed(Deadline deadline) {
+    try {
+      if (!feedLock.tryLock(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+        throw deadline.toException();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw database.createUnreachableException("its MongoDB server does not answer");
+    }
+  }
+
+  /** Keeps the checkpoint within the oplog while no read arrives, as during a long import. */
+  private void pollFeed() {
+    try {
+      boolean hasEvents;
+      do {
+        hasEvents = verifyNextBatch(null, Deadline.unlimited());
+        if (System.nanoTime() - saveNanos > SAVE_INTERVAL_NANOS) {
+          saveCheckpoint();
+        }
+      } while (hasEvents);
+    } catch (RuntimeException e) {
+      LOG.debug(
+          "Cannot verify the change stream of source {}; the next read reports it",
+          database.source(),
+          e);
+    }
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+}

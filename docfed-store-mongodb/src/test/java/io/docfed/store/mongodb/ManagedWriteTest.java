@@ -1,0 +1,149 @@
+package io.docfed.store.mongodb;
+
+import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
+import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
+import io.docfed.model.DocfedException;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.source.store.Store;
+import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.version.VersionedStore;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+
+/** Amendments and imports. */
+class ManagedWriteTest extends PaymentsFixture {
+  @Test
+  void insertsAndDeletesManyItemsWithOneDeleteStatement() {
+    insert("{id: 1, number: 7, status: 'U', amount: 1}");
+    List<Row> rows =
+        LongStream.range(0, 1000).mapToObj(key -> Row.of(key, "PAID", 500L, null)).toList();
+    try (Store store = openStore(false)) {
+      database.runCommand(BsonDocument.parse("{profile: 2}"));
+      store.write(
+          createWrite(
+              1,
+              new DocumentChange(
+                  DocumentId.of(1), Lists.transform(rows, row -> new RowChange(1, null, row)))));
+      assertThat(payments.countDocuments(Filters.eq("status", "P"))).isEqualTo(1000);
+      store.write(
+          createWrite(
+              2,
+              new DocumentChange(
+                  DocumentId.of(1),
+                  Lists.transform(rows.subList(1, 1000), row -> new RowChange(1, row, null)))));
+      assertThat(payments.countDocuments()).isEqualTo(1);
+      store.checkConnection();
+      assertThat(
+              database
+                  .getCollection("system.profile")
+                  .countDocuments(
+                      Filters.and(
+                          Filters.eq("ns", payments.getNamespace().getFullName()),
+                          Filters.in("op", "remove", "update"))))
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void amendsLargeImportedDocumentInPartsWithoutReadingAllItsRows() {
+    List<Row> rows =
+        LongStream.range(0, 30_000).mapToObj(key -> Row.of(key, "PAID", 500L, null)).toList();
+    try (Store store = openStore(false)) {
+      stage(
+          store,
+          "import",
+          List.of(
+              new Document(DocumentId.of(1), List.of(List.of(), rows)),
+              new Document(DocumentId.of(2), List.of(List.of(), rows.subList(0, 1)))));
+      VersionedStore versions = new VersionedStore(createSource(false), store, true);
+      versions.attachImport(1, "import", JournalUpdate.NONE);
+      IdList ids = IdList.of(DocumentId.of(1), DocumentId.of(2), DocumentId.of(3));
+      assertThat(store.count(large.withIds(ids), LATEST)).isEqualTo(2);
+
+      database.runCommand(BsonDocument.parse("{profile: 2}"));
+      versions.apply(
+          2,
+          Lists.transform(
+              rows.subList(0, 5),
+              row -> new DocumentChange(DocumentId.of(1), List.of(new RowChange(1, row, null)))));
+      assertThat(
+              Streams.stream(
+                      database
+                          .getCollection("system.profile")
+                          .find(Filters.eq("ns", payments.getNamespace().getFullName())))
+                  .mapToInt(operation -> operation.getInteger("nreturned", 0))
+                  .sum())
+          .isBetween(1, 15_000);
+    }
+  }
+
+  @Test
+  void writesBelowNullParentAndImportsBesidePartialIndex() {
+    insert("{id: 1, number: 1, status: 'U', amount: 5, times: null}");
+    payments.createIndex(
+        BsonDocument.parse("{id: 1, number: 1}"),
+        new IndexOptions().unique(true).partialFilterExpression(Filters.gt("amount", 0)));
+    Map<String, Object> options =
+        Map.of(
+            "mapping",
+            Map.of(
+                "payments",
+                Map.of(
+                    "fields",
+                    Map.of("paid_at", Map.of("name", "times.paid", "may_be_absent", true)))));
+    try (Store store =
+        server.openStore(createSchema(DataType.BIGINT), createSource(false), database, options)) {
+      store.write(createWrite(1, createUpdate(0L)));
+      stage(
+          store,
+          "import",
+          List.of(
+              new Document(
+                  DocumentId.of(2), List.of(List.of(), List.of(Row.of(1L, "PAID", 500L, null))))));
+      store.write(createAttach(2, "import"));
+      assertThat(store.count(large, LATEST)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void hidesInterruptedImportAndCompletesItLater() {
+    try (Store store = openStore(false)) {
+      stage(
+          store,
+          "import",
+          List.of(
+              new Document(
+                  DocumentId.of(1), List.of(List.of(), List.of(Row.of(1L, "PAID", 500L, null))))));
+      // The final transaction's delete fails, after the rows have been copied.
+      setFailPoint("failCommand", "{times: 1}", "failCommands: ['delete'], errorCode: 8");
+      assertThatThrownBy(() -> store.write(createAttach(1, "import")))
+          .isInstanceOf(DocfedException.class);
+      assertThat(payments.countDocuments()).isEqualTo(1);
+      assertThat(store.count(large, LATEST)).isZero();
+    }
+    try (Store store = openStore(false)) {
+      assertThat(store.count(large, LATEST)).isZero();
+      store.write(createAttach(1, "import"));
+      assertThat(store.count(large, LATEST)).isEqualTo(1);
+      assertThat(payments.countDocuments()).isEqualTo(1);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.docfed.store.mongodb;
+
+import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.ValueParser;
+import io.docfed.source.store.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads of an owner's documents, valid or not. */
+class ReadOnlyStoreTest extends PaymentsFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {id: 2, number: 1, status: "P", amount: "5"}  | field payments.amount
+      {id: 2, number: 1, status: "P"}               | field payments.amount
+      {id: 2, number: 1, status: "P", amount: [0]}  | field payments.amount
+      {id: 2, number: 1, status: "P", amount: 1.005} | field payments.amount
+      {id: 2, number: 1, status: "?", amount: 5}    | field payments.status
+      {id: 2, number: 1, status: "P", amount: {$numberDouble: "NaN"}} | field payments.amount
+      {id: "2", number: 1, status: "P", amount: 5}  | field payments.id
+      {id: 1, number: 1, status: "P", amount: 5}    | twice
+      """)
+  void reportsValueThatTheQueryWouldSkip(String json, String message) {
+    insert("{id: 1, number: 1, status: 'P', amount: 0.1}");
+    Selection bound = large.withIds(IdList.of(DocumentId.of(1), DocumentId.of(2)));
+    try (Store store = openStore(true)) {
+      assertThat(store.count(bound, LATEST)).isEqualTo(1);
+      insert(json);
+      assertFails(() -> store.count(bound, LATEST), ErrorCode.SOURCE_ERROR, message);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DATE          | {$date: '2026-03-01T00:00:00Z'} | {$date: '2026-03-01T10:30:00Z'} | 2026-03-01 | true
+      DATE          | {$date: '2026-03-01T00:00:00Z'} | {$date: '2026-02-28T10:30:00Z'} | 2026-03-01 | false
+      INTEGER       | 2                               | 1.5                             | 2          | false
+      DECIMAL(15,2) | 0.11                            | 0.104                           | 0.11       | false
+      DECIMAL(15,2) | 0.11                            | 1e30                            | 0.11       | false
+      """)
+  void reportsValueBetweenTwoOfItsField(
+      String type, String valid, String invalid, String constant, boolean isEquality) {
+    Federation federation =
+        FederationLoader.parse(
+            "{document: payments, identity: {id: BIGINT}, fields: {v: '%s'}, sources: {tested: {view: 'SELECT id, v FROM payments', read_only: true}}}"
+                .formatted(type));
+    Fragment header = federation.schema().header();
+    Field field = header.getField("v");
+    long value = (Long) ValueParser.parse("v", field.type(), constant);
+    Selection selection =
+        Selection.of(
+            Atom.of(
+                header,
+                isEquality
+                    ? FieldFilter.In.of(field, value)
+                    : new FieldFilter.Range(field, value, Long.MAX_VALUE)));
+    insert("{id: 1, v: %s}".formatted(valid));
+    try (Store store =
+        server.openStore(
+            federation.schema(), federation.sources().getFirst(), database, Map.of())) {
+      assertThat(store.count(selection, LATEST)).isEqualTo(1);
+      insert("{id: 2, v: %s}".formatted(invalid));
+      assertFails(
+          () -> store.count(selection, LATEST), ErrorCode.SOURCE_ERROR, "source tested, field v");
+    }
+  }
+
+  @Test
+  void countsItemsBeyondMaxRowsAndContinuesWithTheNextDocument() {
+    payments.insertMany(
+        IntStream.range(0, 2503)
+            .mapToObj(
+                i ->
+                    BsonDocument.parse(
+                        "{id: %d, number: %d, status: 'P', amount: 5}".formatted(i / 2500, i)))
+            .toList());
+    RowProjection projection =
+        new RowProjection(Atom.of(fragment), List.of(fragment.keyField()), 1);
+    try (Store store = openStore(true)) {
+      FetchResult result =
+          store.fetch(
+              new Subquery.Fetch(
+                  IdList.of(DocumentId.of(0), DocumentId.of(1)), List.of(projection), null, 1000),
+              LATEST);
+      assertThat(List.of(result.getTotalCount(0, 0), result.getTotalCount(1, 0)))
+          .containsExactly(2500, 3);
+      assertThat(result.readRows(1, 0, projection)).containsExactly(Row.of(2500L));
+    }
+  }
+
+  @Test
+  void reportsMissingCollection() {
+    assertFails(
+        () -> openStore(true),
+        ErrorCode.SOURCE_ERROR,
+        "collection payments of payments does not exist");
+    database.createCollection("payments");
+    try (Store store = openStore(true)) {
+      payments.drop();
+      assertFails(() -> store.count(large, LATEST), ErrorCode.SOURCE_ERROR, "does not exist");
+    }
+  }
+
+  @Test
+  void readsObjectIdsAsTextInAnyRange() {
+    List<String> ids = List.of("0".repeat(24), "5".repeat(24), "f".repeat(24));
+    ids.forEach(id -> insert("{id: {$oid: '" + id + "'}, number: 1, status: 'P', amount: 5}"));
+    try (Store store =
+        server.openStore(
+            createSchema(DataType.VARCHAR),
+            createSource(true),
+            database,
+            createOptions(Map.of("id", "objectId")))) {
+      for (String bound : List.of("", "0", "5", ids.get(1), ids.get(1) + "0", "6z", "g")) {
+        assertThat(store.count(large.withRange(IdRange.below(DocumentId.of(bound))), LATEST))
+            .as(bound)
+            .isEqualTo(ids.stream().filter(id -> id.compareTo(bound) < 0).count());
+        assertThat(store.count(large.withRange(IdRange.atLeast(DocumentId.of(bound))), LATEST))
+            .as(bound)
+            .isEqualTo(ids.stream().filter(id -> id.compareTo(bound) >= 0).count());
+      }
+    }
+  }
+}
