@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.docfed.model.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +18,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest extends ClusterTestBase {
   /** Two such statements fill a file of 1 MiB. */
@@ -80,6 +87,87 @@ class AuditTest extends ClusterTestBase {
     client.get("/v1/documents/orders/1").getOk();
     assertThat(readLines(audit).stream().anyMatch(line -> line.contains("AUDIT_LOG_UNAVAILABLE")))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          POST | /v1/query | {"sql": "SELECT * FROM orders LIMIT 1"}
+          GET | /v1/documents/orders/1000 | ''
+          GET | /v1/documents/orders/404404 | ''
+          GET | /v1/documents/orders/1/history | ''
+          POST | /v1/amendment-previews | {"type": "orders", "id": 1, "drop": true}
+          POST | /v1/amendments | {"amendment_id": "b", "type": "orders", "id": 1, "drop": true}
+          POST | /v1/imports | {"order_id": 777, "region": "N", "customer": "c", "total": 1, "placed_at": "2026-01-01T00:00:00Z", "urgent": true}
+          PUT | /v1/users/unaudited | {"role": "analyst"}
+          POST | /v1/tokens | {"user": "existing"}
+          DELETE | /v1/users/existing | ''
+          """)
+  void neitherAnswersNorChangesAnythingUnlessRecordIsSynced(String method, String path, String body)
+      throws IOException {
+    admin.send("PUT", "/v1/users/existing", "{\"role\": \"analyst\"}").getOk();
+    List<JsonNode> before = readState();
+    Path audit = Files.createDirectories(cluster.getNextMediatorDirectory().resolve("audit"));
+    // Writes to this device succeed, and syncs fail.
+    Files.createSymbolicLink(audit.resolve("audit.jsonl"), Path.of("/dev/null"));
+    ApiClient client = new ApiClient(cluster.startServer("{}"), TestCluster.ADMIN_TOKEN);
+
+    client
+        .send(method, path, body)
+        .assertError(
+            path.equals("/v1/amendments") ? ErrorCode.OVERLOADED : ErrorCode.AUDIT_LOG_UNAVAILABLE,
+            "audit log");
+    assertThat(readState()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, TestCluster.LARGE_ORDER_LINE_COUNT})
+  void sendsNoPostgresRowUnlessRecordIsSynced(int rowCount) throws IOException {
+    Path audit = cluster.getNextMediatorDirectory().resolve("audit");
+    try (Socket socket = connect(cluster.startServer("{audit_max_mib: 1}").getPostgresPort())) {
+      sendMessage(socket, "", "\0\3\0\0\0");
+      sendMessage(socket, "p", TestCluster.ADMIN_TOKEN + "\0");
+      // Open cursors fill the file and have no end records, so the next query causes the rotation.
+      sendMessage(socket, "Q", "BEGIN\0");
+      String sql = "SELECT /* " + "x".repeat(600_000) + " */ order_id FROM orders";
+      sendMessage(socket, "Q", "DECLARE a CURSOR FOR " + sql + "; FETCH 1 FROM a\0");
+      sendMessage(socket, "Q", "DECLARE b CURSOR FOR " + sql + "; FETCH 2 FROM b\0");
+      assertThat(readUntil(socket, "FETCH 2")).contains("FETCH 1");
+      Files.move(audit, audit.resolveSibling("moved"));
+      Files.createFile(audit);
+
+      sendMessage(socket, "Q", "SELECT product FROM lines LIMIT " + rowCount + "\0");
+      assertThat(readUntil(socket, "cannot write its audit log")).doesNotContain("product number");
+    }
+  }
+
+  private static void sendMessage(Socket socket, String type, String content) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            Bytes.concat(
+                type.getBytes(UTF_8),
+                Ints.toByteArray(4 + content.length()),
+                content.getBytes(UTF_8)));
+  }
+
+  private static String readUntil(Socket socket, String expected) throws IOException {
+    StringBuilder received = new StringBuilder();
+    while (received.indexOf(expected) < 0) {
+      int value = socket.getInputStream().read();
+      assertThat(value).as("after %s", received).isNotNegative();
+      assertThat(received.append((char) value)).hasSizeLessThan(4096);
+    }
+    return received.toString();
+  }
+
+  private static List<JsonNode> readState() {
+    return List.of(
+        admin.search().getOk().path("snapshot"),
+        admin.get("/v1/users").getOk(),
+        admin.get("/v1/tokens").getOk());
   }
 
   private static ApiClient.Answer runLongQuery(ApiClient client) {

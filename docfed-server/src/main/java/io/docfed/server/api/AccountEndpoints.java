@@ -57,7 +57,14 @@ public final class AccountEndpoints {
     return Route.of(method, path, Role.ADMINISTRATOR, Operation.ACCOUNTS, handler);
   }
 
+  /** Every handler calls this before it changes or lists accounts. */
+  private static void auditStart(Exchange exchange, JsonNode... parameters) {
+    exchange.request().describe(exchange.request().getText(), List.of(parameters));
+    exchange.request().auditStart();
+  }
+
   private void listUsers(Exchange exchange) {
+    auditStart(exchange);
     List<ObjectNode> users =
         new TreeMap<>(directory.readLatest().usersByName())
             .values().stream().map(user -> describeUser(user.toPrincipal())).toList();
@@ -84,16 +91,18 @@ public final class AccountEndpoints {
     }
     policy.compile(schema);
     Principal principal = new Principal(exchange.getPathParameter(0), role, policy);
-    exchange.request().describe(exchange.request().getText(), List.of(describeUser(principal)));
+    auditStart(exchange, describeUser(principal));
     exchange.writeJson(describeUser(directory.putUser(principal).toPrincipal()));
   }
 
   private void deleteUser(Exchange exchange) {
+    auditStart(exchange);
     directory.deleteUser(exchange.getPathParameter(0));
     exchange.writeJson(Map.of("status", "deleted"));
   }
 
   private void listTokens(Exchange exchange) {
+    auditStart(exchange);
     List<ObjectNode> tokens =
         directory.readLatest().tokensByHash().values().stream()
             .sorted(
@@ -112,8 +121,10 @@ public final class AccountEndpoints {
             1,
             AccountDirectory.MAX_TOKEN_LIFETIME.toSeconds(),
             DEFAULT_TOKEN_LIFETIME.toSeconds());
+    String user = fields.getString("user");
+    auditStart(exchange, Json.createObject().put("user", user).put("lifetime_seconds", lifetimeSeconds));
     AccountDirectory.IssuedToken token =
-        directory.issueToken(fields.getString("user"), Duration.ofSeconds(lifetimeSeconds));
+        directory.issueToken(user, Duration.ofSeconds(lifetimeSeconds));
     exchange
         .request()
         .describe(exchange.request().getText(), List.of(describeToken(token.stored())));
@@ -121,6 +132,7 @@ public final class AccountEndpoints {
   }
 
   private void revokeToken(Exchange exchange) {
+    auditStart(exchange);
     directory.revokeToken(exchange.getPathParameter(0));
     exchange.writeJson(Map.of("status", "revoked"));
   }

@@ -121,6 +121,10 @@ public final class MonitoringEndpoints {
   }
 
   private void cancelQuery(Exchange exchange) {
+    // A query that fills the disk must remain cancellable.
+    if (tracker.canAudit()) {
+      exchange.request().auditStart();
+    }
     String queryId = exchange.getPathParameter(0);
     findQueries(exchange)
         .filter(request -> QueryId.format(request.id()).equals(queryId))

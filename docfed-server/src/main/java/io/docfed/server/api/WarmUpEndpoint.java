@@ -38,6 +38,7 @@ public final class WarmUpEndpoint {
           ErrorCode.OVERLOADED, "another warm-up runs on this mediator; retry later");
     }
     try {
+      exchange.request().auditStart();
       exchange.writeJson(Map.of("statement_count", warmUp.getAsLong()));
     } finally {
       permit.release();

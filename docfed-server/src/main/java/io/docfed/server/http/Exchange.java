@@ -162,6 +162,7 @@ public final class Exchange implements JsonSink {
   public void flushIfFull() {
     ByteWriter content = buffer();
     if (content.size() >= ClientOutput.CHUNK_BYTES) {
+      request.awaitAudit();
       boolean isFirst = !output.hasStarted();
       output.writeChunk(
           content,
@@ -189,11 +190,8 @@ public final class Exchange implements JsonSink {
 
   private void runHandler() {
     try {
-      if (request.operation() == Operation.ACCOUNTS) {
-        // The other handlers that read or change anything call ActiveRequest.start.
-        request.auditStart();
-      }
       match.route().handler().handle(this);
+      request.awaitAudit();
       sendLast(ClientOutput.drainBuffer(channel, buffer()));
     } catch (IOException e) {
       sendFailure(

@@ -88,7 +88,7 @@ final class Login {
       request.finish();
       throw e;
     }
-    protocol.tracker.begin(Operation.LOGIN, user, client).finish();
+    auditLogin(user, client);
     String database =
         requireNonNullElse(parameters.remove("database"), PostgresProtocol.DATABASE_NAME);
     if (!database.equals(PostgresProtocol.DATABASE_NAME)) {
@@ -106,5 +106,16 @@ final class Login {
     writer.begin('R').addInt(AUTHENTICATION_OK).end();
     settings.initialize(parameters);
     return token;
+  }
+
+  private void auditLogin(Principal user, Client client) {
+    ActiveRequest request = protocol.tracker.begin(Operation.LOGIN, user, client);
+    try {
+      request.auditStart();
+    } catch (DocfedException e) {
+      throw request.recordFailure(e);
+    } finally {
+      request.finish();
+    }
   }
 }

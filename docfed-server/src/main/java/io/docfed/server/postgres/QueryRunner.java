@@ -174,6 +174,7 @@ final class QueryRunner {
     if (!channel.isActive()) {
       request.cancel();
     }
+    int sizeBeforeRows = writer.buffer().size();
     try {
       if (!request.principal().equals(user)) {
         throw new DocfedException(
@@ -182,6 +183,10 @@ final class QueryRunner {
       request.runInScope(() -> streamResult(portal, request, maxRows, formats));
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       DocfedException failure = request.recordFailure(e);
+      if (request.findAuditFailure() != null) {
+        // None of the request's rows has been sent, and none may accompany the error.
+        writer.buffer().setSize(sizeBeforeRows);
+      }
       portal.close();
       throw failure;
     } finally {
@@ -200,7 +205,10 @@ final class QueryRunner {
             writer,
             result.getColumns(),
             formats,
-            () -> output.writeChunk(writer.buffer(), request.ticket(), deadline, List::of));
+            () -> {
+              request.awaitAudit();
+              output.writeChunk(writer.buffer(), request.ticket(), deadline, List::of);
+            });
     boolean hasMore = true;
     try {
       for (long i = 0; i < maxRows && (hasMore = result.next()); i++) {
@@ -213,6 +221,7 @@ final class QueryRunner {
         ClientOutput.closeChannel(channel);
       }
     }
+    request.awaitAudit();
     reportProgress(portal, request, result.getSummary(), hasMore);
   }
 

@@ -10,6 +10,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 
@@ -30,6 +31,7 @@ public final class ActiveRequest {
   private volatile long snapshot = -1;
   private volatile @Nullable String token;
   private volatile boolean descriptionAudited;
+  private volatile @Nullable AuditBarrier auditBarrier;
   private boolean cancelled;
   private boolean finished;
 
@@ -61,15 +63,51 @@ public final class ActiveRequest {
     this.token = token;
   }
 
-  /** Writes the audit record that must precede any effect or answer, or throws. */
+  /** Returns once the STARTED record is durable, or throws. For requests without {@link #start}. */
   public void auditStart() {
-    tracker.recordStarted(this);
+    auditStart(AuditFile.SYNC_TIMEOUT);
+  }
+
+  private void auditStart(Duration timeout) {
+    AuditBarrier barrier = new AuditBarrier(tracker.recordStarted(this), timeout);
+    if (barrier.isPending() && operation.isCancellable()) {
+      auditBarrier = barrier;
+    } else {
+      throwIfPresent(barrier.awaitOutcome());
+    }
     descriptionAudited = true;
   }
 
   /**
+   * Returns once the STARTED record is durable, or throws. A read must call this before it sends
+   * any output. If it has to wait, it frees its slot.
+   */
+  public void awaitAudit() {
+    throwIfPresent(findAuditFailure());
+  }
+
+  private static void throwIfPresent(@Nullable DocfedException failure) {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Like {@link #awaitAudit}, but returns the failure, or null. */
+  public @Nullable DocfedException findAuditFailure() {
+    AuditBarrier barrier = auditBarrier;
+    if (barrier == null) {
+      return null;
+    }
+    if (barrier.isPending()) {
+      ticket.suspend();
+    }
+    return barrier.awaitOutcome();
+  }
+
+  /**
    * Waits for the request's turn, audits its start, and returns a context that expires
-   * timeoutMillis after arrival.
+   * timeoutMillis after arrival. A cancellable read then runs while its record is synced; for any
+   * other operation the record is durable on return.
    */
   @CanIgnoreReturnValue
   public QueryContext start(long timeoutMillis) {
@@ -86,7 +124,7 @@ public final class ActiveRequest {
       ticket.awaitFirstTurn(deadline);
     }
     deadline.check();
-    auditStart();
+    auditStart(Duration.ofMillis(timeoutMillis).minusNanos(getElapsedNanos()));
     return started;
   }
 
@@ -113,10 +151,14 @@ public final class ActiveRequest {
     this.snapshot = snapshot;
   }
 
-  /** Records the failure and returns it in a form that is safe to send to the client. */
+  /**
+   * Records the failure and returns it in a form that is safe to send to the client. An error such
+   * as NOT_FOUND discloses data, so a started request waits for its audit record here too.
+   */
   @CanIgnoreReturnValue
   public DocfedException recordFailure(Throwable failure) {
-    DocfedException safe = RequestTracker.toClientError(failure, id);
+    DocfedException safe =
+        Objects.requireNonNullElse(findAuditFailure(), RequestTracker.toClientError(failure, id));
     failureCode = safe.code();
     return safe;
   }

@@ -1,5 +1,6 @@
 package io.docfed.server.request;
 
+import io.docfed.commitlog.io.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,13 +64,14 @@ final class AuditArchive implements AutoCloseable {
   }
 
   /** Replaces the output of an interrupted attempt. */
-  private static void compressFile(Path file) throws IOException {
+  private void compressFile(Path file) throws IOException {
     try (FileOutputStream output = new FileOutputStream(file + ".gz");
         GZIPOutputStream gzip = new GZIPOutputStream(output, 1 << 16)) {
       Files.copy(file, gzip);
       gzip.finish();
       output.getFD().sync();
     }
+    DurableFiles.syncFile(directory);
     Files.delete(file);
   }
 

@@ -1,18 +1,18 @@
 package io.docfed.server.request;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.io.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Arrays;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,40 +20,41 @@ import org.slf4j.LoggerFactory;
 /**
  * Appends lines to {@code audit.jsonl}, syncs them in groups, and rotates the file. Thread-safe.
  *
- * <p>Lines stay in memory until they are synced. After a failure they are written again at the same
- * offset, because the kernel may have discarded them.
+ * <p>One thread does all I/O. Lines stay in memory until they are synced. After a failure they are
+ * written again at the same offset, because the kernel may have discarded them.
  */
 final class AuditFile implements AutoCloseable {
+  /** The file counts as not writable while one group takes longer than this. */
+  static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Logger LOG = LoggerFactory.getLogger(AuditFile.class);
-  private static final long SYNC_INTERVAL_MILLIS = 100;
   private static final long MAX_FILE_BYTES = 256 << 20;
 
-  /** Above this, writers wait for a sync, and a failed file accepts no more lines. */
-  private static final int MAX_UNSYNCED_BYTES = 8 << 20;
+  /** From the start of one sync to the next. Bounds their CPU time: see journal/audit-log.md. */
+  private static final Duration MIN_SYNC_INTERVAL = Duration.ofMillis(1);
+
+  /** The delay of lines that no request waits for, and of the retry after a failure. */
+  private static final Duration MAX_SYNC_INTERVAL = Duration.ofMillis(100);
+
+  private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
   private final Path path;
   private final long maxFileBytes;
   private final AuditArchive archive;
-  private final ScheduledExecutorService syncThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("audit-sync").daemon().factory());
+  private final Thread syncThread;
 
-  /** Locks are taken in this order. The monitor of lines is never held during I/O. */
-  private final Object syncLock = new Object();
-
-  private final Object writeLock = new Object();
-
-  /** The unsynced lines, of which the first writtenBytes are in the file after syncedBytes. */
+  /** The unsynced lines. Their monitor also guards nextSync, and is never held during I/O. */
   private final ByteWriter lines = new ByteWriter();
 
-  private int writtenBytes;
-  private long syncedBytes;
+  private @Nullable CompletableFuture<Boolean> nextSync;
+  private final Semaphore syncRequests = new Semaphore(0);
+  private volatile @Nullable Long syncStartNanos;
+  private volatile boolean failed;
+  private volatile boolean closed;
 
-  /** Not a FileChannel, which an interrupt of one request's thread would close. */
   private RandomAccessFile file;
-
+  private long syncedBytes;
   private LocalDate date;
-  private volatile @Nullable IOException failure;
 
   AuditFile(Path directory, long maxTotalBytes) throws IOException {
     path = directory.resolve("audit.jsonl");
@@ -69,16 +70,17 @@ final class AuditFile implements AutoCloseable {
       }
     }
     archive = new AuditArchive(directory, maxTotalBytes);
-    var _ =
-        syncThread.scheduleWithFixedDelay(
-            this::sync, SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    syncThread = Thread.ofPlatform().name("audit-sync").daemon().start(this::runSyncLoop);
   }
 
   boolean isWritable() {
-    return failure == null;
+    Long startNanos = syncStartNanos;
+    return !failed
+        && !closed
+        && (startNanos == null || System.nanoTime() - startNanos < SYNC_TIMEOUT.toNanos());
   }
 
-  /** Adds a line that the next write or sync takes along. Never waits for the disk. */
+  /** Adds a line that the next sync includes. Never waits for the disk. */
   void enqueue(byte[] line) {
     synchronized (lines) {
       if (isWritable() || lines.size() < MAX_UNSYNCED_BYTES) {
@@ -87,30 +89,33 @@ final class AuditFile implements AutoCloseable {
     }
   }
 
-  /** Returns true once the operating system has the line, or false if the file is not writable. */
-  boolean write(byte[] line) {
-    if (getUnsyncedBytes() > MAX_UNSYNCED_BYTES) {
-      sync();
-    }
-    synchronized (writeLock) {
-      if (!isWritable()) {
-        return false;
+  /**
+   * Adds a line and requests a sync, without waiting for it. The result is true once the line is
+   * durable, or false if the file is not writable.
+   */
+  CompletableFuture<Boolean> enqueueAndSync(byte[] line) {
+    CompletableFuture<Boolean> sync;
+    synchronized (lines) {
+      if (!isWritable() || lines.size() >= MAX_UNSYNCED_BYTES) {
+        return CompletableFuture.completedFuture(false);
       }
-      enqueue(line);
-      try {
-        writeLines();
-        return true;
-      } catch (IOException e) {
-        recordFailure(e);
-        return false;
+      lines.writeBytes(line);
+      if (nextSync != null) {
+        return nextSync;
       }
+      sync = new CompletableFuture<>();
+      nextSync = sync;
     }
+    syncRequests.release();
+    return sync;
   }
 
   @Override
   public void close() {
-    syncThread.close();
-    sync();
+    closed = true;
+    syncRequests.release();
+    Uninterruptibles.joinUninterruptibly(syncThread);
+    syncGroup();
     archive.close();
     try {
       file.close();
@@ -119,93 +124,88 @@ final class AuditFile implements AutoCloseable {
     }
   }
 
-  private void sync() {
-    synchronized (syncLock) {
-      try {
-        boolean recovers;
-        int byteCount;
-        synchronized (writeLock) {
-          recovers = !isWritable();
-          if (recovers) {
-            reopenFile();
-          }
-          if (syncedBytes >= maxFileBytes
-              || (syncedBytes > 0 && !date.equals(toDate(Instant.now())))) {
-            rotateFile();
-          }
-          writeLines();
-          byteCount = writtenBytes;
-        }
-        if (byteCount > 0) {
-          file.getFD().sync();
-          discardSyncedLines(byteCount);
-        }
-        if (recovers) {
-          failure = null;
-          LOG.info("the audit log {} is writable again", path);
-        }
-      } catch (IOException e) {
-        recordFailure(e);
-      }
+  private void runSyncLoop() {
+    while (!closed) {
+      var _ = Uninterruptibles.tryAcquireUninterruptibly(syncRequests, MAX_SYNC_INTERVAL);
+      long startNanos = System.nanoTime();
+      syncStartNanos = startNanos;
+      syncGroup();
+      syncStartNanos = null;
+      Uninterruptibles.sleepUninterruptibly(
+          MIN_SYNC_INTERVAL.minusNanos(System.nanoTime() - startNanos));
     }
   }
 
-  private void writeLines() throws IOException {
-    byte[] unwritten;
-    synchronized (lines) {
-      unwritten = Arrays.copyOfRange(lines.array(), writtenBytes, lines.size());
-    }
-    file.write(unwritten);
-    writtenBytes += unwritten.length;
-  }
-
-  private void discardSyncedLines(int byteCount) {
-    synchronized (writeLock) {
+  private void syncGroup() {
+    CompletableFuture<Boolean> sync = null;
+    try {
+      byte[] group;
       synchronized (lines) {
-        System.arraycopy(lines.array(), byteCount, lines.array(), 0, lines.size() - byteCount);
-        lines.setSize(lines.size() - byteCount);
+        sync = nextSync;
+        nextSync = null;
+        group = lines.toByteArray();
       }
-      writtenBytes -= byteCount;
-      syncedBytes += byteCount;
+      if (group.length > 0) {
+        writeDurably(group);
+        discardLines(group.length);
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      recordFailure(e);
+    }
+    if (sync != null) {
+      sync.complete(!failed);
     }
   }
 
-  private void rotateFile() throws IOException {
-    file.getFD().sync();
-    discardSyncedLines(writtenBytes);
-    archive.add(path);
-    syncedBytes = 0;
-    reopenFile();
-    date = toDate(Instant.now());
+  private void writeDurably(byte[] group) throws IOException {
+    if (failed) {
+      reopenFile();
+    }
+    LocalDate today = toDate(Instant.now());
+    if (syncedBytes >= maxFileBytes || (syncedBytes > 0 && !date.equals(today))) {
+      archive.add(path);
+      syncedBytes = 0;
+      reopenFile();
+    }
+    date = today;
+    file.write(group);
+    file.getChannel().force(false);
+    syncedBytes += group.length;
+    if (failed) {
+      failed = false;
+      LOG.info("the audit log {} is writable again", path);
+    }
+  }
+
+  private void discardLines(int byteCount) {
+    synchronized (lines) {
+      System.arraycopy(lines.array(), byteCount, lines.array(), 0, lines.size() - byteCount);
+      lines.setSize(lines.size() - byteCount);
+    }
   }
 
   private void reopenFile() throws IOException {
     file.close();
     file = openFile(path);
     syncedBytes = Math.min(syncedBytes, file.length());
-    writtenBytes = 0;
     file.seek(syncedBytes);
   }
 
-  private int getUnsyncedBytes() {
-    synchronized (lines) {
-      return lines.size();
-    }
-  }
-
-  private void recordFailure(IOException cause) {
-    if (isWritable()) {
+  private void recordFailure(Throwable cause) {
+    if (!failed) {
+      failed = true;
       LOG.error("cannot write the audit log {}; requests are refused", path, cause);
     }
-    failure = cause;
   }
 
   private static RandomAccessFile openFile(Path path) throws IOException {
     Path directory = Files.createDirectories(path.resolveSibling(""));
     if (Files.notExists(path)) {
       Files.createFile(path);
-      DurableFiles.syncFile(directory);
     }
+    // Also for an existing file, whose creator may have failed before these syncs.
+    DurableFiles.syncFile(directory);
+    DurableFiles.syncFile(directory.resolve(".."));
     return new RandomAccessFile(path.toFile(), "rw");
   }
 

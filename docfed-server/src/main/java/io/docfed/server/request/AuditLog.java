@@ -1,7 +1,6 @@
 package io.docfed.server.request;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
 import io.docfed.server.json.Json;
@@ -10,10 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Records who asked what, as JSON Lines. A request runs only after its first record is written, so
- * that neither a crash of the mediator nor a full disk leaves an answer unaudited. Thread-safe.
+ * Records who asked what, as JSON Lines. A request answers or changes nothing until its first
+ * record is durable, so that no crash, power loss or full disk leaves it unaudited. Thread-safe.
  */
 public final class AuditLog implements AutoCloseable {
   private final AuditFile file;
@@ -27,12 +27,10 @@ public final class AuditLog implements AutoCloseable {
     return file.isWritable();
   }
 
-  /** Blocks until the record is written, or throws AUDIT_LOG_UNAVAILABLE. */
-  void recordStart(ActiveRequest request) {
-    if (!file.write(encodeRecord(request, json -> json.writeStringField("outcome", "STARTED")))) {
-      throw new DocfedException(
-          ErrorCode.AUDIT_LOG_UNAVAILABLE, "this mediator cannot write its audit log");
-    }
+  /** Does not block. The result is true once the record is durable, or false after a failure. */
+  CompletableFuture<Boolean> recordStart(ActiveRequest request) {
+    return file.enqueueAndSync(
+        encodeRecord(request, json -> json.writeStringField("outcome", "STARTED")));
   }
 
   /** Does not block. */

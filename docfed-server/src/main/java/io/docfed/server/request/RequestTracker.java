@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -106,10 +107,10 @@ public final class RequestTracker {
     return auditLog == null || auditLog.isWritable();
   }
 
-  void recordStarted(ActiveRequest request) {
-    if (auditLog != null) {
-      auditLog.recordStart(request);
-    }
+  CompletableFuture<Boolean> recordStarted(ActiveRequest request) {
+    return auditLog == null
+        ? CompletableFuture.completedFuture(true)
+        : auditLog.recordStart(request);
   }
 
   void recordFinished(ActiveRequest request) {
