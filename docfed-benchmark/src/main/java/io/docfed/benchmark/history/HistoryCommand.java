@@ -1,11 +1,16 @@
 package io.docfed.benchmark.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.docfed.benchmark.driver.ClientTrust;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -50,6 +55,12 @@ public final class HistoryCommand implements Callable<Integer> {
         description = "Holds a token that may amend.")
     Path tokenFile = Path.of("");
 
+    @Option(
+        names = "--ca-file",
+        paramLabel = "FILE",
+        description = "The certificate authority of the https and JDBC URLs, as PEM.")
+    @Nullable Path authority;
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: 60.")
     int durationSeconds = 60;
 
@@ -77,9 +88,18 @@ public final class HistoryCommand implements Callable<Integer> {
   }
 
   private void recordHistory(Recording options) throws Exception {
+    List<String> jdbcUrls = options.jdbcUrls;
+    if (options.authority != null) {
+      SSLContext.setDefault(ClientTrust.createSslContext(options.authority));
+      String parameters =
+          "sslmode=verify-full&sslrootcert="
+              + URLEncoder.encode(options.authority.toString(), UTF_8);
+      jdbcUrls =
+          jdbcUrls.stream().map(url -> url + (url.contains("?") ? "&" : "?") + parameters).toList();
+    }
     Workload.Target target =
         new Workload.Target(
-            options.mediators, options.jdbcUrls, Files.readString(options.tokenFile).strip());
+            options.mediators, jdbcUrls, Files.readString(options.tokenFile).strip());
     RequestGenerator generator = new RequestGenerator(options.seed, options.portCount);
     try (HistoryFile history = new HistoryFile(historyPath);
         Workload workload = new Workload(target, generator, history)) {

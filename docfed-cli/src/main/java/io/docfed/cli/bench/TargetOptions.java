@@ -1,12 +1,12 @@
 package io.docfed.cli.bench;
 
+import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.NodeProcesses;
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.rpc.Topology;
@@ -86,7 +86,7 @@ final class TargetOptions {
       }
     }
     if (authority != null) {
-      SSLContext.setDefault(MediatorClient.createSslContext(authority));
+      SSLContext.setDefault(ClientTrust.createSslContext(authority));
     }
     List<String> tokens =
         Files.readAllLines(

@@ -3,6 +3,7 @@ package io.docfed.cli.io;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.model.json.JsonInput;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,15 +12,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A client of one mediator's HTTP API. */
@@ -49,7 +43,9 @@ public final class MediatorClient implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(5));
-    http = (authority == null ? builder : builder.sslContext(createSslContext(authority))).build();
+    http =
+        (authority == null ? builder : builder.sslContext(ClientTrust.createSslContext(authority)))
+            .build();
   }
 
   public static ObjectNode createObject() {
@@ -93,25 +89,5 @@ public final class MediatorClient implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
-  }
-
-  /** Returns a context that trusts only the certificates in the PEM file. */
-  public static SSLContext createSslContext(Path authority) throws IOException {
-    try (InputStream input = Files.newInputStream(authority)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException(authority + " holds no PEM certificate: " + e.getMessage(), e);
-    }
   }
 }
