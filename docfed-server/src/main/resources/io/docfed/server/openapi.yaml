@@ -247,8 +247,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [users]
+                required: [users, role_claims_confirmed]
                 properties:
+                  role_claims_confirmed: {type: boolean, description: False from a restore until they are confirmed.}
                   users: {type: array, items: {$ref: "#/components/schemas/User"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/users/{name}:
@@ -256,7 +257,8 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     put:
       operationId: putUser
-      summary: Create a user, or replace a user's role and policy
+      summary: Create or change a user
+      description: An omitted row_filter or hidden_fields keeps its stored value. null and [] remove it.
       x-role: administrator
       requestBody:
         required: true
@@ -268,6 +270,24 @@ paths:
       operationId: deleteUser
       summary: Delete a user and the user's tokens
       x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/account-confirmations:
+    post:
+      operationId: confirmAccess
+      summary: Grant access again after a restore
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                users: {$ref: "#/components/schemas/Names"}
+                role_claims: {type: boolean, default: false, description: Accept JWTs without a stored user again.}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -512,6 +532,7 @@ components:
       additionalProperties: false
       properties:
         name: {type: string, readOnly: true}
+        confirmed: {type: boolean, readOnly: true, description: False from a restore until the user is confirmed.}
         role: {enum: [analyst, officer, administrator]}
         row_filter: {type: [string, "null"], description: An SQL predicate over header fields.}
         hidden_fields: {$ref: "#/components/schemas/Names"}

@@ -168,6 +168,28 @@ class AccessControlTest extends ClusterTestBase {
   }
 
   @Test
+  void changingARoleKeepsThePolicyUnlessItIsRemovedExplicitly() {
+    String token =
+        cluster.createUser(
+            "promoted",
+            """
+        {"role": "analyst", "row_filter": "region = 'N'", "hidden_fields": ["total"]}""");
+    ApiClient client = new ApiClient(cluster.server, token);
+    admin.send("PUT", "/v1/users/promoted", "{\"role\": \"officer\"}").getOk();
+    assertThat(client.get("/v1/documents/orders/1").status()).isEqualTo(404);
+
+    admin
+        .send("PUT", "/v1/users/promoted", "{\"role\": \"officer\", \"row_filter\": null}")
+        .getOk();
+    assertThat(client.get("/v1/documents/orders/1").getOk().findValue("total")).isNull();
+
+    admin
+        .send("PUT", "/v1/users/promoted", "{\"role\": \"officer\", \"hidden_fields\": []}")
+        .getOk();
+    assertThat(client.get("/v1/documents/orders/1").getOk().findValue("total")).isNotNull();
+  }
+
+  @Test
   void auditsWhoAskedWhatWithoutTokens() throws IOException {
     String token = cluster.createUser("audited", "{\"role\": \"analyst\"}");
     ApiClient client = new ApiClient(cluster.server, token);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
@@ -40,10 +41,16 @@ class BackupTest {
       client = cluster.createClient(0);
       setDuty(1, "2.00");
       JsonNode atBackup = readAllDossiers();
+      cluster
+          .runCommand("user", "set", "alice", "--role", "analyst", "--hide", "payments")
+          .requireSuccess();
+      String revokedTokenFile = issueToken("revoked.token");
       String backup = cluster.resolvePath("backup").toString();
       cluster.runCommand("backup", "--output", backup).requireSuccess();
       setDuty(2, "3.00");
       JsonNode latest = readAllDossiers();
+      countDossiers(revokedTokenFile).requireSuccess();
+      cluster.runCommand("user", "delete", "alice").requireSuccess();
 
       cluster.killNodes(List.of("tariff"));
       discardDirectory("nodes/tariff");
@@ -60,6 +67,12 @@ class BackupTest {
       cluster.startNode("tariff");
       assertThat(readAllDossiers()).isEqualTo(latest);
 
+      cluster.killNodes(
+          cluster.fetchStatus().keySet().stream()
+              .filter(name -> !name.startsWith("mediator"))
+              .toList());
+      assertThat(cluster.runCommand("restore", "--from", backup, "--all").standardError())
+          .contains("mediator", "is running");
       cluster.runCommand("cluster", "down").requireSuccess();
       assertThat(cluster.runCommand("restore", "--from", backup, "--all").standardError())
           .contains("holds a commit log");
@@ -69,7 +82,37 @@ class BackupTest {
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
       setDuty(2, "3.00");
       assertThat(readAllDossiers()).isEqualTo(latest);
+      checkRestoredAccounts(revokedTokenFile);
     }
+  }
+
+  private void checkRestoredAccounts(String revokedTokenFile) throws Exception {
+    assertThat(countDossiers(revokedTokenFile).standardError()).contains("expired or revoked");
+    assertThat(cluster.runCommand("user", "list").requireSuccess())
+        .contains("alice", "\"confirmed\":false");
+    assertThat(cluster.runCommand("user", "set", "alice", "--role", "officer").requireSuccess())
+        .contains("payments");
+    assertThat(
+            cluster
+                .runCommand("user", "set", "alice", "--role", "officer", "--replace-policy")
+                .requireSuccess())
+        .doesNotContain("payments");
+    assertThat(cluster.runCommand("token", "issue", "alice").standardError())
+        .contains("docfed user confirm");
+
+    cluster.runCommand("user", "confirm", "--role-claims").requireSuccess();
+    cluster.runCommand("user", "confirm", "alice").requireSuccess();
+    assertThat(countDossiers(issueToken("new.token")).requireSuccess()).contains("50");
+    assertThat(countDossiers(revokedTokenFile).standardError()).contains("expired or revoked");
+  }
+
+  private String issueToken(String fileName) throws Exception {
+    String token = cluster.runCommand("token", "issue", "alice").requireSuccess();
+    return Files.writeString(cluster.resolvePath(fileName), token).toString();
+  }
+
+  private Commands.Result countDossiers(String tokenFile) throws Exception {
+    return cluster.runCommand("sql", "--token-file", tokenFile, "SELECT count(*) FROM dossiers");
   }
 
   private void discardDirectory(String name) throws IOException {

@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -14,6 +15,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
+import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.node.SourceNode;
 import java.io.IOException;
@@ -94,6 +96,10 @@ public final class RestoreCommand implements Callable<Integer> {
             });
       }
       progress.finish(nodes.size() + " nodes at snapshot " + snapshot + "; start them now");
+      if (all) {
+        System.err.println(
+            "Only admin.token grants access now. Check docfed user list, run docfed user confirm, and issue new tokens.");
+      }
     } finally {
       for (NodeDirectory directory : directories.values()) {
         directory.close();
@@ -115,7 +121,11 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static List<NodeConfig> listAllNodes(LocalCluster cluster) throws InterruptedException {
-    for (NodeConfig member : cluster.getConfig().getNodes(Topology.Role.COMMIT_LOG)) {
+    ClusterConfig config = cluster.getConfig();
+    // A running mediator would keep its copy of the accounts from before the restore.
+    for (NodeConfig member :
+        Iterables.concat(
+            config.getNodes(Topology.Role.COMMIT_LOG), config.getNodes(Topology.Role.MEDIATOR))) {
       String problem = cluster.getConnection().probeNode(member);
       if (problem == null || !problem.startsWith(ClusterConnection.NO_ANSWER)) {
         throw new CommandException(
@@ -153,7 +163,8 @@ public final class RestoreCommand implements Callable<Integer> {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       ShardBackup.restore(backup.getShardFile(shard), config.federation().schema(), shard, path);
     } else {
-      CommitLogBackup.restore(backup.getLogFile(), config.topology(), node.name(), path);
+      CommitLogBackup.restore(
+          backup.getLogFile(), config.topology(), node.name(), path, Accounts::suspendAccess);
     }
   }
 }

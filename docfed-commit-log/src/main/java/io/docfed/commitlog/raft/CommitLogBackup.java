@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
@@ -12,6 +13,9 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
+import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.state.EntryTime;
+import io.docfed.commitlog.state.LogState;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -34,6 +38,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
@@ -83,8 +90,16 @@ public final class CommitLogBackup {
   /**
    * Fills the absent or empty directory of one stopped member. All members must be restored from
    * the same file, or start empty. A failure removes the directory.
+   *
+   * @param metadataEditor returns the metadata map to start with, given the backup's. It must
+   *     return the same on every member
    */
-  public static void restore(Path file, Topology topology, String nodeName, Path directory)
+  public static void restore(
+      Path file,
+      Topology topology,
+      String nodeName,
+      Path directory,
+      UnaryOperator<Map<String, byte[]>> metadataEditor)
       throws IOException {
     if (Files.exists(directory) && !MoreFiles.listFiles(directory).isEmpty()) {
       throw new IOException("cannot restore into " + directory + ", which is not empty");
@@ -93,14 +108,22 @@ public final class CommitLogBackup {
         topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(Topology.Node::name).toList();
     try {
       LogDirectory.prepare(directory, nodeName, memberNames);
-      Path extracted = Files.createDirectory(LogDirectory.getScratch(directory));
+      Path scratch = LogDirectory.getScratch(directory);
+      Path extracted = Files.createDirectories(scratch.resolve("extracted"));
       extractFiles(file, extracted);
+      // Edited in scratch, so that a killed restore never leaves an archive with the old metadata.
+      Path edited = scratch.resolve("edited");
+      try (RocksKeyValueStore store = new RocksKeyValueStore(scratch.resolve("archive"), _ -> {})) {
+        store.restoreCheckpoint(extracted);
+        editMetadata(new LogStateMachine(store), metadataEditor);
+        store.createCheckpoint(edited);
+      }
       try (RocksKeyValueStore store =
           new RocksKeyValueStore(LogDirectory.getArchive(directory), _ -> {})) {
-        store.restoreCheckpoint(extracted);
+        store.restoreCheckpoint(edited);
         saveRaftSnapshot(store, memberNames, directory);
       }
-      DurableFiles.deleteDirectory(extracted);
+      DurableFiles.deleteDirectory(scratch);
     } catch (IOException | UncheckedIOException e) {
       DurableFiles.deleteDirectory(directory);
       throw new IOException("cannot restore " + file + ": " + e.getMessage(), e);
@@ -148,6 +171,22 @@ public final class CommitLogBackup {
             throw new IOException("checksum mismatch in " + entry.getName());
           }
         }
+      }
+    }
+  }
+
+  private static void editMetadata(
+      LogStateMachine machine, UnaryOperator<Map<String, byte[]>> editor) {
+    Map<String, byte[]> stored = machine.getArchive().readMetadata();
+    Map<String, byte[]> edited = editor.apply(stored);
+    for (String key : new TreeSet<>(Sets.union(stored.keySet(), edited.keySet()))) {
+      if (!Arrays.equals(stored.get(key), edited.get(key))) {
+        LogState state = machine.getArchive().getState();
+        var _ =
+            machine.apply(
+                state.getAppliedIndex() + 1,
+                new EntryTime(state.getLogMillis(), 0, state.getHorizon()),
+                new Command.PutMetadata(key, edited.get(key)));
       }
     }
   }

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,6 +254,7 @@ class CommitLogNodeTest {
   void restoredBackupContinuesTheSameLogAlsoOnMemberThatStartsEmpty() throws IOException {
     commitUpdate(log, "first", 1, "east");
     log.putMetadata("key", new byte[] {7}, createDeadline());
+    log.putMetadata("removed", new byte[] {9}, createDeadline());
     LogPosition position = log.readHead(createDeadline()).position();
     Path backup = root.resolve("log.zip");
     cluster.writeBackup(backup);
@@ -260,13 +263,16 @@ class CommitLogNodeTest {
     for (int i = 0; i < 3; i++) {
       cluster.eraseNode(i);
     }
-    CommitLogBackup.restore(backup, cluster.topology, "log-0", cluster.getDirectory(0));
-    CommitLogBackup.restore(backup, cluster.topology, "log-1", cluster.getDirectory(1));
+    UnaryOperator<Map<String, byte[]>> editor =
+        stored -> Map.of("key", stored.get("key"), "added", new byte[] {8});
+    CommitLogBackup.restore(backup, cluster.topology, "log-0", cluster.getDirectory(0), editor);
+    CommitLogBackup.restore(backup, cluster.topology, "log-1", cluster.getDirectory(1), editor);
     cluster.startAll();
     log = cluster.connect();
 
     assertThat(log.readHead(createDeadline()).position()).isEqualTo(position);
     assertThat(log.readMetadata(createDeadline()).get("key")).containsExactly(7);
+    assertThat(log.readMetadata(createDeadline())).containsOnlyKeys("key", "added");
     assertThat(commitUpdate(log, "second", 1, "east")).isEqualTo(2);
     waitUntil(() -> cluster.getNode(2).getStatus().commitNumber() == 2);
     assertThat(listAmendmentIds()).containsExactly("first", "second");
@@ -275,7 +281,8 @@ class CommitLogNodeTest {
     bytes[bytes.length / 2] ^= 1;
     Files.write(backup, bytes);
     Path target = root.resolve("target");
-    assertThatThrownBy(() -> CommitLogBackup.restore(backup, cluster.topology, "log-0", target))
+    assertThatThrownBy(
+            () -> CommitLogBackup.restore(backup, cluster.topology, "log-0", target, editor))
         .hasMessageContaining("log.zip");
     assertThat(target).doesNotExist();
   }

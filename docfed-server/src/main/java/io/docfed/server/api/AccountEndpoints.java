@@ -7,7 +7,9 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.schema.Schema;
 import io.docfed.server.auth.AccountDirectory;
+import io.docfed.server.auth.Accounts;
 import io.docfed.server.auth.StoredToken;
+import io.docfed.server.auth.User;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
@@ -21,8 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -48,6 +48,7 @@ public final class AccountEndpoints {
         createRoute(HttpMethod.GET, "/v1/users", this::listUsers),
         createRoute(HttpMethod.PUT, "/v1/users/{name}", this::putUser),
         createRoute(HttpMethod.DELETE, "/v1/users/{name}", this::deleteUser),
+        createRoute(HttpMethod.POST, "/v1/account-confirmations", this::confirmAccess),
         createRoute(HttpMethod.GET, "/v1/tokens", this::listTokens),
         createRoute(HttpMethod.POST, "/v1/tokens", this::issueToken),
         createRoute(HttpMethod.DELETE, "/v1/tokens/{token_id}", this::revokeToken));
@@ -65,10 +66,17 @@ public final class AccountEndpoints {
 
   private void listUsers(Exchange exchange) {
     auditStart(exchange);
+    Accounts accounts = directory.readLatest();
     List<ObjectNode> users =
-        new TreeMap<>(directory.readLatest().usersByName())
-            .values().stream().map(user -> describeUser(user.toPrincipal())).toList();
-    exchange.writeJson(Map.of("users", users));
+        accounts.usersByName().values().stream()
+            .sorted(Comparator.comparing(User::name))
+            .map(
+                user ->
+                    describeUser(user.toPrincipal())
+                        .put("confirmed", !accounts.unconfirmedNames().contains(user.name())))
+            .toList();
+    exchange.writeJson(
+        Map.of("users", users, "role_claims_confirmed", !accounts.roleClaimsUnconfirmed()));
   }
 
   private void putUser(Exchange exchange) {
@@ -82,9 +90,7 @@ public final class AccountEndpoints {
             .orElseThrow(
                 () ->
                     JsonFields.createInvalid("role", "must be analyst, officer or administrator"));
-    Set<String> hiddenFields =
-        fields.getArray("hidden_fields").stream().map(JsonNode::asText).collect(Collectors.toSet());
-    AccessPolicy policy = new AccessPolicy(fields.findString("row_filter"), hiddenFields);
+    AccessPolicy policy = parsePolicy(fields, exchange.getPathParameter(0));
     if (role == Role.ADMINISTRATOR && !policy.isUnrestricted()) {
       throw JsonFields.createInvalid(
           "role", "cannot be administrator for a user with a policy, who could remove it");
@@ -93,6 +99,30 @@ public final class AccountEndpoints {
     Principal principal = new Principal(exchange.getPathParameter(0), role, policy);
     auditStart(exchange, describeUser(principal));
     exchange.writeJson(describeUser(directory.putUser(principal).toPrincipal()));
+  }
+
+  /** An omitted field keeps its stored value, so that changing a role cannot lift a restriction. */
+  private AccessPolicy parsePolicy(JsonFields fields, String userName) {
+    User stored = directory.readLatest().usersByName().get(userName);
+    return new AccessPolicy(
+        stored != null && fields.isOmitted("row_filter")
+            ? stored.rowFilter()
+            : fields.findString("row_filter"),
+        stored != null && fields.isOmitted("hidden_fields")
+            ? stored.hiddenFields()
+            : fields.getArray("hidden_fields").stream()
+                .map(JsonNode::asText)
+                .collect(Collectors.toSet()));
+  }
+
+  private void confirmAccess(Exchange exchange) {
+    JsonFields fields = new JsonFields(exchange.getBody(), List.of("users", "role_claims"));
+    List<String> userNames = fields.getArray("users").stream().map(JsonNode::asText).toList();
+    boolean roleClaims = fields.getBoolean("role_claims", false);
+    auditStart(
+        exchange, Json.createObject().putPOJO("users", userNames).put("role_claims", roleClaims));
+    directory.confirmAccess(userNames, roleClaims);
+    exchange.writeJson(Map.of("status", "confirmed"));
   }
 
   private void deleteUser(Exchange exchange) {
@@ -122,7 +152,8 @@ public final class AccountEndpoints {
             AccountDirectory.MAX_TOKEN_LIFETIME.toSeconds(),
             DEFAULT_TOKEN_LIFETIME.toSeconds());
     String user = fields.getString("user");
-    auditStart(exchange, Json.createObject().put("user", user).put("lifetime_seconds", lifetimeSeconds));
+    auditStart(
+        exchange, Json.createObject().put("user", user).put("lifetime_seconds", lifetimeSeconds));
     AccountDirectory.IssuedToken token =
         directory.issueToken(user, Duration.ofSeconds(lifetimeSeconds));
     exchange

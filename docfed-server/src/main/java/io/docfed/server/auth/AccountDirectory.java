@@ -139,15 +139,34 @@ public final class AccountDirectory {
     return user;
   }
 
-  /** Deletes a user and all of the user's tokens. */
+  /** Deletes a user and all of the user's tokens. No JWT's role claim applies to the name again. */
   public void deleteUser(String name) {
     getUser(name);
+    // The tombstone is first, so that no intermediate state accepts the role claim.
+    store.put(Accounts.DELETED_PREFIX + name, new byte[0]);
     store.put(Accounts.USER_PREFIX + name, null);
+    store.put(Accounts.UNCONFIRMED_PREFIX + name, null);
     deleteTokens(token -> token.user().equals(name));
+  }
+
+  /** Ends {@link Accounts#suspendAccess} for the named users, and optionally for role claims. */
+  public void confirmAccess(List<String> userNames, boolean roleClaims) {
+    userNames.forEach(this::getUser);
+    userNames.forEach(name -> store.put(Accounts.UNCONFIRMED_PREFIX + name, null));
+    if (roleClaims) {
+      store.put(Accounts.UNCONFIRMED_ROLE_CLAIMS_KEY, null);
+    }
+    readLatest();
   }
 
   public IssuedToken issueToken(String userName, Duration lifetime) {
     User user = getUser(userName);
+    if (readLatest().unconfirmedNames().contains(userName)) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "the user %s was restored from a backup; check the role and policy, then run docfed user confirm"
+              .formatted(userName));
+    }
     String secret = Tokens.generateToken();
     long nowMillis = clock.millis();
     StoredToken token =

@@ -5,17 +5,57 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable copy of the stored users and tokens. */
-public record Accounts(Map<String, User> usersByName, Map<String, StoredToken> tokensByHash) {
+/**
+ * An immutable copy of the stored users and tokens.
+ *
+ * @param deletedNames every name that was ever deleted
+ * @param unconfirmedNames users from a backup, who have no access until they are confirmed
+ * @param roleClaimsUnconfirmed whether JWTs without a stored user are refused since a restore
+ */
+public record Accounts(
+    Map<String, User> usersByName,
+    Map<String, StoredToken> tokensByHash,
+    Set<String> deletedNames,
+    Set<String> unconfirmedNames,
+    boolean roleClaimsUnconfirmed) {
   static final String USER_PREFIX = "user/";
   static final String TOKEN_PREFIX = "token/";
+  static final String DELETED_PREFIX = "deleted-user/";
+  static final String UNCONFIRMED_PREFIX = "unconfirmed-user/";
+  static final String UNCONFIRMED_ROLE_CLAIMS_KEY = "unconfirmed-role-claims";
 
   static Accounts decode(Map<String, byte[]> entries) {
     return new Accounts(
         decodeEntries(entries, USER_PREFIX, User.class),
-        decodeEntries(entries, TOKEN_PREFIX, StoredToken.class));
+        decodeEntries(entries, TOKEN_PREFIX, StoredToken.class),
+        listNames(entries, DELETED_PREFIX),
+        listNames(entries, UNCONFIRMED_PREFIX),
+        entries.containsKey(UNCONFIRMED_ROLE_CLAIMS_KEY));
+  }
+
+  /**
+   * Returns a backup's entries in a form that grants no access, because the backup lacks all later
+   * revocations, deletions and policies.
+   */
+  public static Map<String, byte[]> suspendAccess(Map<String, byte[]> entries) {
+    Map<String, byte[]> suspended = new HashMap<>(entries);
+    suspended.keySet().removeIf(key -> key.startsWith(TOKEN_PREFIX));
+    for (String name : listNames(entries, USER_PREFIX)) {
+      suspended.put(UNCONFIRMED_PREFIX + name, new byte[0]);
+    }
+    suspended.put(UNCONFIRMED_ROLE_CLAIMS_KEY, new byte[0]);
+    return suspended;
+  }
+
+  private static Set<String> listNames(Map<String, byte[]> entries, String prefix) {
+    return entries.keySet().stream()
+        .filter(key -> key.startsWith(prefix))
+        .map(key -> key.substring(prefix.length()))
+        .collect(Collectors.toSet());
   }
 
   private static <T> Map<String, T> decodeEntries(
@@ -35,13 +75,22 @@ public record Accounts(Map<String, User> usersByName, Map<String, StoredToken> t
     return values;
   }
 
+  @Nullable User findConfirmedUser(String name) {
+    return unconfirmedNames.contains(name) ? null : usersByName.get(name);
+  }
+
+  /** Returns whether a JWT for this name may take its role from the provider. */
+  boolean acceptsRoleClaim(String name) {
+    return !roleClaimsUnconfirmed && !usersByName.containsKey(name) && !deletedNames.contains(name);
+  }
+
   /** Returns the owner of a token that is stored and not expired, or null. */
   @Nullable User findOwner(String tokenHash, long nowMillis) {
     StoredToken token = tokensByHash.get(tokenHash);
     if (token == null || token.expiresAtMillis() <= nowMillis) {
       return null;
     }
-    User user = usersByName.get(token.user());
+    User user = findConfirmedUser(token.user());
     return user != null && user.incarnation().equals(token.incarnation()) ? user : null;
   }
 }

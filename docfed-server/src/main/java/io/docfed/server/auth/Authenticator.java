@@ -84,12 +84,15 @@ public final class Authenticator {
     boolean isJwt = jwtVerifier != null && token.contains(".");
     User user =
         isJwt
-            ? accounts.usersByName().get(principal.name())
+            ? accounts.findConfirmedUser(principal.name())
             : accounts.findOwner(Tokens.hashToken(token), Long.MIN_VALUE);
     if (user != null) {
       return !user.toPrincipal().equals(principal);
     }
-    return !(jwtVerifier != null && isJwt && jwtVerifier.hasRoleClaim());
+    return !(jwtVerifier != null
+        && isJwt
+        && jwtVerifier.hasRoleClaim()
+        && accounts.acceptsRoleClaim(principal.name()));
   }
 
   private @Nullable Principal findPrincipal(Accounts accounts, String hash) {
@@ -104,11 +107,11 @@ public final class Authenticator {
       return null;
     }
     // A stored user's role and policy take precedence over whatever the provider claims.
-    User user = accounts.usersByName().get(identity.user());
+    User user = accounts.findConfirmedUser(identity.user());
     if (user != null) {
       return user.toPrincipal();
     }
-    return identity.role() == null
+    return identity.role() == null || !accounts.acceptsRoleClaim(identity.user())
         ? null
         : new Principal(identity.user(), identity.role(), AccessPolicy.UNRESTRICTED);
   }

@@ -38,6 +38,11 @@ public final class JsonFields {
     return object.hasNonNull(name);
   }
 
+  /** Returns whether the field is left out, as opposed to null. */
+  public boolean isOmitted(String name) {
+    return !object.has(name);
+  }
+
   public @Nullable String findString(String name) {
     return has(name) ? getString(name) : null;
   }

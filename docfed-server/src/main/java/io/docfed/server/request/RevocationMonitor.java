@@ -11,8 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cancels the running reads of a user whose token was revoked or whose policy changed. A streamed
- * answer could otherwise deliver all documents for as long as its timeout.
+ * Cancels the running reads of a user whose token was revoked or whose policy changed, and those
+ * whose access cannot be checked. A streamed answer could otherwise deliver all documents for as
+ * long as its timeout.
  */
 public final class RevocationMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationMonitor.class);
@@ -41,19 +42,25 @@ public final class RevocationMonitor implements AutoCloseable {
   }
 
   private void cancelRevokedRequests() {
-    try {
-      for (ActiveRequest request : tracker.listRequests(Principal.ADMINISTRATOR)) {
-        String token = request.findToken();
-        Duration age = Duration.ofNanos(request.getElapsedNanos());
-        if (token != null
-            && request.operation().isCancellable()
-            && age.compareTo(INTERVAL) > 0
-            && authenticator.isRevoked(token, request.principal())) {
+    boolean accountsAreReadable = true;
+    for (ActiveRequest request : tracker.listRequests(Principal.ADMINISTRATOR)) {
+      String token = request.findToken();
+      if (token == null
+          || !request.operation().isCancellable()
+          || request.getElapsedNanos() <= INTERVAL.toNanos()
+          || request.principal().equals(Principal.ADMINISTRATOR)) {
+        continue;
+      }
+      try {
+        if (!accountsAreReadable || authenticator.isRevoked(token, request.principal())) {
           request.cancel();
         }
+      } catch (DocfedException e) {
+        LOG.warn(
+            "cancelling running reads, because the accounts are unreadable: {}", e.getMessage());
+        accountsAreReadable = false;
+        request.cancel();
       }
-    } catch (DocfedException e) {
-      LOG.debug("cannot read the accounts", e);
     }
   }
 }

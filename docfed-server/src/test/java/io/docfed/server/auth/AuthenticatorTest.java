@@ -3,6 +3,7 @@ package io.docfed.server.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -19,12 +20,23 @@ import com.sun.net.httpserver.HttpServer;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
+import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.server.ServerOptions;
+import io.docfed.server.request.ActiveRequest;
+import io.docfed.server.request.Client;
+import io.docfed.server.request.Operation;
+import io.docfed.server.request.RequestTracker;
+import io.docfed.server.request.RevocationMonitor;
+import io.docfed.server.request.ServerMetrics;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -138,7 +150,7 @@ class AuthenticatorTest {
     String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
     Map<String, byte[]> before = Map.copyOf(entries);
     directory.deleteUser("alice");
-    assertThat(entries).isEmpty();
+    assertThat(entries).containsOnlyKeys("deleted-user/alice");
     directory.putUser(ALICE);
     before.forEach(entries::putIfAbsent);
     assertRefused(createAuthenticator(Duration.ZERO), token);
@@ -163,6 +175,63 @@ class AuthenticatorTest {
     assertThat(authenticator.authenticate(sign(createClaims("alice"), key))).isEqualTo(ALICE);
     assertThat(authenticator.authenticate(sign(createClaims("bob"), key)))
         .isEqualTo(new Principal("bob", Role.OFFICER, AccessPolicy.UNRESTRICTED));
+  }
+
+  @Test
+  void aDeletedUserDoesNotFallBackToTheClaimedRole() throws IOException, JOSEException {
+    String jwt = sign(createClaims("alice"), key);
+    directory.putUser(ALICE);
+    directory.deleteUser("alice");
+    Authenticator authenticator = createAuthenticator(Duration.ZERO);
+    assertRefused(authenticator, jwt);
+    assertThat(authenticator.isRevoked(jwt, ALICE)).isTrue();
+    directory.putUser(ALICE);
+    assertThat(authenticator.authenticate(jwt)).isEqualTo(ALICE);
+  }
+
+  @Test
+  void restoredAccountsGrantNothingUntilConfirmed() throws IOException, JOSEException {
+    directory.putUser(ALICE);
+    String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
+    String storedUserJwt = sign(createClaims("alice"), key);
+    String roleClaimJwt = sign(createClaims("bob"), key);
+    entries.put("other", new byte[0]);
+    Map<String, byte[]> restored = Accounts.suspendAccess(entries);
+    assertThat(restored).containsKey("other");
+    entries.clear();
+    entries.putAll(restored);
+
+    Authenticator authenticator = createAuthenticator(Duration.ZERO);
+    assertRefused(authenticator, storedUserJwt);
+    assertRefused(authenticator, roleClaimJwt);
+    assertThat(authenticator.authenticate("root")).isEqualTo(Principal.ADMINISTRATOR);
+
+    directory.confirmAccess(List.of(), true);
+    assertThat(authenticator.authenticate(roleClaimJwt).role()).isEqualTo(Role.OFFICER);
+    assertRefused(authenticator, storedUserJwt);
+
+    directory.confirmAccess(List.of("alice"), false);
+    assertThat(authenticator.authenticate(storedUserJwt)).isEqualTo(ALICE);
+    assertRefused(authenticator, token);
+  }
+
+  @Test
+  void aMediatorCutOffFromTheStoreCancelsRunningReads() throws IOException {
+    directory.putUser(ALICE);
+    AdmissionController admission =
+        new AdmissionController(
+            ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
+    RequestTracker tracker =
+        new RequestTracker(
+            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
+    ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
+    request.setToken(directory.issueToken("alice", Duration.ofHours(1)).secret());
+    Deadline deadline = request.start(Duration.ofHours(1).toMillis()).deadline();
+    storeIsDown = true;
+    try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
+      await()
+          .untilAsserted(() -> assertThatThrownBy(deadline::check).hasMessageContaining("cancel"));
+    }
   }
 
   @Test
