@@ -7,7 +7,6 @@ import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.raft.CommitLogBackup;
@@ -19,6 +18,8 @@ import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.node.SourceNode;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Parameters;
         "Fill stopped nodes from a backup. A source node then replays later commits from the log.")
 public final class RestoreCommand implements Callable<Integer> {
   private static final int THREAD_COUNT = 4;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
@@ -120,14 +122,13 @@ public final class RestoreCommand implements Callable<Integer> {
     return nodes;
   }
 
-  private static List<NodeConfig> listAllNodes(LocalCluster cluster) throws InterruptedException {
+  private static List<NodeConfig> listAllNodes(LocalCluster cluster) {
     ClusterConfig config = cluster.getConfig();
     // A running mediator would keep its copy of the accounts from before the restore.
     for (NodeConfig member :
         Iterables.concat(
             config.getNodes(Topology.Role.COMMIT_LOG), config.getNodes(Topology.Role.MEDIATOR))) {
-      String problem = cluster.getConnection().probeNode(member);
-      if (problem == null || !problem.startsWith(ClusterConnection.NO_ANSWER)) {
+      if (isListening(member.node())) {
         throw new CommandException(
             member.name() + " is running; --all needs the whole cluster stopped");
       }
@@ -138,6 +139,16 @@ public final class RestoreCommand implements Callable<Integer> {
                 node.role() == Topology.Role.COMMIT_LOG
                     || isAmendableSource(cluster.getConfig(), node))
         .toList();
+  }
+
+  /** Unlike a status request, this also finds a node that is paused or waits for the commit log. */
+  private static boolean isListening(Topology.Node node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static boolean isAmendableSource(ClusterConfig config, NodeConfig node) {
