@@ -39,6 +39,8 @@ final class PostgresClient implements AutoCloseable {
           "SOURCE_UNREACHABLE",
           "58000",
           "COMMIT_LOG_UNAVAILABLE",
+          "58030",
+          "AUDIT_LOG_UNAVAILABLE",
           "57014",
           "TIMEOUT");
 

@@ -23,6 +23,7 @@ final class ReadChecker {
           RecordingClient.NO_RESPONSE,
           "SOURCE_UNREACHABLE",
           "COMMIT_LOG_UNAVAILABLE",
+          "AUDIT_LOG_UNAVAILABLE",
           "OVERLOADED",
           "TIMEOUT");
 

@@ -172,6 +172,16 @@ class HistoryCheckerTest {
     assertThat(findViolations()).containsExactly(Kind.WRONG_HISTORY, Kind.WRONG_HISTORY);
   }
 
+  @Test
+  void permitsOnlyDocumentedErrorsAndNoneInAFinalRead() throws IOException {
+    Call call = new Call(400, 410, "");
+    events.add(new Event.Read(call, ALL, false, ABSENT, List.of(), "AUDIT_LOG_UNAVAILABLE", false));
+    assertThat(findViolations()).isEmpty();
+    events.add(new Event.Read(call, ALL, false, ABSENT, List.of(), "INTERNAL", false));
+    events.add(new Event.Read(call, ALL, false, ABSENT, List.of(), "AUDIT_LOG_UNAVAILABLE", true));
+    assertThat(findViolations()).containsExactly(Kind.UNEXPECTED_ERROR, Kind.NO_RECOVERY);
+  }
+
   private List<Kind> findViolations() throws IOException {
     Path path = directory.resolve("history.jsonl.gz");
     try (HistoryFile history = new HistoryFile(path)) {

@@ -64,7 +64,12 @@ final class FaultRun {
         report.countEvents("read complete") > 0
             && report.countEvents("amendment COMMITTED") > 0
             && (!hasPartitionCopy || report.countEvents(HistoryChecker.CACHED_READ_LABEL) > 0);
-    System.exit(hasRecovered && hasMadeProgress && report.violations().isEmpty() ? 0 : 1);
+    // The checker permits this refusal, but no fault of this test makes a write to disk fail.
+    boolean hasAuditFailure = report.countEvents("read failed AUDIT_LOG_UNAVAILABLE") > 0;
+    System.exit(
+        hasRecovered && hasMadeProgress && !hasAuditFailure && report.violations().isEmpty()
+            ? 0
+            : 1);
   }
 
   private static boolean recordHistory(
