@@ -48,6 +48,65 @@ A rule's statements run at depth 0, so rules are refused. The row trigger also g
 
 The holder is a row, not a document: two chunks or two batch members of one document are also checked separately. A value is released only once the node has reached the log's head, because a batch's first commit settles all its intents, and only for checks that began after that. Intents have no abort message, so an aborted amendment holds its values until the horizon.
 
+Three races remained, and each stopped the source:
+
+| race | fix |
+|---|---|
+| An import took a reserved value | The node checks the import once, after its last load, against the reservations. An amendment that is checked later sees the staged rows. The dry run moved there too, from the end of each load |
+| Two imports took one value | The dry run inserts the other staged import first. Hashes were rejected: under an exclusion constraint all rows have one, so an abandoned import would refuse its own repetition |
+| Each of two replicas prepared one of two conflicting amendments, since their quorum is 1 | A replica marks an acknowledgement that reserves a value, and the client then waits for a majority. Other writes keep the quorum of 1 |
+
+A foreign key between two documents has the same race. It uses the reservations with the side as the holder, so references share a value and exclude its removal.
+
+## A committed change that the owner's tables refuse
+
+Between the check and the commit the owner can delete a referenced row, or add a constraint or trigger. The source then stayed `recovering` until someone intervened.
+
+| option | verdict |
+|---|---|
+| hold the check's locks until the commit | They end with the session. Waiting DDL queues ahead of the writer, which then cannot apply the commit that would release them |
+| `PREPARE TRANSACTION` | Off by default, and an aborted amendment would hold its locks for 10 minutes |
+| rows that pin the referenced keys | Needs triggers on the owner's other tables for the opposite direction, and misses DDL and a replica that did not prepare |
+| `session_replication_role = replica` | Needs a superuser's privilege, skips audit triggers, leaves checks on, and leaves a violated foreign key marked valid |
+| suspend the refusing objects in the write's transaction | Chosen. It runs only after a refusal. Trials in savepoints reduce the set, so an audit trigger still fires beside one that raises |
+
+The price is a row that violates the owner's constraint, which is logged and visible as `NOT VALID`. `override_constraints: false` waits instead. A unique index has no such state, and a partial replacement would exempt the document for ever, so one that is created in that window still stops the source.
+
+## Other clients' writes on MongoDB
+
+Each read compared the estimated row count with the expected one. The estimate includes uncommitted rows, so a read during an amendment skipped the comparison. Counts also missed every update and a delete paired with an insert, and an import's recount made a concurrent delete permanent.
+
+| option | verdict |
+|---|---|
+| wait for the amendment, then compare | Still blind to updates and pairs |
+| a checksum in each row, or `dbHash` | A filter skips the changed row. `dbHash` reads everything |
+| a change stream in the background | Leaves a window as long as its lag |
+| a marker write for each read, awaited in the stream | A journal flush for each read |
+| wait until the stream has passed the read's cluster time | Chosen. An idle server needs no further command. The marker is written only after 20 ms without progress |
+
+The engine's transactions begin with an update of the state, and their events share a cluster time. An import's `$merge` is not a transaction, so its inserts are matched to their version records. A restore must clear the finding and a restart must not, so the checkpoint holds the collections' UUIDs, and starts anew only if all have changed.
+
+The stream's progress is read from the resume token, whose format is not a documented interface. An unknown prefix is an error.
+
+Three alternating runs at the store, on 20 shared cores at a load average of 70 to 90, so only the ratios mean much. The read is a count of one id, for 3 s.
+
+| | counts | change stream |
+|---|---|---|
+| read on an idle server, p50 ms | 13.5, 19.6, 9.8 | 8.2, 14.1, 7.7 |
+| read beside about 35 writes/s, p50 ms | 9.6, 9.0, 6.6 | 10.3, 12.1, 9.5 |
+| the same, p99 ms | 28, 25, 15 | 39, 33, 34 |
+| attach and verify an import of 50,000 rows, s | 1.8, 1.9, 1.8 | 3.3, 3.6, 3.8 |
+
+## Misspelled names
+
+An absent property was NULL on MongoDB and HTTP, so a misspelled nullable field gave wrong answers, and a misspelled array gave no items.
+
+MongoDB can be asked whether any document has the property, and sparse properties are usual there, so one document is enough. A managed source records the result: its own writes create the misspelled property, and dropping the last document with a correct one must not prevent a restart. A service cannot be asked, and a sample may hold only NULLs, so there every record needs the property. `may_be_absent` is the operator's assertion for both.
+
+## Filters that an HTTP service evaluates
+
+A service has no request for "the rows with an unknown code". A periodic full scan would leave a window, and a service with a required binding cannot be scanned. So a parameter is sent only with `validated: true`.
+
 ## HTTP paging
 
 | option | verdict |
@@ -57,7 +116,7 @@ The holder is a row, not a document: two chunks or two batch members of one docu
 | overlap offsets by one record | Chosen; exact for a stable order |
 | read the previous page again | Chosen for page numbers, and for pages of one record |
 
-An absent `next` is how many services end, and how a misspelling looks. Remembering that the pointer once resolved would make an answer depend on earlier queries, so a single page needs proof of its own. `first` lost its default for page numbers: 1 silently skips the first page of a service that counts from 0.
+An absent `next` is how many services end, and how a misspelling looks. Remembering that the pointer once resolved would make an answer depend on earlier queries, so a single page needs proof of its own. `first` lost its default for page numbers: 1 silently skips the first page of a service that counts from 0. No number of rereads detects an insertion that undoes a deletion between two requests, so page numbers need `monotonic: true`.
 
 ## A large drop on MongoDB
 
@@ -70,12 +129,11 @@ Stack dumps showed the cause. Before each part, the node asked twice whether a r
 ## Found while rereading the caveats
 
 - A database without side tables was adopted again if it had any row, so an older or half-restored copy answered with too few. The node now keeps a checksum of the adopted rows.
-- Both drivers connect without a verified certificate by default. Off loopback the URL must now choose.
+- Both drivers connect without a verified certificate by default. Off loopback the URL must now choose, and an HTTP source needs `https` or `allow_plaintext`.
 - A `SOURCE_ERROR` quoted the stored value to any client, whatever its policy hid.
-- A foreign delete in a managed MongoDB collection gave short answers for up to a second. Each read now compares the estimated count, at one more command for each collection.
+- A disabled guard on PostgreSQL was noticed only at the next start. The periodic check of the connection now tests it.
 
 ## Still open
 
-- A filter that an HTTP service evaluates cannot reveal the rows with an unknown code.
-- A misspelled name of a nullable field reads as NULL on MongoDB and HTTP. `config check` warns of it on MongoDB only.
-- An import does not consult the reservations.
+- A unique index, exclusion constraint, column type or partition bound that appears between a change's check and its commit, and contradicts it, stops the source until the owner removes it.
+- A PostgreSQL user who sets `docfed.writer`, or disables and enables the guard between two checks, writes undetected.
