@@ -2,6 +2,7 @@ package io.docfed.commitlog.io;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,19 @@ public final class DurableFiles {
   /** Creates the directory if needed, and lets only its owner open it. */
   public static void createPrivateDirectory(Path directory) throws IOException {
     Files.setPosixFilePermissions(
-        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Creates the directory and its missing ancestors, and syncs the entry of each in its parent. */
+  @CanIgnoreReturnValue
+  private static Path createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncFile(parent);
+    }
+    return directory;
   }
 
   /** Like {@link #writeBytes}, in UTF-8. */
@@ -28,7 +41,7 @@ public final class DurableFiles {
 
   /** Replaces the file atomically. Only its owner can read it. */
   public static void writeBytes(Path file, byte[] content) throws IOException {
-    Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
+    Path directory = createDirectories(file.toAbsolutePath().resolveSibling(""));
     Path temporary =
         Files.createTempFile(
             directory,

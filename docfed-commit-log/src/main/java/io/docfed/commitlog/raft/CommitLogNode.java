@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.RecoveryGate;
@@ -93,7 +94,7 @@ public final class CommitLogNode implements AutoCloseable {
       RaftNetwork network = new RaftNetwork(peers, gate);
       RaftStorage storage = new RaftStorage();
       RaftStateMachine stateMachine =
-          new RaftStateMachine(store, snapshotIntervalBytes, createOwner());
+          new RaftStateMachine(store, snapshotIntervalBytes, createOwner(network));
       MemberOptions options = new MemberOptions(memberNames, directory, network);
       options.setServiceFactory(storage);
       options.setFsm(stateMachine);
@@ -101,6 +102,8 @@ public final class CommitLogNode implements AutoCloseable {
       if (!node.init(options)) {
         throw new IOException("Raft cannot load its log, vote or snapshot", failure.getNow(null));
       }
+      // JRaft and RocksDB sync the files in their directories, but not those directories' entries.
+      DurableFiles.syncFile(directory);
 
       ScheduledExecutorService timer =
           Executors.newSingleThreadScheduledExecutor(
@@ -145,10 +148,14 @@ public final class CommitLogNode implements AutoCloseable {
     return failure;
   }
 
-  private RaftStateMachine.Owner createOwner() {
+  private RaftStateMachine.Owner createOwner(RaftNetwork network) {
     return new RaftStateMachine.Owner() {
       @Override
       public void requestSnapshot() {
+        // Compaction would delete the entries that follow the copy, which would then start again.
+        if (network.isInstallingSnapshot()) {
+          return;
+        }
         Thread.startVirtualThread(
             () -> node.snapshot(status -> LOG.debug("Snapshot ended with {}", status)));
       }

@@ -22,7 +22,7 @@ final class LogDirectory {
         "commit-log format %d, member %s of %s"
             .formatted(FORMAT_VERSION, nodeName, new TreeSet<>(memberNames));
     DurableFiles.deleteDirectory(getScratch(directory));
-    Path marker = Files.createDirectories(directory).resolve("FORMAT");
+    Path marker = directory.resolve("FORMAT");
     if (Files.exists(marker)) {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
       if (!actual.equals(expected)) {
@@ -32,7 +32,6 @@ final class LogDirectory {
       return;
     }
     DurableFiles.writeString(marker, expected + "\n");
-    DurableFiles.syncFile(directory.resolve(".."));
   }
 
   static Path getArchive(Path directory) {

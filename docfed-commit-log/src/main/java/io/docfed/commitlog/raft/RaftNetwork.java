@@ -30,6 +30,7 @@ import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,10 +47,19 @@ final class RaftNetwork {
 
   private final Map<String, Peer> peers;
   private final RecoveryGate gate;
+  private final AtomicInteger pendingInstallCount = new AtomicInteger();
+
+  /** Distinguishes an install that a member has begun from an attempt on an unreachable one. */
+  private volatile boolean hasServedSnapshotFile;
 
   RaftNetwork(Map<String, Peer> peers, RecoveryGate gate) {
     this.peers = peers;
     this.gate = gate;
+  }
+
+  /** Returns whether another member is copying or loading this member's snapshot. */
+  boolean isInstallingSnapshot() {
+    return hasServedSnapshotFile && pendingInstallCount.get() > 0;
   }
 
   void send(String memberName, Message request, InvokeCallback callback, long timeoutMillis) {
@@ -58,10 +68,14 @@ final class RaftNetwork {
       return;
     }
     RaftMethod method = RaftMethod.forRequest(request);
+    if (method == RaftMethod.INSTALL_SNAPSHOT && pendingInstallCount.getAndIncrement() == 0) {
+      hasServedSnapshotFile = false;
+    }
     ResponseListener listener =
         new ResponseListener() {
           @Override
           public void onResponse(byte[] payload) {
+            recordCompletion(method);
             try {
               runCallback(callback, method.parseResponse(payload), null);
             } catch (InvalidProtocolBufferException e) {
@@ -71,6 +85,7 @@ final class RaftNetwork {
 
           @Override
           public void onFailure(DocfedException failure) {
+            recordCompletion(method);
             runCallback(callback, null, new RemotingException(failure.getMessage()));
           }
         };
@@ -81,6 +96,12 @@ final class RaftNetwork {
             request.toByteArray(),
             Deadline.afterMillis(Math.max(timeoutMillis, MIN_CALL_TIMEOUT_MILLIS)),
             listener);
+  }
+
+  private void recordCompletion(RaftMethod method) {
+    if (method == RaftMethod.INSTALL_SNAPSHOT) {
+      pendingInstallCount.decrementAndGet();
+    }
   }
 
   /** JRaft sends while it holds its locks, so a callback never runs in the sending thread. */
@@ -135,8 +156,10 @@ final class RaftNetwork {
               request.getPreVote()
                   ? node.handlePreVoteRequest(request)
                   : node.handleRequestVoteRequest(request);
-          case Message request ->
-              FileService.getInstance().handleGetFile((GetFileRequest) request, done);
+          case Message request -> {
+            hasServedSnapshotFile = true;
+            yield FileService.getInstance().handleGetFile((GetFileRequest) request, done);
+          }
         };
     if (response != null) {
       context.sendResponse(response);

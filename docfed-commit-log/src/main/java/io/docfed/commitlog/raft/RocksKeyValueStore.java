@@ -42,6 +42,8 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   }
 
   private final Path directory;
+  private final Path staged;
+  private final Path replaced;
   private final Consumer<UncheckedIOException> failureListener;
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options = new Options();
@@ -61,6 +63,9 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.failureListener = failureListener;
+    staged = directory.resolveSibling(directory.getFileName() + ".new");
+    replaced = directory.resolveSibling(directory.getFileName() + ".old");
+    deleteTemporaryCopies();
     options
         .setCreateIfMissing(true)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
@@ -136,10 +141,7 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
    * content, the new one or none.
    */
   void restoreCheckpoint(Path checkpoint) throws IOException {
-    Path staged = directory.resolveSibling(directory.getFileName() + ".new");
-    Path replaced = directory.resolveSibling(directory.getFileName() + ".old");
-    DurableFiles.deleteDirectory(staged);
-    DurableFiles.deleteDirectory(replaced);
+    deleteTemporaryCopies();
     Files.createDirectory(staged);
     for (Path file : MoreFiles.listFiles(checkpoint)) {
       Path target = staged.resolve(file.getFileName());
@@ -165,6 +167,12 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     } finally {
       lock.writeLock().unlock();
     }
+    DurableFiles.deleteDirectory(replaced);
+  }
+
+  /** An interrupted {@link #restoreCheckpoint} leaves these, each as large as the store. */
+  private void deleteTemporaryCopies() throws IOException {
+    DurableFiles.deleteDirectory(staged);
     DurableFiles.deleteDirectory(replaced);
   }
 

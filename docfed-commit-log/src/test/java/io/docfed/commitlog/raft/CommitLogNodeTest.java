@@ -6,6 +6,9 @@ import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.AmendmentBatch;
@@ -23,6 +26,9 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -160,12 +167,7 @@ class CommitLogNodeTest {
     log.commitAmendments(
         new AmendmentBatch(DocumentId.of(1), 0, List.of(member)), createDeadline());
     for (int i = 0; i < 3; i++) {
-      CommitLogNode node = cluster.getNode(i);
-      waitUntil(
-          () -> {
-            log.putMetadata("filler", new byte[200_000], createDeadline());
-            return node.getStatus().raftEntryCount() < chunkCount / 2;
-          });
+      waitUntilCompacted(cluster.getNode(i));
     }
 
     // Every copy is replaced in turn, so the result comes only from installed snapshots.
@@ -182,6 +184,44 @@ class CommitLogNodeTest {
     assertThat(commit.changes())
         .map(change -> change.change().rows().getFirst().after().get(1))
         .containsExactlyElementsOf(texts);
+  }
+
+  @Test
+  void leaderKeepsItsEntriesOnlyWhileAMemberCopiesItsSnapshot() throws Exception {
+    int leaderIndex = cluster.waitForLeader();
+    int slowIndex = (leaderIndex + 1) % 3;
+    CommitLogNode leader = cluster.getNode(leaderIndex);
+    cluster.stopNode(slowIndex);
+    appendLargeEntries(50);
+    waitUntilCompacted(leader);
+
+    CompletableFuture<ServerCall> install = new CompletableFuture<>();
+    Routes routes =
+        new Routes().addInline(RaftMethod.INSTALL_SNAPSHOT.getNumber(), install::complete);
+    try (Transport slowMember = new Transport(TestLogCluster.CREDENTIALS, 1)) {
+      var _ = slowMember.listen(cluster.topology.getNode("log-" + slowIndex), routes);
+      String uri =
+          InstallSnapshotRequest.parseFrom(install.get(60, TimeUnit.SECONDS).getPayload()).getUri();
+      GetFileRequest request =
+          GetFileRequest.newBuilder()
+              .setReaderId(Long.parseLong(uri.substring(uri.lastIndexOf('/') + 1)))
+              .setFilename(Snapshot.JRAFT_SNAPSHOT_META_FILE)
+              .setOffset(0)
+              .setCount(1 << 20)
+              .build();
+      var _ =
+          cluster
+              .connectTo(leaderIndex)
+              .call(
+                  Lane.BULK,
+                  RaftMethod.GET_FILE.getNumber(),
+                  request.toByteArray(),
+                  createDeadline());
+
+      appendLargeEntries(100);
+      assertThat(leader.getStatus().raftEntryCount()).isGreaterThanOrEqualTo(100);
+    }
+    waitUntilCompacted(leader);
   }
 
   @Test
@@ -288,11 +328,40 @@ class CommitLogNodeTest {
   }
 
   @Test
+  void crashBetweenTheRenamesOfASnapshotLoadLeavesNoCopyOfTheArchive() throws IOException {
+    commitUpdate(log, "first", 1, "east");
+    cluster.stopNode(0);
+    Path directory = cluster.getDirectory(0);
+    Path replaced = Files.move(directory.resolve("archive"), directory.resolve("archive.old"));
+    Path staged = Files.createDirectory(directory.resolve("archive.new"));
+
+    cluster.startNode(0);
+
+    waitUntil(() -> cluster.getNode(0).getStatus().commitNumber() == 1);
+    assertThat(replaced).doesNotExist();
+    assertThat(staged).doesNotExist();
+  }
+
+  @Test
   void refusesDirectoryOfAnotherMember() throws IOException {
     cluster.stopAll();
     cluster.eraseNode(0);
     Files.move(cluster.getDirectory(1), cluster.getDirectory(0));
     assertThatThrownBy(() -> cluster.startNode(0)).hasMessageContaining("member log-1");
+  }
+
+  private void appendLargeEntries(int entryCount) {
+    for (int i = 0; i < entryCount; i++) {
+      log.putMetadata("filler", new byte[200_000], createDeadline());
+    }
+  }
+
+  private void waitUntilCompacted(CommitLogNode node) {
+    waitUntil(
+        () -> {
+          appendLargeEntries(1);
+          return node.getStatus().raftEntryCount() < 40;
+        });
   }
 
   private List<String> listAmendmentIds() {

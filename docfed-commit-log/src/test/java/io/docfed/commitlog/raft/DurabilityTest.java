@@ -55,6 +55,26 @@ class DurabilityTest {
   }
 
   @Test
+  void firstStartSyncsTheEntryOfEveryNewDirectory() throws IOException {
+    Path events = root.resolve("events.jfr");
+    Path parent = root.resolve("cluster/nodes");
+    try (Recording recording = new Recording();
+        TestLogCluster cluster = new TestLogCluster(parent, 1000)) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      cluster.startNode(0);
+      recording.dump(events);
+    }
+
+    List<String> paths =
+        RecordingFile.readAllEvents(events).stream().map(event -> event.getString("path")).toList();
+    assertThat(paths)
+        .contains(root.toString(), root.resolve("cluster").toString(), parent.toString());
+    // Once for the format marker, and once after JRaft has created its directories.
+    assertThat(paths).filteredOn(parent.resolve("log-0").toString()::equals).hasSize(2);
+  }
+
+  @Test
   void renamesOfVotesAndSnapshotsAreFollowedByDirectorySync() throws IOException {
     Path events = root.resolve("events.jfr");
     try (Recording recording = new Recording();
