@@ -7,6 +7,7 @@ import io.docfed.benchmark.check.WrongAnswerException;
 import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
+import io.docfed.benchmark.report.RunReport;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,8 +69,13 @@ final class HugeFetcher implements AutoCloseable {
             () -> {
               long deadline = scheduledTime + workload.settings().timeout().toNanos();
               Completion completion =
-                  fetchDossier("huge_fetch", scheduledTime, deadline, Double.POSITIVE_INFINITY);
-              recorder.recordRequest("huge_fetch", scheduledTime, System.nanoTime(), completion);
+                  fetchDossier(
+                      RunReport.HUGE_FETCH_SERIES,
+                      scheduledTime,
+                      deadline,
+                      Double.POSITIVE_INFINITY);
+              recorder.recordRequest(
+                  RunReport.HUGE_FETCH_SERIES, scheduledTime, System.nanoTime(), completion);
             });
       }
     }

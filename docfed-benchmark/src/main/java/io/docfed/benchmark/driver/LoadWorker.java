@@ -10,6 +10,7 @@ import io.docfed.benchmark.check.WrongAnswerException;
 import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
+import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.Amendment;
 import io.docfed.benchmark.workload.Search;
 import io.netty.bootstrap.Bootstrap;
@@ -284,9 +285,10 @@ final class LoadWorker {
     @Override
     void recordCompletion(long sentTime, long completionTime, Completion completion) {
       Completion result = recorder.applyTimeout(completionTime - scheduledTime, completion);
-      recorder.recordRequest("amendment", scheduledTime, completionTime, result);
+      recorder.recordRequest(RunReport.AMENDMENT_SERIES, scheduledTime, completionTime, result);
       if (amendment.dossierId() == workload.data().getDossierCount()) {
-        recorder.recordRequest("amendment_hottest", scheduledTime, completionTime, result);
+        recorder.recordRequest(
+            RunReport.HOTTEST_AMENDMENT_SERIES, scheduledTime, completionTime, result);
       }
     }
 

@@ -5,6 +5,7 @@ import io.docfed.benchmark.workload.QueryClass;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,13 @@ public record RunReport(
     SampleVerifier.Result verification,
     long wrongCount,
     List<String> missExamples) {
+  public static final String AMENDMENT_SERIES = "amendment";
+
+  /** The amendments to the busiest dossier, which {@link #AMENDMENT_SERIES} includes. */
+  public static final String HOTTEST_AMENDMENT_SERIES = "amendment_hottest";
+
+  public static final String HUGE_FETCH_SERIES = "huge_fetch";
+
   /**
    * One period of the run.
    *
@@ -70,9 +78,17 @@ public record RunReport(
   /** The searches scheduled in one second, counted from the start of the warm-up. */
   public record Second(int second, long count, long missCount, double p99) {}
 
+  /** Returns the missed requests of every kind in the measured period. */
+  public long countMisses() {
+    return warm.series().entrySet().stream()
+        .filter(series -> !series.getKey().equals(HOTTEST_AMENDMENT_SERIES))
+        .mapToLong(series -> series.getValue().missCount())
+        .sum();
+  }
+
   /**
    * Tells whether the run is correct, with p99 within {@code bound} overall and {@code classBound}
-   * in each class.
+   * in each class, and with at most 1% of its amendments and of its scheduled fetches missed.
    */
   public boolean meetsBounds(double bound, double classBound) {
     return wrongCount == 0
@@ -80,6 +96,9 @@ public record RunReport(
         && warm.searches().p99() <= bound
         && Arrays.stream(QueryClass.values())
             .map(queryClass -> warm.series().get(queryClass.getLabel()))
-            .allMatch(series -> series == null || series.p99() <= classBound);
+            .allMatch(series -> series == null || series.p99() <= classBound)
+        && Stream.of(AMENDMENT_SERIES, HUGE_FETCH_SERIES)
+            .map(name -> warm.series().get(name))
+            .allMatch(series -> series == null || series.missCount() * 100 <= series.count());
   }
 }

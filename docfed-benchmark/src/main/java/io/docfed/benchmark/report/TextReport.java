@@ -50,7 +50,7 @@ public final class TextReport {
         warm.searches().p999(),
         warm.nodeCpuMillis(),
         warm.driverCpuMillis(),
-        warm.series().values().stream().mapToLong(RunReport.Series::missCount).sum(),
+        run.countMisses(),
         run.wrongCount(),
         run.verification().comparedCount());
   }

@@ -135,6 +135,13 @@ public final class BenchCommand implements Callable<Integer> {
     RunReport headline;
     try (AmendmentJournal journal = new AmendmentJournal(data, getJournalFile())) {
       headline = runAllRates(new LoadDriver(target, settings, data, journal));
+      int unknownCount = journal.listUnknownAmendments().size();
+      if (unknownCount > 0) {
+        System.err.println(
+            "docfed: "
+                + unknownCount
+                + " amendments have an unknown outcome, so the last run's sample was not compared");
+      }
     }
     BenchmarkReport report = BenchmarkReport.create(label, data, runs, headline);
     if (reportFile != null) {
