@@ -72,3 +72,41 @@ A wrong change: `DurableFiles` first went to `docfed-model`, where `Architecture
 
 - `config check` once reported a healthy database as unreachable while another cluster started on its cores: the 4 s login timeout includes the JVM's start-up work.
 - The demo does not warm up, because that would take another 14 s on 2 cores.
+
+## Third review
+
+A third model that wrote none of the code read what the first two had left: the log's `raft` and `protocol` packages, all of `docfed-benchmark`,
+the peers with their scripts, and the command line apart from `backup` and `restore`. It read few of their tests. All faults below were found by reading.
+
+### Faults found
+
+| fault | options | choice | evidence |
+|---|---|---|---|
+| A failed or interrupted first `cluster up` deleted the cluster, with amendments that its mediators had acknowledged during the import | Start the mediators after the import, which misses an interrupt after the import's own commit. Never delete, so that a typo in a file needs a manual clean-up. Ask the log | Stop the mediators, and delete only at commit 0. If the log does not answer, delete only if the start itself failed | `FirstStartTest` |
+| A new cluster overwrote a `federation.yaml`, `cluster.yaml` or secret in its directory, and a failure deleted a `run` directory that was not its own | Require an empty directory, which refuses a mount point and a federation file kept there. Refuse only collisions | Refuse collisions, and delete only what was absent before | `FirstStartTest` |
+| `amend` exited with 1, "refused", on a proxy's 502, 503 or 504, and did not print its generated id. A repeated command could apply twice | | Only a 4xx or the status `aborted` is a refusal | `ClientCommandsTest` |
+| The leader compacted its Raft log while a member copied its archive. Once a copy takes longer than two intervals of entries, that member starts again without end | Copy only new files, which needs checksums in JRaft's file list. Postpone compaction while an install call is open, which an unreachable member could extend for good | Postpone it while the call is open and the member has fetched a file | `CommitLogNodeTest`, with a stalled copy. No large archive was tried |
+| New directories, among them `raft-log`, were not synced in their parents | | Sync them | `DurabilityTest` observes the calls. No loss was observed |
+| A crash during a snapshot load left a copy of the archive until the next load | | Delete it at start | `CommitLogNodeTest` |
+| `tpch run` chose the answers by `count(*)`, so lost orders meant "no published answer" and exit code 0 | | The script passes `--scale-factor` | `ClientCommandsTest` |
+| The search for the highest rate accepted a run in which every amendment and large fetch missed. Earlier highest rates were found under that rule | Bound their latency, for which the workload has no figure | At most 1% of each may miss, as for searches | `RunReportTest` |
+| The headline counted a missed amendment of the hottest dossier twice. One amendment of unknown outcome skipped the sample without naming the cause | | Count once, and warn | `RunReportTest`, for the count |
+| `demo` moved an existing cluster to port 7400, away from its databases' ports | | Keep the port, as `cluster up` does | A manual run on embedded stores |
+| `demo` imported into any cluster at snapshot 0, also one whose external stores held rows | | Import only if it has no document | Not tested |
+| An interrupted `sql --output` left its partial file | | Delete it at exit | A manual run |
+
+Apart from `RunReportTest`, each named test was also run on the code before the change, and failed there.
+
+### Checked, with no fault
+
+- The recovery rules, against a leader that counts an entry before its own write, delayed vote requests, and a checkpoint that is ahead of its snapshot's index.
+- A node is signalled only if its command line names its directory.
+- Latency runs from the scheduled time, and every kind of miss counts as the timeout.
+- A wrong guess: that CSV output would join two columns of one name. The mediator makes names unique.
+
+### Left as it is
+
+- The history checker does not test whether a refusal such as `NOT_FOUND` was deserved, or whether a source that a partial answer names was unreachable.
+- The CPU meter loses a process that exits during a period, such as a database backend.
+- `amend` has no timeout, and an interrupt does not print its generated id.
+- The repeated runs of lines in these modules are nearly all option declarations and constructors.

@@ -20,4 +20,4 @@ else
   "$docfed" tpch generate --scale-factor "$scale_factor" | "${cluster_up[@]}" --import -
 fi
 trap '"$docfed" cluster down --data-dir "$data_directory"' EXIT
-"$docfed" tpch run --data-dir "$data_directory"
+"$docfed" tpch run --scale-factor "$scale_factor" --data-dir "$data_directory"

@@ -3,7 +3,6 @@ package io.docfed.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.net.UrlEscapers;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.model.json.JsonInput;
@@ -50,21 +49,10 @@ final class AmendCommand implements Callable<Integer> {
         try {
           MediatorClient.Response response = client.post("/v1/amendments", amendment);
           // A refusal is final only for this attempt: an earlier one may still commit.
-          if (response.status() == 200 || (attempt == 0 && response.status() != 202)) {
+          if (response.status() == 200
+              || (isRefusal(response) && (attempt == 0 || isAborted(client, amendment)))) {
             System.out.println(response.getBodyOrThrow());
             return 0;
-          }
-          if (response.status() != 202) {
-            JsonNode outcome =
-                client
-                    .get(
-                        "/v1/amendments/"
-                            + UrlEscapers.urlPathSegmentEscaper()
-                                .escape(amendment.get("amendment_id").asText()))
-                    .body();
-            if (outcome.path("status").asText().equals("aborted") && !outcome.has("error")) {
-              response.getBodyOrThrow();
-            }
           }
         } catch (IOException e) {
           if (attempt == 0 && e instanceof ConnectException) {
@@ -80,6 +68,21 @@ final class AmendCommand implements Callable<Integer> {
         "docfed: the outcome is unknown; send it again with \"amendment_id\": "
             + amendment.get("amendment_id"));
     return UNKNOWN_OUTCOME;
+  }
+
+  /** Any other error, such as a proxy's 502 or 504, says nothing about the outcome. */
+  private static boolean isRefusal(MediatorClient.Response response) {
+    return response.status() / 100 == 4
+        || response.body().path("status").asText().equals("aborted");
+  }
+
+  private static boolean isAborted(MediatorClient client, JsonNode amendment)
+      throws IOException, InterruptedException {
+    JsonNode outcome =
+        client
+            .get("/v1/amendments/" + ApiCall.escape(amendment.get("amendment_id").asText()))
+            .body();
+    return outcome.path("status").asText().equals("aborted") && !outcome.has("error");
   }
 
   private ObjectNode readAmendment() throws IOException {

@@ -10,6 +10,7 @@ import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.cluster.LocalLayout;
 import io.docfed.cli.cluster.Startup;
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.source.DemoDatabases;
 import io.docfed.model.catalog.Source;
@@ -17,13 +18,13 @@ import io.docfed.model.catalog.StoreConfig;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -78,8 +79,11 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "As in cluster up. Default: ${DEFAULT-VALUE}.")
-  private int port = LocalLayout.DEFAULT_PORT;
+      description =
+          "As in cluster up. Default: the one that DIR last ran, or "
+              + LocalLayout.DEFAULT_PORT
+              + ".")
+  private @Nullable Integer requestedPort;
 
   @Option(
       names = "--stores",
@@ -89,14 +93,15 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-
     CustomsDataSet.createGenerator(CustomsDataSet.createParameters(seed, dossierCount));
-    boolean isNew = !new ClusterDirectory(path).holdsCluster();
+    ClusterConfig previous = new ClusterDirectory(path).findConfig();
+    boolean isNew = previous == null;
+    int port = LocalLayout.choosePort(requestedPort, previous);
     String federation =
-        isNew
+        previous == null
             ? Resources.toString(
                 Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8)
-            : Files.readString(new ClusterDirectory(path).getFederationFile());
+            : previous.federationText();
     try (DemoDatabases databases = new DemoDatabases(path, port + LocalLayout.DATABASE_OFFSET);
         LocalCluster cluster =
             LocalCluster.configure(
@@ -105,15 +110,13 @@ final class DemoCommand implements Callable<Integer> {
                     ? databases.create(federation, stores::chooseStore)
                     : databases.restart(federation),
                 new LocalLayout(port, null, null, null, null));
-        Startup startup = new Startup(cluster, isNew)) {
+        Startup startup = new Startup(cluster)) {
       startup.startNodes(cluster.getLocalNodes(), true);
       NodeConfig mediator = cluster.getConfig().getNodes(Topology.Role.MEDIATOR).getFirst();
       try (MediatorClient client =
           cluster.getConfig().createClient(mediator, cluster.getDirectory().readAdminToken())) {
-        // Snapshot 0 also covers an earlier demo that was killed before its import committed.
-        if (isNew
-            || runQuery(client, "SELECT dossier_id FROM dossiers LIMIT 1").path("snapshot").asLong()
-                == 0) {
+        // An earlier demo may have been killed before its import committed.
+        if (isNew || isEmpty(client)) {
           new ClusterImport(cluster).importGenerated(seed, dossierCount);
           startup.markLoaded();
         } else {
@@ -131,6 +134,12 @@ final class DemoCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Rows that an external store already held have no commit, so snapshot 0 is not enough. */
+  private static boolean isEmpty(MediatorClient client) throws IOException, InterruptedException {
+    JsonNode answer = runQuery(client, "SELECT dossier_id FROM dossiers LIMIT 1");
+    return answer.path("snapshot").asLong() == 0 && answer.path("rows").isEmpty();
   }
 
   /** Few dossiers meet the conditions, so the example searches the carrier that has the most. */

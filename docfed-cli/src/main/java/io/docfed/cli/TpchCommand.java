@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,6 +69,12 @@ final class TpchCommand {
         description = "Executions of each query. Default: ${DEFAULT-VALUE}.")
     private int repeatCount = 3;
 
+    @Option(
+        names = "--scale-factor",
+        paramLabel = "F",
+        description = "Fail unless the cluster holds this scale factor's number of orders.")
+    private @Nullable Double scaleFactor;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (repeatCount < 1) {
@@ -76,6 +83,11 @@ final class TpchCommand {
       try (MediatorClient client = connection.connect()) {
         long orderCount =
             runQuery(client, "SELECT count(*) FROM orders").at("/rows/0/count").asLong();
+        if (scaleFactor != null && orderCount != TpchExport.countOrders(scaleFactor)) {
+          throw new CommandException(
+              "the cluster holds %d orders, but scale factor %s has %d"
+                  .formatted(orderCount, scaleFactor, TpchExport.countOrders(scaleFactor)));
+        }
         boolean isCorrect = true;
         for (TpchQuery query : TpchQuery.ALL) {
           isCorrect &= reportQuery(client, query, orderCount);

@@ -25,6 +25,11 @@ public final class TpchExport {
 
   private TpchExport() {}
 
+  /** Returns the number of lines that {@link #writeOrders} writes. */
+  public static long countOrders(double scaleFactor) {
+    return GenerateUtils.calculateRowCount(OrderGenerator.SCALE_BASE, scaleFactor, 1, 1);
+  }
+
   /** Writes JSON Lines in key order, and leaves the output open. */
   public static void writeOrders(double scaleFactor, OutputStream output) throws IOException {
     PeekingIterator<LineItem> items =

@@ -1,7 +1,6 @@
 package io.docfed.cli.cluster;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
@@ -11,7 +10,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of a cluster's directory on one machine. docs/deployment.md lists its files. */
 public record ClusterDirectory(Path path) {
@@ -65,21 +67,43 @@ public record ClusterDirectory(Path path) {
     DurableFiles.writeString(path.resolve("format"), FORMAT_VERSION + "\n");
   }
 
-  /** Deletes the configuration and the data, and keeps the logs and any other files. */
-  void deleteCluster() throws IOException {
-    for (Path file :
-        List.of(
-            path.resolve("nodes"),
-            getRunDirectory(),
-            getDataSetFile(),
-            path.resolve("format"),
-            getClusterFile(),
-            getSecretFile(),
-            getAdminTokenFile())) {
-      if (Files.exists(file)) {
-        MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
+  /** Throws if a new cluster of this federation would overwrite or adopt an existing file. */
+  void checkUnused(String federationText) throws IOException {
+    List<Path> files = new ArrayList<>(listExclusivePaths());
+    if (Files.exists(getFederationFile())
+        && !Files.readString(getFederationFile()).equals(federationText)) {
+      files.add(getFederationFile());
     }
+    files.removeIf(file -> !Files.exists(file));
+    if (!files.isEmpty()) {
+      throw new CommandException(
+          "%s holds no cluster, and a new one would replace %s; remove them, or choose another --data-dir"
+              .formatted(path, Lists.transform(files, path::relativize)));
+    }
+  }
+
+  /** Returns the paths of this layout that do not exist yet, apart from the logs. */
+  List<Path> listAbsentPaths() {
+    return Stream.concat(
+            listExclusivePaths().stream(), Stream.of(getFederationFile(), getRunDirectory()))
+        .filter(Files::notExists)
+        .toList();
+  }
+
+  private List<Path> listExclusivePaths() {
+    return List.of(
+        path.resolve("nodes"),
+        getDataSetFile(),
+        getHostFile(),
+        path.resolve("format"),
+        getClusterFile(),
+        getSecretFile(),
+        getAdminTokenFile());
+  }
+
+  /** Returns the configuration, or null if the directory holds no cluster. */
+  public @Nullable ClusterConfig findConfig() throws IOException {
+    return holdsCluster() ? open(path).loadConfig() : null;
   }
 
   public ClusterConfig loadConfig() throws IOException {

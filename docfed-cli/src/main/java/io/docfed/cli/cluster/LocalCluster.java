@@ -1,5 +1,7 @@
 package io.docfed.cli.cluster;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -38,7 +40,11 @@ public final class LocalCluster implements AutoCloseable {
   private final NodeProcesses processes;
   private final ClusterConnection connection;
 
-  private LocalCluster(ClusterDirectory directory) throws IOException {
+  /** What {@link #configure} and the nodes create for a new cluster. Empty for an existing one. */
+  private final List<Path> createdPaths;
+
+  private LocalCluster(ClusterDirectory directory, List<Path> createdPaths) throws IOException {
+    this.createdPaths = createdPaths;
     this.directory = directory;
     config = directory.loadConfig();
     localNodes = directory.listLocalNodes(config);
@@ -47,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public static LocalCluster open(Path path) throws IOException {
-    return new LocalCluster(ClusterDirectory.open(path));
+    return new LocalCluster(ClusterDirectory.open(path), List.of());
   }
 
   /**
@@ -58,15 +64,12 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
     Federation federation = FederationLoader.parse(federationText);
-    ClusterConfig previous =
-        directory.holdsCluster() ? ClusterDirectory.open(path).loadConfig() : null;
+    ClusterConfig previous = directory.findConfig();
     List<NodeConfig> nodes = layout.createNodes(federation, previous);
+    List<Path> createdPaths = previous == null ? directory.listAbsentPaths() : List.of();
     String preamble;
     if (previous == null) {
-      if (Files.exists(directory.getNodeDirectory(""))) {
-        throw new CommandException(
-            path + " has a nodes directory but no format file; choose another --data-dir");
-      }
+      directory.checkUnused(federationText);
       checkPortsAreFree(nodes);
       String token = Tokens.generateToken();
       DurableFiles.writeString(directory.getAdminTokenFile(), token + "\n");
@@ -83,7 +86,21 @@ public final class LocalCluster implements AutoCloseable {
     }
     directory.writeConfig(
         preamble + ClusterConfig.formatPlacement(federation, nodes), federationText);
-    return new LocalCluster(directory);
+    return new LocalCluster(directory, createdPaths);
+  }
+
+  /** Returns whether {@link #configure} created this cluster. */
+  boolean isNew() {
+    return !createdPaths.isEmpty();
+  }
+
+  /** Deletes a new cluster. Keeps its logs, and every file that existed before it. */
+  void deleteCreatedFiles() throws IOException {
+    for (Path path : createdPaths) {
+      if (Files.exists(path)) {
+        MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
   }
 
   public ClusterDirectory getDirectory() {

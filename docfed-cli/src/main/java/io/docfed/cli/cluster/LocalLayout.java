@@ -54,8 +54,14 @@ public record LocalLayout(
     }
   }
 
+  /** Returns the requested port, or else that of the existing cluster, or else the default. */
+  public static int choosePort(@Nullable Integer requestedPort, @Nullable ClusterConfig previous) {
+    return Objects.requireNonNullElse(
+        requestedPort, previous == null ? DEFAULT_PORT : getPort(previous));
+  }
+
   /** Returns the first mediator's HTTP port in a cluster that this class laid out. */
-  public static int getPort(ClusterConfig config) {
+  private static int getPort(ClusterConfig config) {
     return config.getNodes(Topology.Role.COMMIT_LOG).getFirst().node().port() - LOG_OFFSET;
   }
 

@@ -1,7 +1,12 @@
 package io.docfed.cli.cluster;
 
 import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,15 +23,16 @@ public final class Startup implements AutoCloseable {
   private final LocalCluster cluster;
   private final Set<String> initiallyRunningNames;
   private boolean isNew;
+  private volatile boolean wasReady;
   private boolean isClosed;
 
   /**
-   * If {@code isNew}, a failure before {@link #markLoaded} also deletes the cluster, so that the
+   * A failure before {@link #markLoaded} also deletes a new cluster that has no commit, so that the
    * command can be repeated.
    */
-  public Startup(LocalCluster cluster, boolean isNew) {
+  public Startup(LocalCluster cluster) {
     this.cluster = cluster;
-    this.isNew = isNew;
+    isNew = cluster.isNew();
     initiallyRunningNames =
         cluster.getLocalNodes().stream()
             .map(NodeConfig::name)
@@ -50,6 +56,7 @@ public final class Startup implements AutoCloseable {
     }
     startProcesses(nodes, attached);
     cluster.waitUntilReady(nodes, progress);
+    wasReady = true;
     progress.finish(nodes.size() + " nodes ready");
   }
 
@@ -77,19 +84,39 @@ public final class Startup implements AutoCloseable {
     isClosed = true;
     try {
       ClusterDirectory directory = cluster.getDirectory();
+      boolean isDisposable = isNew && stopMediatorsAndCheckEmpty();
       cluster
           .getProcesses()
           .stopNodes(
               directory.listLocalNodes(directory.loadConfig()).stream()
                   .filter(node -> !initiallyRunningNames.contains(node.name()))
                   .toList());
-      if (isNew) {
-        directory.deleteCluster();
+      if (isDisposable) {
+        cluster.deleteCreatedFiles();
+      } else if (isNew) {
+        System.err.println(
+            "docfed: "
+                + directory.path()
+                + " is kept, because it may hold committed data; start it with `docfed cluster up`, or delete it");
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns whether the log has no commit. Mediators accept amendments during an import. */
+  private boolean stopMediatorsAndCheckEmpty() throws InterruptedException {
+    ClusterConfig config = cluster.getConfig();
+    cluster.getProcesses().stopNodes(config.getNodes(Topology.Role.MEDIATOR));
+    try (CommitLog log =
+        CommitLogs.connectAsFollower(
+            config.federation(), config.topology(), cluster.getConnection().getTransport())) {
+      return log.readSnapshot(Deadline.unlimited()).number() == 0;
+    } catch (DocfedException _) {
+      // The log is unavailable. That is expected only if the start itself failed.
+      return !wasReady;
     }
   }
 }

@@ -77,22 +77,20 @@ final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
-    ClusterConfig previous =
-        directory.holdsCluster() ? ClusterDirectory.open(directory.path()).loadConfig() : null;
+    ClusterConfig previous = directory.findConfig();
     checkOptions(previous == null);
     Path file = Objects.requireNonNullElse(federationFile, directory.getFederationFile());
     FederationLoader.load(file);
     LocalLayout layout =
         new LocalLayout(
-            Objects.requireNonNullElse(
-                port, previous == null ? LocalLayout.DEFAULT_PORT : LocalLayout.getPort(previous)),
+            LocalLayout.choosePort(port, previous),
             mediatorCount,
             replicaCount,
             heaps.getMediatorHeap(),
             heaps.getSourceHeap());
     try (LocalCluster cluster =
             LocalCluster.configure(directory.path(), Files.readString(file), layout);
-        Startup startup = new Startup(cluster, previous == null)) {
+        Startup startup = new Startup(cluster)) {
       List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
       List<NodeConfig> coldMediators =
           cluster.getConfig().getNodes(Topology.Role.MEDIATOR).stream()

@@ -78,6 +78,10 @@ final class StatementRunner {
         isReplaced
             ? Files.createTempFile(file.toAbsolutePath().getParent(), ".docfed-", ".partial")
             : file;
+    if (isReplaced) {
+      // Ctrl-C ends the process without running the finally block.
+      target.toFile().deleteOnExit();
+    }
     try {
       JsonNode summary;
       try (Writer output = Files.newBufferedWriter(target)) {

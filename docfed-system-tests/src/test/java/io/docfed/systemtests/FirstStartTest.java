@@ -1,0 +1,87 @@
+package io.docfed.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.Commands;
+import io.docfed.systemtests.fixture.CustomsConfig;
+import io.docfed.systemtests.fixture.DossierBuilder;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
+import io.docfed.systemtests.fixture.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the first {@code cluster up} in a directory may replace, and may delete if it fails. */
+class FirstStartTest {
+  private ProcessCluster cluster;
+  private Path directory;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    cluster = new ProcessCluster(new CustomsConfig(3).toTree());
+    directory = Files.createDirectory(cluster.getDataDirectory());
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"federation.yaml", "cluster.yaml", "cluster.secret"})
+  void existingFileIsNotReplaced(String fileName) throws Exception {
+    Path file = Files.writeString(directory.resolve(fileName), "original");
+
+    Commands.Result result = cluster.runUp("--no-warm-up");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.standardError()).contains(fileName);
+    assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void failedImportDeletesOnlyWhatTheCommandCreated() throws Exception {
+    Path file =
+        Files.writeString(
+            Files.createDirectory(directory.resolve("run")).resolve("script"), "original");
+    Path importFile = Files.writeString(cluster.resolvePath("bad.jsonl"), "malformed\n");
+
+    assertThat(cluster.runUp("--import", importFile.toString()).standardError()).contains("line 1");
+
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("logs", "run");
+    assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void failedImportKeepsAnAmendmentThatCommittedMeanwhile() throws Exception {
+    Path pipe = cluster.resolvePath("pipe.jsonl");
+    Commands.runCommand(new ProcessBuilder("mkfifo", pipe.toString())).requireSuccess();
+    FutureTask<Commands.Result> up =
+        new FutureTask<>(() -> cluster.runUp("--import", pipe.toString()));
+    Thread.startVirtualThread(up);
+    Polling.waitUntil(
+        "the mediator is healthy",
+        () -> Files.exists(directory.resolve("format")) && cluster.createClient(0).isHealthy());
+    ApiClient client = cluster.createClient(0);
+    client.waitUntilSourcesAreReachable();
+    client
+        .sendAmendment(
+            "dossiers", 1, Json.createObject().set("create", new DossierBuilder(1).build()))
+        .requireSuccess();
+
+    // Opening the pipe blocks until the import reads it.
+    Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "malformed\n")));
+    assertThat(up.get().standardError()).contains("line 1");
+
+    cluster.runUp("--no-warm-up").requireSuccess();
+    cluster.createClient(0).getDocument("dossiers", 1).requireSuccess();
+  }
+}
