@@ -5,21 +5,77 @@
 A segment had one CRC-32C, verified at start, at merges and daily. A block that the disk damaged in between reached answers.
 A restart also read every file in the background, which evicts the page cache of a 20 GB shard. The budget was 3% of a search's CPU and 1% of the space.
 
+The first fix trusted a block's verification for 30 s. A page that was evicted and read again within that time still escaped.
+`SilentDamageTest` shows it by overwriting a verified page with direct I/O, which changes the disk and evicts the page.
+
 ## Options
 
 Reads go through a mapping, so there is no read call at which to verify, and no notice when the kernel reads a page again.
 
 | Option | Result |
 |---|---|
-| Verify the blocks in every subquery | Measured below as "always": probes of scattered rows become 2 to 8 times slower, because each reads 16 cache lines instead of one. |
-| Verify a block once | Not built. A page that is evicted and read again escapes, and that is the normal case when data exceeds memory. |
+| Verify a block once, or once in 30 s | Leaves a window. The second was the first design, below. |
+| Verify the blocks in every subquery | 2 to 7% more CPU in the main job, and 3 to 4 times the CPU for scattered rows. Kept as the mode for data that exceeds memory. |
 | Clear the marks of evicted pages, found with `mincore` | Not built. A page that is evicted and read again between two scans escapes for good, and a scan of 20 GB visits 5 million pages. |
-| **Verify a block once in 30 s** | Chosen. The kernel evicts the least recently used pages, so one that is read again has nearly always lost its mark. The cost is bounded by the data's size for each 30 s. |
+| Lock verified pages | Not built. `RLIMIT_MEMLOCK` is 8 MiB by default. |
+| A buffer pool of verified copies | Not built. It needs no counter, but every process needs a memory budget, and every read an indirection. |
+| **Validate each read against a count of disk reads** | Chosen. |
+
+| Counter | µs a call, from Python with 61 threads | Fault |
+|---|--:|---|
+| The thread's page faults | not measured | Misses a page that another thread mapped. |
+| The process's major faults or bytes read | 2.5, 3.1 | Misses a page that another process read, such as a file copy. |
+| All page faults of the process | 2.5 | Complete, but heap and malloc faults move it too. |
+| The device's `stat` | 4.8 | overlayfs and Btrfs name no device. |
+| Reclaim counters | 44 | Miss invalidation, as by direct I/O. |
+| `pgpgin` | 44 | Complete for block devices, but slow. |
+| **`pgpgin`, read again only after a page fault** | 2.5 without a fault | Unrelated reads on the machine clear the marks. |
 
 Blocks are 1 KiB: 0.4% of the space, and one bit of heap each (2.5 MB for 20 GB). A block lies within one page, so a cold read needs no other data page.
 Other block sizes were not measured. The checksums are a table at the end of the file, which a background thread loads at start.
 
-## What each change gained
+Validating afterwards means that a first run may see damaged bytes. That needed three more changes: a dictionary's cached strings are validated before they are shared,
+a hash probe is bounded, and an exception is validated like a result. Writes, flushes and merges became repeatable functions.
+
+## What validation costs
+
+CPU ms of all nodes for each search, on 1 million dossiers at 400 searches/s. The three clusters of a row ran at the same time on 20 shared cores, at a load average of 70 to 125.
+
+| Marks expire after 30 s | Counter held still | Real counter | Counter always moves |
+|--:|--:|--:|--:|
+| 6.20 | | 6.22 | 6.61 |
+| 5.25 | | 5.45 | 5.73 |
+| 5.60 | | 5.95 | 6.22 |
+| 5.36 | 5.38 | | 5.44 |
+| 5.15 | 5.16 | | 5.44 |
+| 4.29 | 4.44 | | 4.60 |
+| 6.76 | 6.83 | | 7.04 |
+
+The guess that validation would be cheaper than expiry was wrong: `getrusage` sums over all threads, and took 1.2% of the mediator, 2.1% of the tariff node and 4.7% of the treasury.
+Other programs moved the real counter in 66 of 400 samples, 0.1 s apart. The first three rows kept a read's blocks in a hash set, and the others in a sparse bit set, which took the last column from 6 to 11% down to 2 to 7%.
+
+Mean µs of thread CPU on 3 million dossiers with uniform ids, one run, at a load average above 100:
+
+| tariff subquery | 30 s | Counter held still | Counter moves |
+|---|--:|--:|--:|
+| fetch 50 dossiers | 326 | 456 | 973 |
+| the same, after evicting the store | 2,823 | | 4,132 |
+| 256 KiB of a huge dossier | 678 | 861 | 999 |
+| prefix and origin in an id range | 220 | 178 | 338 |
+| prefix and origin among 2,000 ids | 1,570 | 1,993 | 5,467 |
+| sum of duty for 500 ids | 272 | 253 | 1,089 |
+
+A cluster with more data than memory was not measured. The checksums of spools and of writes left the load rate within noise:
+17,000, 16,600 and 17,500 tariff dossiers a CPU second, against 17,100, 16,100 and 15,800.
+
+## What validation assumes
+
+- While the counter moves, a block is verified before and after its use, at most about 512 blocks or one batch or document apart. To escape, its page must be evicted, read damaged, evicted again and read intact between the two.
+- The kernel counts a fault just after it maps the page. For the process's own reads, the count of requested blocks covers that instant. For a page that another process read, nothing does.
+
+Only a buffer pool needs neither assumption.
+
+## The first design: marks that expire after 30 s
 
 Mean µs of one thread on 3 million dossiers with uniform ids, the best of ten rounds of 1,000 subqueries. The three processes ran at the same time, at a load average of 60.
 So few subqueries touch many blocks for the first time, which makes the middle column an upper bound.

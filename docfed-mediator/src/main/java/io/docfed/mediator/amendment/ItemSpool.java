@@ -3,21 +3,18 @@ package io.docfed.mediator.amendment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.FileBackedOutputStream;
+import io.docfed.mediator.io.RecordSpool;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.RowChange;
-import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -31,8 +28,8 @@ final class ItemSpool implements AutoCloseable {
   private static final int MEMORY_THRESHOLD_BYTES = 256 << 10;
 
   private final Schema schema;
-  private final FileBackedOutputStream storage = new FileBackedOutputStream(MEMORY_THRESHOLD_BYTES);
-  private final DataOutputStream output = new DataOutputStream(new BufferedOutputStream(storage));
+  private final RecordSpool items =
+      new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), MEMORY_THRESHOLD_BYTES);
   private final ByteWriter encoded = new ByteWriter();
 
   /** Numeric keys, and 64-bit hashes of text keys. A collision refuses; it never corrupts. */
@@ -62,20 +59,16 @@ final class ItemSpool implements AutoCloseable {
     encoded.writeVarLong(collection.index());
     RequestHash.writeSetFields(encoded, collection.fields(), item);
     contentHash += Hashing.sipHash24().hashBytes(encoded.array(), 0, encoded.size()).asLong();
-    encoded.setSize(0);
-    new RowChange(collection.index(), null, item).write(encoded);
     try {
-      output.writeInt(encoded.size());
-      output.write(encoded.array(), 0, encoded.size());
+      items.appendRecord(new RowChange(collection.index(), null, item)::write);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Ends the input. */
-  void finish() throws IOException {
+  void finish() {
     keys.clear();
-    output.flush();
   }
 
   /** Returns a hash of the items that does not depend on their order. */
@@ -84,9 +77,10 @@ final class ItemSpool implements AutoCloseable {
   }
 
   void forEachItem(BiConsumer<Fragment, Row> consumer) {
-    try (DataInputStream input = new DataInputStream(storage.asByteSource().openBufferedStream())) {
+    RecordSpool.Reader reader = items.openReader();
+    try {
       for (int i = 0; i < itemCount; i++) {
-        RowChange insert = RowChange.read(new ByteReader(input.readNBytes(input.readInt())));
+        RowChange insert = reader.readRecord(RowChange::read);
         consumer.accept(schema.getFragment(insert.fragmentIndex()), requireNonNull(insert.after()));
       }
     } catch (IOException e) {
@@ -97,7 +91,7 @@ final class ItemSpool implements AutoCloseable {
   @Override
   public void close() {
     try {
-      storage.reset();
+      items.close();
     } catch (IOException e) {
       LoggerFactory.getLogger(ItemSpool.class).warn("Cannot delete a temporary file", e);
     }

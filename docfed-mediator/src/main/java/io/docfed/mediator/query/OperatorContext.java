@@ -68,7 +68,7 @@ final class OperatorContext implements AutoCloseable {
 
   /** Writes the tuples to a temporary file. */
   SpillFile spill(Iterator<@Nullable Object[]> tuples) {
-    SpillFile file = SpillFile.create(settings.directory());
+    SpillFile file = new SpillFile(settings.directory());
     openFiles.add(file);
     while (tuples.hasNext()) {
       countRow();
@@ -81,6 +81,7 @@ final class OperatorContext implements AutoCloseable {
                 + " bytes of disk");
       }
     }
+    file.flush();
     return file;
   }
 

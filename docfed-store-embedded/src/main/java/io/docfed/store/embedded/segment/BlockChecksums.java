@@ -1,11 +1,12 @@
 package io.docfed.store.embedded.segment;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntSets;
+import static io.docfed.store.embedded.segment.BlockSet.WORD_BITS;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The CRC-32C of each block of a segment's sections, and which blocks the {@link ReadValidator} has
@@ -16,7 +17,6 @@ final class BlockChecksums {
   private static final int BLOCK_BITS = 10;
 
   static final int BLOCK_BYTES = 1 << BLOCK_BITS;
-  private static final int WORD_BITS = 5;
 
   private final Path path;
   private final MemorySegment sections;
@@ -78,17 +78,19 @@ final class BlockChecksums {
   }
 
   void verifyAll() {
-    verifyBlocks(IntSets.fromTo(0, getBlockCount(sections.byteSize())));
+    byte[] buffer = new byte[BLOCK_BYTES];
+    IntStream.range(0, getBlockCount(sections.byteSize()))
+        .forEach(block -> verifyBlock(block, buffer));
   }
 
   /** Verifies the blocks, marked or not. */
-  void verifyBlocks(IntSet blocks) {
+  void verifyBlocks(BlockSet blocks) {
     byte[] buffer = new byte[BLOCK_BYTES];
-    blocks.forEach((int block) -> verifyBlock(block, buffer));
+    blocks.forEach(block -> verifyBlock(block, buffer));
   }
 
-  void markBlocks(IntSet blocks) {
-    blocks.forEach((int block) -> marks[block >>> WORD_BITS] |= 1 << block);
+  void markBlocks(BlockSet blocks) {
+    blocks.forEach(block -> marks[block >>> WORD_BITS] |= 1 << block);
   }
 
   void clearMarks() {
@@ -102,11 +104,8 @@ final class BlockChecksums {
   private void verifyUnmarkedBlocks(int firstBlock, int lastBlock) {
     int block = firstBlock;
     while (block <= lastBlock) {
-      int markedCount = Integer.numberOfTrailingZeros(~(marks[block >>> WORD_BITS] >>> block));
-      if (markedCount == 0) {
-        SegmentRead.getCurrent().verifyOnce(this, block);
-      }
-      block += Math.max(1, markedCount);
+      int markedCount = BlockSet.getRunLength(marks[block >>> WORD_BITS], block);
+      block += markedCount > 0 ? markedCount : SegmentRead.getCurrent().verifyOnce(this, block);
     }
   }
 

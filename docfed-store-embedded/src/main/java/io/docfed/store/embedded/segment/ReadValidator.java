@@ -1,7 +1,6 @@
 package io.docfed.store.embedded.segment;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,7 +92,7 @@ public final class ReadValidator {
    *
    * @param blocks those that it has verified, by segment
    */
-  State validateRead(State start, Map<BlockChecksums, IntSet> blocks) {
+  State validateRead(State start, Map<BlockChecksums, BlockSet> blocks) {
     State end = state;
     if (end.hasMarks() || System.nanoTime() - end.changeNanos() >= quietNanos) {
       long diskReadCount = diskReadCounter.getAsLong();
@@ -126,7 +125,7 @@ public final class ReadValidator {
     return state;
   }
 
-  private synchronized State markBlocks(State start, Map<BlockChecksums, IntSet> blocks) {
+  private synchronized State markBlocks(State start, Map<BlockChecksums, BlockSet> blocks) {
     if (activeRetryCount == 0 && state.diskReadCount() == start.diskReadCount()) {
       if (!state.hasMarks()) {
         state = state.withNextMarkVersion();

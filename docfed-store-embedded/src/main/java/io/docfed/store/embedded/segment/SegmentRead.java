@@ -1,8 +1,5 @@
 package io.docfed.store.embedded.segment;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntSets;
 import java.lang.invoke.VarHandle;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,12 +16,12 @@ public final class SegmentRead {
   private static final ScopedValue<SegmentRead> CURRENT = ScopedValue.newInstance();
 
   private final ReadValidator validator;
-  private final Map<BlockChecksums, IntSet> blocks = new HashMap<>();
+  private final Map<BlockChecksums, BlockSet> blocks = new HashMap<>();
   private ReadValidator.State start;
   private int blockCount;
   private byte @Nullable [] buffer;
   private @Nullable BlockChecksums lastSegment;
-  private IntSet lastSegmentBlocks = IntSets.EMPTY_SET;
+  private @Nullable BlockSet lastSegmentBlocks;
 
   SegmentRead(ReadValidator validator, ReadValidator.State start) {
     this.validator = validator;
@@ -53,20 +50,26 @@ public final class SegmentRead {
     lastSegment = null;
   }
 
-  /** Verifies the block, unless it is among those of this read. */
-  void verifyOnce(BlockChecksums segment, int block) {
-    if (segment != lastSegment) {
+  /**
+   * Verifies the block, unless this read has done so. Returns a positive count of verified blocks
+   * that start there.
+   */
+  int verifyOnce(BlockChecksums segment, int block) {
+    if (lastSegmentBlocks == null || segment != lastSegment) {
       lastSegment = segment;
-      lastSegmentBlocks = blocks.computeIfAbsent(segment, _ -> new IntOpenHashSet());
+      lastSegmentBlocks = blocks.computeIfAbsent(segment, _ -> new BlockSet());
     }
-    if (!lastSegmentBlocks.contains(block)) {
-      if (buffer == null) {
-        buffer = new byte[BlockChecksums.BLOCK_BYTES];
-      }
-      segment.verifyBlock(block, buffer);
-      lastSegmentBlocks.add(block);
-      blockCount++;
+    int verifiedCount = lastSegmentBlocks.getRunLength(block);
+    if (verifiedCount > 0) {
+      return verifiedCount;
     }
+    if (buffer == null) {
+      buffer = new byte[BlockChecksums.BLOCK_BYTES];
+    }
+    segment.verifyBlock(block, buffer);
+    lastSegmentBlocks.add(block);
+    blockCount++;
+    return 1;
   }
 
   <T, X extends Exception> T run(ScopedValue.CallableOp<T, X> reader) throws X {

@@ -1,0 +1,122 @@
+package io.docfed.mediator.io;
+
+import com.google.common.annotations.VisibleForTesting;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Non-empty records that are appended and then read in order. The last chunk is in memory, and
+ * earlier ones are in a temporary file, from which they are verified as they are read. On Unix the
+ * file is unlinked at once, so a crash leaves nothing behind. For one thread at a time.
+ */
+public final class RecordSpool implements Closeable {
+  private record Chunk(long offset, int length, long checksum) {}
+
+  private final Path directory;
+  private final int chunkBytes;
+  private final ByteWriter lastChunk = new ByteWriter();
+  private final List<Chunk> writtenChunks = new ArrayList<>();
+  private @Nullable FileChannel channel;
+  private long writtenBytes;
+
+  public RecordSpool(Path directory, int chunkBytes) {
+    this.directory = directory;
+    this.chunkBytes = chunkBytes;
+  }
+
+  public void appendRecord(Consumer<ByteWriter> encoder) throws IOException {
+    encoder.accept(lastChunk);
+    if (lastChunk.size() >= chunkBytes) {
+      flush();
+    }
+  }
+
+  /** Moves the last chunk to the file. */
+  public void flush() throws IOException {
+    int length = lastChunk.size();
+    if (length > 0) {
+      Channels.newOutputStream(getChannel()).write(lastChunk.array(), 0, length);
+      writtenChunks.add(
+          new Chunk(writtenBytes, length, computeChecksum(lastChunk.array(), length)));
+      writtenBytes += length;
+      lastChunk.setSize(0);
+    }
+  }
+
+  public long getByteCount() {
+    return writtenBytes + lastChunk.size();
+  }
+
+  /** Ends the input, and starts at the first record. */
+  public Reader openReader() {
+    return new Reader();
+  }
+
+  /** Reads the records in order. The caller knows their count. */
+  public final class Reader {
+    private final Iterator<Chunk> chunks = writtenChunks.iterator();
+    private ByteReader input = new ByteReader(new byte[0]);
+
+    private Reader() {}
+
+    /** The decoder must consume exactly one record. */
+    public <T> T readRecord(Function<ByteReader, T> decoder) throws IOException {
+      if (input.remaining() == 0) {
+        input =
+            chunks.hasNext()
+                ? new ByteReader(readChunk(chunks.next()))
+                : new ByteReader(lastChunk.array(), 0, lastChunk.size());
+      }
+      return decoder.apply(input);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private byte[] readChunk(Chunk chunk) throws IOException {
+    byte[] bytes =
+        Channels.newInputStream(getChannel().position(chunk.offset())).readNBytes(chunk.length());
+    if (computeChecksum(bytes, bytes.length) != chunk.checksum()) {
+      throw new IOException("a temporary file in " + directory + " does not match its checksum");
+    }
+    return bytes;
+  }
+
+  @VisibleForTesting
+  FileChannel getChannel() throws IOException {
+    if (channel == null) {
+      channel =
+          FileChannel.open(
+              Files.createTempFile(Files.createDirectories(directory), "spool", null),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    }
+    return channel;
+  }
+
+  private static long computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,5 @@
+/** Temporary files. */
+@NullMarked
+package io.docfed.mediator.io;
+
+import org.jspecify.annotations.NullMarked;
