@@ -29,10 +29,16 @@ No record format changes, and a create no longer needs its extra quorum read.
 
 A subquery names the shard's last commit in its snapshot, so "no commit yet" means "empty". That must not apply to the sources that a cluster began with,
 or that an earlier build adopted. A marker in the node's directory cannot tell them apart after a lost disk. So the first source node that reaches the log
-writes the sources' names to a write-once metadata key. A new cluster therefore makes no attach commits, and its snapshot numbers are as before.
+writes the sources' names to a write-once metadata key. A new cluster therefore makes no attach commits.
 
 An added partition scans its ids twice: once for the check that every external partition passes, and once from the snapshot that its commit names.
 The checks between nodes see rows that are not attached yet. Otherwise, of two partitions added by successive edits, the later would see nothing in the earlier, and the earlier does not know the later.
+
+In one run, a managed database of 100,000 rows was attached to a cluster with 3 mediators, whose directories the previous build had written. It took 67 s, 58 s of them
+for the mediators' restarts. A client asked the three in turn: at least two answered in each of 988 rounds, and none of the 2,162 answers was smaller than the one before it.
+
+That run showed another fault. Its first amendment was commit 1, so the adopted document kept `_version` 1, and a second amendment with that `expected_version` would
+have overwritten it. A node that adopts rows under an empty log now commits an empty import first.
 
 ## Wider views
 

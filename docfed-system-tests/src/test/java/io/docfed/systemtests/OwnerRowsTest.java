@@ -139,6 +139,23 @@ class OwnerRowsTest {
     }
   }
 
+  @Test
+  void firstAmendmentOfAClusterChangesAnAdoptedVersion() throws Exception {
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      ObjectNode change = Json.createObject();
+      change.set(
+          "expected_version",
+          client
+              .sendQuery("SELECT _version FROM orders WHERE id = 1")
+              .requireSuccess()
+              .findValue("_version"));
+      change.putObject("set").put("reference", "changed");
+      client.sendAmendment("orders", 1, change).requireSuccess();
+      client.sendAmendment("orders", 1, change).requireError(409, "VERSION_CONFLICT");
+    }
+  }
+
   private static ApiResponse setReference(ApiClient client, long id, String reference) {
     return client.sendAmendment(
         "orders", id, Json.parse("{\"set\": {\"reference\": \"%s\"}}".formatted(reference)));

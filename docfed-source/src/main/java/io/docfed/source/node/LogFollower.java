@@ -171,6 +171,9 @@ final class LogFollower implements Runnable, AutoCloseable {
         pause(RETRY_MILLIS);
         return;
       }
+      if (readySnapshot.number() == 0 && storage.call(data -> data.hasDocuments(lifetime))) {
+        RowAttachment.reserveFirstCommit(log, lifetime);
+      }
       storage.deletePreviousStore();
       state.enter(State.READY, "");
     } else if (position.number() > 0) {

@@ -39,6 +39,25 @@ final class RowAttachment {
     this.check = check;
   }
 
+  /**
+   * Makes commit 1 an empty import, unless it exists. Adopted documents may have {@code _version}
+   * 1, so an amendment with that number would leave its document's version unchanged.
+   */
+  static void reserveFirstCommit(CommitLog log, Deadline deadline) {
+    try {
+      var _ = log.commitImport("adoption", 0, Map.of(), _ -> true, deadline);
+    } catch (DocfedException e) {
+      throwUnlessRejection(e);
+    }
+  }
+
+  private static void throwUnlessRejection(DocfedException failure) {
+    if (failure.code() != ErrorCode.ALREADY_EXISTS
+        && failure.code() != ErrorCode.VERSION_CONFLICT) {
+      throw failure;
+    }
+  }
+
   static boolean isAttachment(Commit.Import commit) {
     return commit.importId().startsWith(IMPORT_ID_PREFIX);
   }
@@ -88,9 +107,7 @@ final class RowAttachment {
               deadline);
       return true;
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.ALREADY_EXISTS && e.code() != ErrorCode.VERSION_CONFLICT) {
-        throw e;
-      }
+      throwUnlessRejection(e);
       checkedSnapshot = null;
       hasPassed = false;
       check.restartPass();

@@ -1,10 +1,15 @@
 package io.docfed.source.node;
 
 import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -44,6 +49,12 @@ final class ShardData implements AutoCloseable {
       store.close();
       throw e;
     }
+  }
+
+  boolean hasDocuments(Deadline deadline) {
+    Subquery.Find findAny =
+        new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 1, List.of());
+    return !store.find(findAny, ReadOptions.latest(deadline)).ids().isEmpty();
   }
 
   LogPosition readLogPosition() {

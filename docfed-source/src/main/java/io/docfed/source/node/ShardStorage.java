@@ -8,11 +8,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.Selection;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.BulkLoad;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.source.wire.DocumentDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,10 +132,7 @@ public final class ShardStorage implements AutoCloseable {
 
   private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {
     // An external database holds its owner's documents even at position 0.
-    Subquery.Find findAny =
-        new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 1, List.of());
-    if (current.versions.getPosition() != 0
-        || !current.store.find(findAny, ReadOptions.latest(Deadline.unlimited())).ids().isEmpty()) {
+    if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.unlimited())) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
           "the database of " + shard + " must be emptied before it can take a copy");
