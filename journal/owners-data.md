@@ -68,9 +68,9 @@ Between the check and the commit the owner can delete a referenced row, or add a
 | `PREPARE TRANSACTION` | Off by default, and an aborted amendment would hold its locks for 10 minutes |
 | rows that pin the referenced keys | Needs triggers on the owner's other tables for the opposite direction, and misses DDL and a replica that did not prepare |
 | `session_replication_role = replica` | Needs a superuser's privilege, skips audit triggers, leaves checks on, and leaves a violated foreign key marked valid |
-| suspend the refusing objects in the write's transaction | Chosen. It runs only after a refusal. Trials in savepoints reduce the set, so an audit trigger still fires beside one that raises |
+| suspend the refusing objects in the write's transaction | Built, as `override_constraints`. It runs only after a refusal. Trials in savepoints reduce the set, so an audit trigger still fires beside one that raises |
 
-The price is a row that violates the owner's constraint, which is logged and visible as `NOT VALID`. `override_constraints: false` waits instead. A unique index has no such state, and a partial replacement would exempt the document for ever, so one that is created in that window still stops the source.
+The price is a row that violates the owner's constraint, which is logged and visible as `NOT VALID`. It was the default at first. It is now off, because waiting costs only time, while an override changes an independent authority's schema and data without its consent. A unique index has no such state, and a partial replacement would exempt the document for ever, so one that is created in that window still stops the source.
 
 ## Other clients' writes on MongoDB
 

@@ -169,7 +169,15 @@ public final class LocalCluster implements AutoCloseable {
                 + status.detail());
       }
       progress.update(
-          "waiting for " + node.name() + ", node " + (readyCount + 1) + " of " + nodes.size());
+          "waiting for "
+              + node.name()
+              + ", node "
+              + (readyCount + 1)
+              + " of "
+              + nodes.size()
+              + (status.detail() == null || status.detail().startsWith(ClusterConnection.NO_ANSWER)
+                  ? ""
+                  : ": " + status.detail()));
       Thread.sleep(POLL_MILLIS);
     }
   }

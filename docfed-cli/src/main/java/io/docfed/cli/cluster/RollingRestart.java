@@ -23,9 +23,12 @@ final class RollingRestart {
   static void restartNodes(LocalCluster cluster, List<NodeConfig> nodes)
       throws IOException, InterruptedException {
     Map<NodeConfig, Deadline> warmUpEnds = new HashMap<>();
+    // A mediator with an outdated federation file becomes ready only through its own restart.
+    List<NodeConfig> unreadyMediators = listUnreadyMediators(cluster, nodes);
     // Taking the first replica of every shard before any second one overlaps their warm-ups.
     Comparator<NodeConfig> order =
         Comparator.<NodeConfig, Boolean>comparing(node -> node.role() == Topology.Role.MEDIATOR)
+            .thenComparing(node -> !unreadyMediators.contains(node))
             .thenComparingInt(node -> listGroup(cluster, node).indexOf(node));
     for (NodeConfig node : nodes.stream().sorted(order).toList()) {
       Progress progress = new Progress("Restarting " + node.name());
@@ -38,7 +41,9 @@ final class RollingRestart {
           Thread.sleep(Duration.ofNanos(warmUpEnd.remainingNanos()));
         }
       }
-      cluster.waitUntilReady(peers, progress);
+      if (!unreadyMediators.contains(node)) {
+        cluster.waitUntilReady(peers, progress);
+      }
       cluster.getProcesses().stopNodes(List.of(node));
       cluster.getProcesses().startNodes(List.of(node), false);
       cluster.waitUntilReady(List.of(node), progress);
@@ -47,6 +52,16 @@ final class RollingRestart {
       }
       progress.finish("ready");
     }
+  }
+
+  private static List<NodeConfig> listUnreadyMediators(LocalCluster cluster, List<NodeConfig> nodes)
+      throws InterruptedException {
+    List<NodeConfig> mediators =
+        nodes.stream().filter(node -> node.role() == Topology.Role.MEDIATOR).toList();
+    return cluster.fetchStatuses(mediators).stream()
+        .filter(status -> !status.isReady())
+        .map(NodeStatus::node)
+        .toList();
   }
 
   /** Returns the node and those that can take over its work. */

@@ -1,6 +1,7 @@
 package io.docfed.cli.cluster;
 
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.config.FederationLoader;
@@ -106,6 +107,12 @@ final class UpCommand implements Callable<Integer> {
       }
       startup.keepRunning();
       RollingRestart.restartNodes(cluster, outdated);
+      if (!outdated.isEmpty()) {
+        // An added source attaches its rows only once the mediators have restarted.
+        Progress progress = new Progress("Applying the edit");
+        cluster.waitUntilReady(cluster.getLocalNodes(), progress);
+        progress.finish("ready");
+      }
       // On an oversubscribed machine, the warm-up would take longer than it saves.
       if (!skipsWarmUp && !JvmOptions.isOversubscribed(cluster.getLocalNodes().size())) {
         ClusterWarmUp.warmUpMediators(cluster, coldMediators);

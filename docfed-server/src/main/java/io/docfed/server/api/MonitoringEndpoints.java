@@ -34,12 +34,13 @@ import java.util.stream.Stream;
 
 /** Health, metrics, and the list and cancellation of running queries. */
 public final class MonitoringEndpoints {
+  private static final String READY = "ready";
   private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_LISTED_QUERIES = 1000;
   private static final int MAX_LISTED_TEXT_LENGTH = 4096;
 
   /** Lets all callers share one probe, because the health endpoint needs no token. */
-  private final Supplier<Boolean> logIsReachable;
+  private final Supplier<String> logStatus;
 
   private final Mediator mediator;
   private final RequestTracker tracker;
@@ -49,19 +50,22 @@ public final class MonitoringEndpoints {
     this.mediator = mediator;
     this.tracker = tracker;
     this.metrics = metrics;
-    LoadingCache<CommitLog, Boolean> probes =
+    LoadingCache<CommitLog, String> probes =
         Caffeine.newBuilder()
             .expireAfterWrite(Duration.ofMillis(100))
             .build(MonitoringEndpoints::probeLog);
-    logIsReachable = () -> probes.get(mediator.commitLog());
+    logStatus = () -> probes.get(mediator.commitLog());
   }
 
-  private static boolean probeLog(CommitLog commitLog) {
+  private static String probeLog(CommitLog commitLog) {
     try {
       commitLog.readHead(Deadline.after(HEALTH_TIMEOUT));
-      return true;
+      return READY;
     } catch (DocfedException e) {
-      return false;
+      // See ViewRegistry.checkAllAreKnown.
+      return e.code() == ErrorCode.SOURCE_UNREACHABLE
+          ? "federation file outdated"
+          : "commit log unavailable";
     }
   }
 
@@ -85,16 +89,19 @@ public final class MonitoringEndpoints {
 
   /** Returns whether the mediator can answer queries and is not stopping. */
   public boolean isHealthy() {
-    return !tracker.isDraining() && tracker.canAudit() && logIsReachable.get();
+    return getStatus().equals(READY);
+  }
+
+  private String getStatus() {
+    if (tracker.isDraining()) {
+      return "draining";
+    }
+    return tracker.canAudit() ? logStatus.get() : "audit log unavailable";
   }
 
   private void reportHealth(Exchange exchange) {
-    String status = "ready";
-    if (!isHealthy()) {
-      status =
-          tracker.isDraining()
-              ? "draining"
-              : tracker.canAudit() ? "commit log unavailable" : "audit log unavailable";
+    String status = getStatus();
+    if (!status.equals(READY)) {
       exchange.setStatus(HttpResponseStatus.SERVICE_UNAVAILABLE.code());
     }
     exchange.writeJson(Map.of("status", status));

@@ -23,7 +23,10 @@ import java.util.Optional;
  *
  * @param sideSchema the quoted name of the schema that holds the side tables of managed mode
  * @param timeZone the zone of the values in columns of type timestamp without time zone
- * @param overridesConstraints whether a refused commit gets a {@link ConstraintOverride}
+ * @param overridesConstraints whether a refused commit gets a {@link ConstraintOverride}, which
+ *     keeps the source available. Off by default, because it skips the owner's triggers and leaves
+ *     rows that violate the owner's constraints; turn it on if the owner agrees. See
+ *     journal/owners-data.md
  */
 record PostgresSettings(
     Schema schema,
@@ -78,7 +81,7 @@ record PostgresSettings(
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
         readTimeZone(options),
         createsTables,
-        options.getBoolean("override_constraints", true),
+        options.getBoolean("override_constraints", false),
         FragmentMapping.readAll(schema, source));
   }
 

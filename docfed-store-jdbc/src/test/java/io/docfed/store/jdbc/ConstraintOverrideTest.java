@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Committed changes that the tables refuse after they accepted the check. */
 class ConstraintOverrideTest extends ManagedFixture {
+  private static final String OVERRIDE = "override_constraints: true";
 
   @ParameterizedTest
   @CsvSource(
@@ -30,7 +31,7 @@ class ConstraintOverrideTest extends ManagedFixture {
   void appliesCommitAndKeepsEnforcingTheConstraint(String ownerSql, String constraintName) {
     source.execute(
         "CREATE TABLE regions (code char(2) PRIMARY KEY); INSERT INTO regions VALUES ('N'), ('NE'); ALTER TABLE orders ADD FOREIGN KEY (region) REFERENCES regions");
-    try (Store store = source.openManaged("", directory)) {
+    try (Store store = source.openManaged(OVERRIDE, directory)) {
       DocumentChange change = createOrder(2, "NE", 10);
       store.checkChanges(List.of(change));
       stageAndCheck(store, "import", createImport(3, "NE", 10));
@@ -49,7 +50,7 @@ class ConstraintOverrideTest extends ManagedFixture {
   @Test
   void dropsDocumentThatTheOwnerHasReferencedSince() {
     source.execute("CREATE TABLE invoices (id integer REFERENCES orders)");
-    try (Store store = source.openManaged("", directory)) {
+    try (Store store = source.openManaged(OVERRIDE, directory)) {
       store.checkChanges(List.of(dropFirstOrder()));
       source.execute("INSERT INTO invoices VALUES (1)");
       store.write(createWrite(5, dropFirstOrder()));
@@ -64,7 +65,7 @@ class ConstraintOverrideTest extends ManagedFixture {
     source.execute(
         "CREATE TABLE audit (id integer); CREATE FUNCTION add_audit_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END $$;"
             + " CREATE TRIGGER audit AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_audit_row()");
-    try (Store store = source.openManaged("", directory)) {
+    try (Store store = source.openManaged(OVERRIDE, directory)) {
       createTrigger("AFTER INSERT ON lines", "RAISE EXCEPTION 'closed'");
       store.write(createWrite(5, createOrder(2, "N", 10)));
       assertThat(source.findIds(store)).containsExactly("1", "2");
@@ -78,7 +79,7 @@ class ConstraintOverrideTest extends ManagedFixture {
 
   @Test
   void skipsRule() {
-    try (Store store = source.openManaged("", directory)) {
+    try (Store store = source.openManaged(OVERRIDE, directory)) {
       source.execute("CREATE RULE keep_lines AS ON DELETE TO lines DO INSTEAD NOTHING");
       store.write(createWrite(5, dropFirstOrder()));
       assertThat(SERVER.queryStrings(source.database, "TABLE lines")).isEmpty();
@@ -86,7 +87,7 @@ class ConstraintOverrideTest extends ManagedFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"override_constraints: false, CHECK (id = 1)", "'', UNIQUE (region)"})
+  @CsvSource({"'', CHECK (id = 1)", OVERRIDE + ", UNIQUE (region)"})
   void changesNothingUntilTheOwnerDropsTheConstraint(String options, String constraint) {
     try (Store store = source.openManaged(options, directory)) {
       source.execute("ALTER TABLE orders ADD CONSTRAINT added " + constraint);

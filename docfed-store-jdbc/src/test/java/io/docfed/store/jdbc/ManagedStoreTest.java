@@ -79,7 +79,7 @@ class ManagedStoreTest extends ManagedFixture {
           AFTER INSERT ON orders  | TRUNCATE lines; RETURN NULL                      | truncates table lines
           """)
   void refusesWriteThatATriggerChanges(String event, String body, String expected) {
-    try (Store store = source.openManaged("", directory)) {
+    try (Store store = source.openManaged("override_constraints: true", directory)) {
       createTrigger(event, body);
       DocumentChange change = createOrder(2, "N", 10);
       assertFails(
