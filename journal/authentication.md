@@ -53,3 +53,15 @@ async-profiler sampled five nodes for 45 s. The TLS columns are the CPU ms in th
 - Netty's leak detector took 0.8% of the mediator. It is off in `docfed node`, with or without TLS.
 - What remains is mostly AES-GCM itself: the fetch of a 500,000-item dossier each second sends 82 MB, more than the 600 searches together.
 - The policy is a row filter only. The driver checks whole documents, so it cannot run under hidden fields, which only shorten the projection.
+
+## Changes that widened access
+
+| Fault | Options | Choice |
+|---|---|---|
+| A restore brought back revoked tokens, deleted users and looser policies | A restore counter in every account changes the stored format. A flag that the first mediator acts on races with the others. | `restore` edits the log's map before any node starts: it deletes the tokens and adds a marker key for each user. Confirming deletes the marker, so it cannot overwrite a concurrent policy change. |
+| After a restore, a person who was limited or deleted since the backup is unknown, and got the provider's role | None can tell that person from others without a stored user. | All role claims are refused until they are confirmed. |
+| A deleted user got the provider's role, without a policy | Refusing deletions under `role_claim` leaves no way to remove a user, and misses a claim that is configured later. | A permanent tombstone, written before the user is removed. |
+| `user set NAME --role officer` removed the user's policy | Refusing it makes every role change repeat the policy. | An omitted part is kept. |
+| A mediator without the commit log kept streaming to a user who may have been revoked | Cancelling after 3 s would end every export during a slow election. | It cancels once reading the accounts fails, which has a timeout of 30 s. |
+
+`restore --all` also refuses to run beside a mediator, whose copy of the accounts would outlive it. Asking `/health` missed such a mediator, which answers too late without a commit log, so the check opens a TCP connection.
