@@ -44,6 +44,12 @@ public interface CommitLog extends AutoCloseable {
    */
   Snapshot resolveSnapshot(long number, Deadline deadline);
 
+  /** Returns the position of the newest head that this client has read. Does not block. */
+  LogPosition getKnownPosition();
+
+  /** Returns false if a restore has lost or replaced a commit up to the position. */
+  boolean containsPosition(LogPosition position, Deadline deadline);
+
   /**
    * Returns the next commits after a position, of any age. If there is none, waits for one for up
    * to half a second, and returns as soon as it is committed. Followers call this in a loop.

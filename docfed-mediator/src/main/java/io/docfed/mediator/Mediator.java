@@ -63,11 +63,7 @@ public final class Mediator implements AutoCloseable {
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     readers = new FederatedReaderFactory(federation, sources.reader(), commitLog, settings.cache());
-    SnapshotProvider snapshots =
-        (number, deadline) ->
-            number == null
-                ? commitLog.readSnapshot(deadline)
-                : commitLog.resolveSnapshot(number, deadline);
+    SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(
             federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);

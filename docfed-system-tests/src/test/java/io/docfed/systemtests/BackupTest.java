@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
@@ -49,6 +50,9 @@ class BackupTest {
       cluster.runCommand("backup", "--output", backup).requireSuccess();
       setDuty(2, "3.00");
       JsonNode latest = readAllDossiers();
+      ApiResponse firstPage =
+          client.sendQuery(ApiClient.createQuery("SELECT * FROM dossiers").put("page_size", 10));
+      client.fetchNextPage(firstPage).requireSuccess();
       countDossiers(revokedTokenFile).requireSuccess();
       cluster.runCommand("user", "delete", "alice").requireSuccess();
 
@@ -80,8 +84,11 @@ class BackupTest {
       cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
       cluster.runUp().requireSuccess();
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
+      client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");
       setDuty(2, "3.00");
       assertThat(readAllDossiers()).isEqualTo(latest);
+      // The cursor's snapshot number exists again, with another commit.
+      client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");
       checkRestoredAccounts(revokedTokenFile);
     }
   }

@@ -89,6 +89,22 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
+  public LogPosition getKnownPosition() {
+    return tracker.getHead().position();
+  }
+
+  @Override
+  public boolean containsPosition(LogPosition position, Deadline deadline) {
+    LogPosition known = getKnownPosition();
+    if (known.number() < position.number()) {
+      known = readHead(deadline).position();
+    }
+    return known.equals(position)
+        || (known.number() >= position.number()
+            && connection.query(new Query.ContainsPosition(position), position.number(), deadline));
+  }
+
+  @Override
   public CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline) {
     Query.Commits query = new Query.Commits(shardName, after);
     Query.Commits.Page page = connection.query(query, 0, deadline);

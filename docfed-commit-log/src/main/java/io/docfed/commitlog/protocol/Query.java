@@ -37,6 +37,7 @@ public sealed interface Query<R> {
       case 3 -> new History(DocumentId.read(input), input.readVarLong(), input.readVarInt());
       case 4 -> new ChunkContent(ChangePart.read(input));
       case 5 -> new Metadata();
+      case 6 -> new ContainsPosition(LogPosition.read(input));
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -101,6 +102,25 @@ public sealed interface Query<R> {
     @Override
     public Map<String, Long> readAnswer(ByteReader input) {
       return Codecs.readMap(input, ByteReader::readVarLong);
+    }
+  }
+
+  /** Whether the log has the position's commit, with the same checksum. */
+  record ContainsPosition(LogPosition position) implements Query<Boolean> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(6);
+      position.write(output);
+    }
+
+    @Override
+    public void writeAnswer(Archive archive, ByteWriter output) {
+      output.writeBoolean(archive.contains(position));
+    }
+
+    @Override
+    public Boolean readAnswer(ByteReader input) {
+      return input.readBoolean();
     }
   }
 

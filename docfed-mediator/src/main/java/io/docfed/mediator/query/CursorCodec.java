@@ -20,7 +20,7 @@ import java.util.TreeSet;
  * encrypted: it holds only the user's own request and values from a row that the user may read.
  */
 final class CursorCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int SIGNATURE_BYTES = 32;
 
   private final HashFunction hmac;

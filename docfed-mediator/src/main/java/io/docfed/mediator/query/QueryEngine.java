@@ -79,6 +79,11 @@ public final class QueryEngine implements QueryService {
   @Override
   public QueryResult resume(String cursorText, Principal user, QueryContext context) {
     Cursor cursor = cursors.decode(cursorText, user);
+    if (!snapshots.containsPosition(cursor.logPosition(), context.deadline())) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "the cluster was restored from a backup after the cursor was issued; run the query again");
+    }
     context.recordUnreachable(cursor.unreachableSources());
     return startPage(cursor.request(), cursor.position(), user, context);
   }
@@ -166,7 +171,8 @@ public final class QueryEngine implements QueryService {
                     new Cursor(
                         request.withSnapshot(snapshot.number()),
                         end,
-                        context.getUnreachableSources()),
+                        context.getUnreachableSources(),
+                        snapshots.getKnownPosition()),
                     user);
           }
           return summarize(snapshot, nextCursor, query.access(), context);

@@ -3,6 +3,7 @@ package io.docfed.mediator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.docfed.commitlog.LogPosition;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query engine over generated orders. Order n has the region r(n % 3), the amount n % 7, n % 4
@@ -60,13 +62,24 @@ final class OrdersFixture {
 
   OrdersFixture(List<Document> orders, SpillSettings settings) {
     readers = new InMemoryReaders(SCHEMA, orders);
-    engine =
-        new QueryEngine(
-            SCHEMA,
-            readers,
-            (number, _) -> new Snapshot(number == null ? latestSnapshot : number, new long[0]),
-            SECRET,
-            settings);
+    engine = new QueryEngine(SCHEMA, readers, new FakeSnapshots(), SECRET, settings);
+  }
+
+  private final class FakeSnapshots implements SnapshotProvider {
+    @Override
+    public Snapshot readSnapshot(@Nullable Long number, Deadline deadline) {
+      return new Snapshot(number == null ? latestSnapshot : number, new long[0]);
+    }
+
+    @Override
+    public LogPosition getKnownPosition() {
+      return LogPosition.unverified(latestSnapshot);
+    }
+
+    @Override
+    public boolean containsPosition(LogPosition position, Deadline deadline) {
+      return true;
+    }
   }
 
   static List<Document> createOrders(int count) {
