@@ -126,9 +126,10 @@ final class DemoCommand implements Callable<Integer> {
         runExample(client);
       }
       System.out.printf(
-          "%nConsole:  %s/%nToken:    cat %s%nShell:    docfed sql --data-dir %s%npsql:     psql postgresql://admin@%s/docfed  (the token is the password)%nPress Ctrl-C to stop.%n",
+          "%nConsole:  %s/%nToken:    cat %s%nShell:    %s sql --data-dir %s%npsql:     psql postgresql://admin@%s/docfed  (the token is the password)%nPress Ctrl-C to stop.%n",
           cluster.getConfig().getUrl(mediator),
           path.resolve("admin.token"),
+          System.getProperty("docfed.launcher", "docfed"),
           path,
           mediator.postgres());
       Thread.currentThread().join();

@@ -88,11 +88,16 @@ class FederationEditTest {
   void stopsOutdatedMediatorThatTheSourceCannotReach(boolean isReadOnly) throws Exception {
     edited.withObject("/sources/south").put("read_only", isReadOnly);
     startCluster();
+    ClusterConfig config = ClusterConfig.load(federation.getClusterFile().path());
     omitSecondMediator();
     restartNodes("mediator-1", SOUTH_NODE);
     waitUntilAttached();
     assertThat(second.sendQuery(SEARCH).requireError(503, "SOURCE_UNREACHABLE")).contains("south");
     Polling.waitUntil("the health check fails", () -> !second.isHealthy());
+    try (ClusterConnection connection = new ClusterConnection(config)) {
+      assertThat(connection.probeNode(config.getNode("mediator-2")))
+          .isEqualTo("federation file outdated");
+    }
   }
 
   @ParameterizedTest

@@ -160,7 +160,14 @@ public final class RestoreCommand implements Callable<Integer> {
       ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path) throws IOException {
     if (node.role() == Topology.Role.SOURCE) {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
-      ShardBackup.verify(backup.getShardFile(shard), shard);
+      Path shardFile = backup.getShardFile(shard);
+      if (!Files.exists(shardFile)) {
+        throw new CommandException(
+            ("%s does not exist; if the backup is older than the source %s, restore it into a new"
+                    + " cluster created from %s")
+                .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
+      }
+      ShardBackup.verify(shardFile, shard);
     } else if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
       throw new CommandException(
           path

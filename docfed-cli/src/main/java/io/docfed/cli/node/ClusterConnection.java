@@ -66,8 +66,11 @@ public final class ClusterConnection implements AutoCloseable {
                 : "catching up with the other commit-log nodes";
         case MEDIATOR -> {
           MediatorClient client = Objects.requireNonNull(mediators.get(node.name()));
-          int status = client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT)).status();
-          yield status == 200 ? null : "GET /health returns " + status;
+          MediatorClient.Response health =
+              client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT));
+          yield health.status() == 200
+              ? null
+              : health.body().path("status").asText("GET /health returns " + health.status());
         }
       };
     } catch (DocfedException | IOException e) {
