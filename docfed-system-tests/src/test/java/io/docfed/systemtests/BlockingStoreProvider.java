@@ -9,6 +9,7 @@ import io.docfed.source.store.StoreProvider;
 import io.docfed.store.embedded.EmbeddedStoreProvider;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -16,6 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class BlockingStoreProvider implements StoreProvider {
   static final AtomicInteger BLOCKED_FIND_COUNT = new AtomicInteger();
+
+  /** False while the node starts, which runs a find of its own. */
+  static final AtomicBoolean IS_BLOCKING = new AtomicBoolean();
 
   @Override
   public String type() {
@@ -28,7 +32,7 @@ public final class BlockingStoreProvider implements StoreProvider {
     return Reflection.newProxy(
         Store.class,
         (_, method, arguments) -> {
-          if (!method.getName().equals("find")) {
+          if (!IS_BLOCKING.get() || !method.getName().equals("find")) {
             return method.invoke(store, arguments);
           }
           BLOCKED_FIND_COUNT.incrementAndGet();

@@ -38,6 +38,7 @@ class CancellationTest {
             config,
             List.of(new DossierBuilder(1, "P01").addInspection("VISUAL", "FAILED").build()),
             1);
+    BlockingStoreProvider.IS_BLOCKING.set(true);
   }
 
   @AfterAll

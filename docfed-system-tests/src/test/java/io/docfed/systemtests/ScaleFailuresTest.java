@@ -24,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -94,8 +95,14 @@ class ScaleFailuresTest {
       }
     }
     cluster.setEnvironment("DOCFED_MEDIATOR_JAVA_OPTIONS", "-Xmx256m");
-    // A warm-up would copy the ports into a cached view, and these tests are about the sources.
     cluster.runUp("--import", file.toString(), "--no-warm-up").requireSuccess();
+    // These tests are about the sources, and their traffic could copy the ports into a cached view.
+    Files.writeString(
+        cluster.getDataDirectory().resolve("cluster.yaml"),
+        "\nmediator: {cache_mib: 0}\n",
+        StandardOpenOption.APPEND);
+    cluster.killNodes(List.of("mediator-1"));
+    cluster.startNode("mediator-1");
     client = cluster.createClient(0);
   }
 
