@@ -27,3 +27,9 @@ On 200,000 dossiers (5,785,556 line items), 37 processes on 16 cores of a machin
 | `SELECT * FROM line_items ORDER BY description, duty`, as 468 MB of CSV | 48 s |
 | `SELECT count(DISTINCT description), count(*) FROM line_items` (5,779,150 distinct) | 32 s |
 | Three 500,000-item dossiers as 276 MB of CSV, with a 32 MiB heap in the client | 6.2 s |
+
+## Cursors after a restore
+
+A restored log uses snapshot numbers again, so a cursor from before the restore could have continued in another history. This was found by reading, not by a test.
+A new signing key for each restore would need every machine's `restore` to agree on it. Instead a cursor holds the log's position with its chained checksum, which the mediator already knows.
+Resuming asks the log whether it contains that position. That is one more call a page, unless no commit came in between; it was not timed.

@@ -81,7 +81,11 @@ class BackupTest {
       assertThat(cluster.runCommand("restore", "--from", backup, "--all").standardError())
           .contains("holds a commit log");
       discardDirectory("nodes");
-      cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
+      cluster
+          .runCommand("restore", "--from", backup, "--all", "--except", "tariff")
+          .requireSuccess();
+      assertThat(cluster.getDataDirectory().resolve("nodes/tariff")).doesNotExist();
+      cluster.runCommand("restore", "--from", backup, "tariff").requireSuccess();
       cluster.runUp().requireSuccess();
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
       client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");

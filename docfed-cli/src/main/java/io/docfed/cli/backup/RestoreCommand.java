@@ -35,7 +35,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code docfed restore}. Every check comes before the first change to a node's data. */
+/** {@code docfed restore}. The backup is checked before the first change to a node's data. */
 @Command(
     name = "restore",
     description =
@@ -59,6 +59,14 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restore all source and commit-log nodes of this machine, after the loss of the commit log.")
   private boolean all;
 
+  @Option(
+      names = "--except",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "With --all: source nodes to leave as they are, such as those whose database has its own backup.")
+  private List<String> excludedNames = new ArrayList<>();
+
   @Parameters(paramLabel = "NODE", description = "The source nodes to restore.")
   private List<String> nodeNames = new ArrayList<>();
 
@@ -66,6 +74,9 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (all != nodeNames.isEmpty()) {
       throw new CommandException("give either the names of source nodes or --all");
+    }
+    if (!all && !excludedNames.isEmpty()) {
+      throw new CommandException("--except needs --all");
     }
     BackupDirectory backup = new BackupDirectory(backupPath);
     String snapshot = backup.readSnapshot();
@@ -75,7 +86,9 @@ public final class RestoreCommand implements Callable<Integer> {
       FederationChange.checkCompatible(
           FederationLoader.load(backup.getFederationFile()),
           FederationLoader.parse(config.federationText()));
-      List<NodeConfig> nodes = all ? listAllNodes(cluster) : listNamedNodes(cluster);
+      List<NodeConfig> nodes =
+          new ArrayList<>(all ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
+      nodes.removeAll(listNamedNodes(cluster, excludedNames));
       for (NodeConfig node : nodes) {
         directories.put(
             node,
@@ -110,8 +123,8 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<NodeConfig> listNamedNodes(LocalCluster cluster) {
-    List<NodeConfig> nodes = nodeNames.stream().distinct().map(cluster::getLocalNode).toList();
+  private static List<NodeConfig> listNamedNodes(LocalCluster cluster, List<String> names) {
+    List<NodeConfig> nodes = names.stream().distinct().map(cluster::getLocalNode).toList();
     for (NodeConfig node : nodes) {
       if (!isAmendableSource(cluster.getConfig(), node)) {
         throw new CommandException(

@@ -135,7 +135,9 @@ public final class ShardStorage implements AutoCloseable {
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.unlimited())) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "the database of " + shard + " must be emptied before it can take a copy");
+          "the database of "
+              + shard
+              + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
     }
     String importId = "copy-" + position.number();
     current.store.discardImport(importId);
