@@ -33,6 +33,13 @@ public final class VersionedStore {
   private final Store store;
   private final History history;
   private final List<Long> pinnedSnapshots = new ArrayList<>();
+
+  /**
+   * The results of {@link #findImportPosition} since the newest import. Each entry has a revision
+   * that expires after that import does, so the history bounds the size.
+   */
+  private final Map<DocumentId, Long> importPositionsById = new HashMap<>();
+
   private volatile long position;
 
   /** Keeps a snapshot readable until it is closed. */
@@ -142,10 +149,19 @@ public final class VersionedStore {
     long importPosition =
         previous != null && previous.position == number && previous.id.equals(change.id())
             ? previous.importPosition
-            : findImportPosition(change.id());
+            : getImportPosition(change.id());
     Revision revision = history.addRevision(number, partIndex, importPosition, change, puts);
     write(newPosition, List.of(change), null, puts, update.deletes());
     revision.written = true;
+  }
+
+  /** Reads the store once for each document, because an external store needs round trips. */
+  private long getImportPosition(DocumentId id) {
+    if (!history.getImportPositions().iterator().hasNext()) {
+      importPositionsById.clear();
+      return 0;
+    }
+    return importPositionsById.computeIfAbsent(id, this::findImportPosition);
   }
 
   /**
@@ -176,6 +192,7 @@ public final class VersionedStore {
     checkArgument(number > position, "commit %s is not above position %s", number, position);
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     history.addImport(number, puts);
+    importPositionsById.clear();
     write(number, List.of(), importId, puts, update.deletes());
   }
 

@@ -26,6 +26,7 @@ import io.docfed.source.testing.Orders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,21 @@ class VersionedStoreTest {
         assertReadsSnapshot(orders.drawSubquery(), statesBySnapshot.size() - 1 - age);
       }
     }
+  }
+
+  @Test
+  void onlyTheFirstChangeOfADocumentAfterAnImportReadsTheStore() {
+    openStore(true);
+    DocumentId id = DocumentId.of(7);
+    commitImport(List.of(orders.drawDocument(7, 3)));
+    AtomicInteger readCount = new AtomicInteger();
+    store.readHook = _ -> readCount.incrementAndGet();
+    commitChanges(List.of(orders.drawChange(id, store.findDocument(id))));
+    assertThat(readCount.getAndSet(0)).isPositive();
+    for (int step = 0; step < 20; step++) {
+      commitChanges(List.of(orders.drawChange(id, store.findDocument(id))));
+    }
+    assertThat(readCount).hasValue(0);
   }
 
   @Test
