@@ -110,3 +110,16 @@ Apart from `RunReportTest`, each named test was also run on the code before the 
 - The CPU meter loses a process that exits during a period, such as a database backend.
 - `amend` has no timeout, and an interrupt does not print its generated id.
 - The repeated runs of lines in these modules are nearly all option declarations and constructors.
+
+## Review of the attach, restore and reservation code
+
+Found by reading.
+
+| finding | outcome |
+|---|---|
+| A source node with an old federation file and an empty directory served its narrower view as complete | It now compares its views with the registered ones. `FederationEditTest` has the case |
+| A replica's copy stored a position without a checksum, which a restored log could accept | The node now asks the log for one. No test restores a log under such a copy |
+| `restore --all` ignored running read-only nodes | It now requires every node to be stopped |
+| Under an exclusion constraint, a chunked amendment conflicts with itself. Two conflicting amendments can each hold a reservation on one of two replicas | Left. Both are refusals, for 10 minutes or more. They need a call that releases an intent |
+| A role change that races with another administrator's change of the same user's policy writes the old policy back | Left. It needs a compare-and-set in the log's metadata |
+| `docfed verify` accepts an audit-log refusal on a healthy cluster | Left, like its other refusals |

@@ -3,6 +3,7 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
@@ -85,7 +86,8 @@ class BackupTest {
           .runCommand("restore", "--from", backup, "--all", "--except", "tariff")
           .requireSuccess();
       assertThat(cluster.getDataDirectory().resolve("nodes/tariff")).doesNotExist();
-      cluster.runCommand("restore", "--from", backup, "tariff").requireSuccess();
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+      cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
       cluster.runUp().requireSuccess();
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
       client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");

@@ -217,10 +217,7 @@ class FederationEditTest {
 
   @Test
   void refusesWidenedReadOnlyViewToOutdatedMediator() throws Exception {
-    widenNorth();
-    original.withObject("/sources/north").put("read_only", true);
-    edited.withObject("/sources/north").put("read_only", true);
-    server.execute("north", "INSERT INTO orders VALUES (" + ADOPTED_ID + ", 'W', '')");
+    widenReadOnlyNorth();
     startCluster();
     restartNodes(NORTH_NODE, "mediator-1");
     String search = "SELECT id FROM orders WHERE region = 'N' ORDER BY id";
@@ -236,6 +233,26 @@ class FederationEditTest {
                 .sendQuery("SELECT id FROM orders WHERE region = 'W'")
                 .requireError(503, "SOURCE_UNREACHABLE"))
         .contains("restart the mediator");
+  }
+
+  @Test
+  void sourceNodeWithANarrowerViewThanTheRegisteredOneAnswersNothing() throws Exception {
+    widenReadOnlyNorth();
+    startCluster();
+    restartNodes(NORTH_NODE, "mediator-1", "mediator-2");
+    waitUntilAttached();
+
+    federation.revertNode(NORTH_NODE);
+    Polling.waitUntil(
+        "north reports its federation file",
+        () -> {
+          first.sendQuery(SEARCH).requireError(503, "SOURCE_UNREACHABLE");
+          return first.listUnreadySourceNodes().toString().contains("federation file is outdated");
+        });
+    first.sendQuery(SEARCH).requireError(503, "SOURCE_UNREACHABLE");
+
+    restartNodes(NORTH_NODE);
+    waitUntilAttached();
   }
 
   @Test
@@ -276,6 +293,13 @@ class FederationEditTest {
             "SELECT id, region, reference, note, lines FROM orders WHERE region IN ('N', 'W')")
         .remove("store");
     original.withObject("/sources/north").remove("store");
+  }
+
+  private void widenReadOnlyNorth() throws Exception {
+    widenNorth();
+    original.withObject("/sources/north").put("read_only", true);
+    edited.withObject("/sources/north").put("read_only", true);
+    server.execute("north", "INSERT INTO orders VALUES (" + ADOPTED_ID + ", 'W', '')");
   }
 
   private void widenNorth() {

@@ -24,7 +24,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -95,14 +94,8 @@ class ScaleFailuresTest {
       }
     }
     cluster.setEnvironment("DOCFED_MEDIATOR_JAVA_OPTIONS", "-Xmx256m");
+    // A warm-up would copy the ports into a cached view, and these tests are about the sources.
     cluster.runUp("--import", file.toString(), "--no-warm-up").requireSuccess();
-    // These tests are about the sources, and their traffic could copy the ports into a cached view.
-    Files.writeString(
-        cluster.getDataDirectory().resolve("cluster.yaml"),
-        "\nmediator: {cache_mib: 0}\n",
-        StandardOpenOption.APPEND);
-    cluster.killNodes(List.of("mediator-1"));
-    cluster.startNode("mediator-1");
     client = cluster.createClient(0);
   }
 
@@ -224,6 +217,11 @@ class ScaleFailuresTest {
 
   @Test
   void portThatDiesBetweenFetchesFailsAPostgresqlQueryByName() throws Exception {
+    // The traffic of other cases can build a cached view, which would finish the query.
+    Path clusterFile = cluster.getDataDirectory().resolve("cluster.yaml");
+    String defaultConfig = Files.readString(clusterFile);
+    Files.writeString(clusterFile, defaultConfig + "\nmediator: {cache_mib: 0}\n");
+    restartMediator();
     try (Connection connection = cluster.openConnection();
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
@@ -242,7 +240,15 @@ class ScaleFailuresTest {
       } finally {
         cluster.startNode("port-02");
       }
+    } finally {
+      Files.writeString(clusterFile, defaultConfig);
+      restartMediator();
     }
+  }
+
+  private static void restartMediator() throws IOException, InterruptedException {
+    cluster.killNodes(List.of("mediator-1"));
+    cluster.startNode("mediator-1");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.docfed.cli.backup;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -137,10 +136,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static List<NodeConfig> listAllNodes(LocalCluster cluster) {
     ClusterConfig config = cluster.getConfig();
-    // A running mediator would keep its copy of the accounts from before the restore.
-    for (NodeConfig member :
-        Iterables.concat(
-            config.getNodes(Topology.Role.COMMIT_LOG), config.getNodes(Topology.Role.MEDIATOR))) {
+    // A running node would keep the accounts or the attached rows from before the restore.
+    for (NodeConfig member : config.nodes()) {
       if (isListening(member.node())) {
         throw new CommandException(
             member.name() + " is running; --all needs the whole cluster stopped");

@@ -90,7 +90,7 @@ public final class AccountEndpoints {
             .orElseThrow(
                 () ->
                     JsonFields.createInvalid("role", "must be analyst, officer or administrator"));
-    AccessPolicy policy = parsePolicy(fields, exchange.getPathParameter(0));
+    AccessPolicy policy = mergePolicy(fields, exchange.getPathParameter(0));
     if (role == Role.ADMINISTRATOR && !policy.isUnrestricted()) {
       throw JsonFields.createInvalid(
           "role", "cannot be administrator for a user with a policy, who could remove it");
@@ -102,7 +102,7 @@ public final class AccountEndpoints {
   }
 
   /** An omitted field keeps its stored value, so that changing a role cannot lift a restriction. */
-  private AccessPolicy parsePolicy(JsonFields fields, String userName) {
+  private AccessPolicy mergePolicy(JsonFields fields, String userName) {
     User stored = directory.readLatest().usersByName().get(userName);
     return new AccessPolicy(
         stored != null && fields.isOmitted("row_filter")

@@ -71,6 +71,14 @@ public final class ViewRegistry {
     }
   }
 
+  /** Returns whether the federation covers every registered view of the source. */
+  public static boolean areViewsKnown(
+      CommitLog log, Federation federation, Source source, Deadline deadline) {
+    return streamViews(log.readMetadata(deadline))
+        .filter(encoded -> SourceViews.decodeSourceName(encoded).equals(source.name()))
+        .allMatch(encoded -> SourceViews.areKnown(federation, encoded));
+  }
+
   private static Stream<byte[]> streamViews(Map<String, byte[]> metadata) {
     return metadata.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(VIEWS_PREFIX))

@@ -237,7 +237,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         needsReopen = true;
         Runnable canceller = export::close;
         lifetime.addCancelListener(canceller);
-        storage.replaceWithCopy(LogPosition.unverified(export.getSnapshot()), export);
+        storage.replaceWithCopy(resolvePosition(export.getSnapshot()), export);
         lifetime.removeCancelListener(canceller);
         return;
       } catch (DocfedException e) {
@@ -253,6 +253,16 @@ final class LogFollower implements Runnable, AutoCloseable {
                     ? "has no replica to copy"
                     : "cannot copy them from " + String.join(", ", failures)));
     pause(COPY_RETRY_MILLIS);
+  }
+
+  /**
+   * Returns a position with a checksum at which the shard is as in the snapshot. If the shard has a
+   * later commit, applying that stores the checksum instead.
+   */
+  private LogPosition resolvePosition(long snapshot) {
+    LogPosition unverified = LogPosition.unverified(snapshot);
+    CommitPage page = log.readCommits(shard.name(), unverified, lifetime);
+    return page.commits().isEmpty() ? page.position() : unverified;
   }
 
   private void expireOldData(CommitPage page) {

@@ -68,6 +68,11 @@ final class ViewActivation implements Runnable, AutoCloseable {
 
   private boolean tryActivateViews() {
     Source source = shard.source();
+    if (!ViewRegistry.areViewsKnown(log, federation, source, lifetime)) {
+      state.reportActivation(
+          State.RECOVERING, "its federation file is outdated: restart it with the current one");
+      return false;
+    }
     List<String> initialNames = ViewRegistry.resolveInitialSources(log, federation, lifetime);
     SourceViews own = SourceViews.of(source);
     SourceViews registered = ViewRegistry.findViews(log, federation.schema(), source, lifetime);
