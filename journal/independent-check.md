@@ -140,3 +140,68 @@ first 30 s, and restarts took 5 s instead of 2. The cause was not found.
 
 The long runs started `FaultRun` and the differential tests' methods directly, several at once, instead of through Maven.
 The third pair with large readers (13.88 to 27.78 ms) just misses the target of under 2 times; a build ran on other cores meanwhile.
+
+## The third check
+
+The second check's totals were 2,366,995 operations and 623 faults on embedded stores, 202,960 and 131 on mixed ones, and 257,672 and 47 on five machines, with no violation.
+It had never separated a node from its database, cut a database's power, failed one over, filled a disk, or restored a backup under load.
+Auditing, revocation and imports had each met only SIGKILL or no fault, and transactions none. `experiments/fault-probes` now records those four.
+The scripts for failovers, backups, full disks and attachments ran on one machine, and are not in the repository.
+
+An embedded and a mixed federation ran on the same machines at once, so that each fault tested both.
+
+### Do the probes catch anything?
+
+On df415b6, before sources were attached at one log position, the attachment probe found 582 short answers among 15,427.
+Among them were cursors that began on a restarted mediator and ended on an old one after 80 of 500 rows, marked complete. After that change it found none.
+The audit probe was not run under power loss on a build without the sync, so it has no such control.
+
+### Defects
+
+- **`docfed verify` reported a documented error as a violation.** With a full disk at a mediator, all 1,729 `AUDIT_LOG_UNAVAILABLE` refusals were `UNEXPECTED_ERROR`.
+  The checker now permits it. `FaultTest` fills no disk, and still fails on it.
+- **Seed 612, with mixed stores, failed on 7548de8** after 64 faults and 108,966 operations, with no wrong answer. MongoDB had been restored from an old copy,
+  and its two sources took 166 and 176 s to replay about 1,000 commits each; the limit is 120 s. The cores were saturated: slow commands took about 150 ms for 2 ms of CPU.
+  While an import is within the snapshot horizon, each applied change read the store twice to learn which import brought its document, and each such read waits for the change stream.
+  Those reads had about half of the time in MongoDB's slow-command log. 7dae452 remembers the result for each document until the next import.
+  **That did not fix the test.** The same seed on the same cores failed at the same fault, with replays of 213 and 218 s. By MongoDB's transaction numbers, the rate rose from 5 and 6 to 9 and 17 commits/s,
+  but the run had also committed 14,657 amendments instead of 6,630. Each figure is one run on a shared machine. The writes now have most of the slow commands' time.
+- **Seed 4213 of `MixedDifferentialTest` failed**, and the cause is open. Five queries, at which the test stops, got an unexpected `SOURCE_UNREACHABLE` from two MongoDB sources; none got wrong rows.
+  The load average was above 100, and the output has no log line of those sources. It was not run again.
+
+### Still slow
+
+- A replay is one database transaction for each commit. Seed 612 needs batches, with several revisions in one store write. That was not tried.
+  A replaying node also keeps its earlier reason, `unreachable`, until it has applied a whole page of the log: 150 s in that run.
+- That lookup takes one read for each import within the horizon, and every import clears the remembered results. With back-to-back imports of 200 dossiers, the mixed federation on 7548de8
+  committed 886 amendments in 480 s, and 1,176 reads timed out while 2,283 were answered. The embedded one beside it committed 17,435. The lookup is the suspected cause; the run was not profiled, nor repeated on 7dae452.
+
+### Runs that ended in `NO_RECOVERY`
+
+None had a wrong answer, and none is in the manual's totals of operations.
+
+| run | cause |
+|---|---|
+| Six machines, mixed, seed 522, on ade4705 | A promoted asynchronous standby had missed an acknowledged import. The log holds no imported documents, so two shards stayed `recovering` and named the commit. The store's page documented this, and docs/guarantees.md now does. |
+| Six machines, mixed, seed 632, on 7548de8: 17,900 operations | PostgreSQL refused to start after a power loss, because of its old lock file. Once it was started, the sources were ready within 11 s. Seed 633 repeats those kinds of power loss, and removes that file. |
+| `FaultTest`, seed 1, on a development build | A mediator ran its shutdown hook in a round that, by the seed's schedule, had no fault on a mediator. As with seed 201, the signal's sender was not found. `docfed cluster` signals only a process whose arguments name its own directory. |
+
+A wrong guess: the first mixed run with MongoDB on several machines had a p50 of 1.5 to 2 s before any fault, and the change stream was suspected.
+The collections lacked the indexes that docs/mongodb.md asks for, and the run had imports. With indexes and without imports, p50 was 0.1 to 0.2 s.
+
+### `RollingRestartTest`
+
+a26aeb7 maps the label of cached answers to `read complete`, and replaces `containsExactlyInAnyOrder` with `containsOnly`. It is as strict as before:
+both labels must still occur and no other may, and a failed or partial read gets its label before the test for a cached one.
+
+### Which commit each run checked
+
+| commit | runs |
+|---|---|
+| 7548de8 | `FaultTest` seeds 601 and 602; several machines, seeds 631 to 633; 109 differential seeds from 3000 and 30 mixed ones from 3200; attachments, failovers, backups and full disks |
+| 25eafff with the change of 7dae452 | `FaultTest` seeds 603, 611 and 612; several machines, seed 634; 44 differential seeds from 4000 and 20 mixed ones from 4200; attachments and failovers |
+
+Seed 604 was stopped after 19 faults, unchecked, to free its cores for seed 612. No run in the table has c999bcf or 9d0d391.
+
+Not checked: HTTP sources under faults; a failed write in the commit log, whose nodes kept running through 8 s of a full disk; an attachment on several machines or during faults;
+block checksums and shared ids, which have their own tests. The failover and overload figures are those of the second check.
