@@ -2,7 +2,42 @@
 
 [docs/performance.md](../docs/performance.md) has the figures. This entry has what does not belong in a manual.
 
-## Did later work cost speed?
+## Second measurement: commit 7548de8
+
+Two virtual machines of about 33 minutes each: one for `baseline`, the peers and security, one for d0b13f9 and 30 million. No run was repeated or dropped. Fixes after 7548de8 were not measured.
+
+### Did later work cost more than 10%?
+
+3 million dossiers on 16 cores, alternating, one driver. d0b13f9 has no warm-up in `cluster up`, so it got 35 s of traffic first instead of 25.
+
+| | d0b13f9 | 7548de8 | medians | round 3 |
+|---|---|---|--:|--:|
+| highest rate at p99 <= 50 ms | 6,280, 6,280, 7,200 | 6,280, 6,280, 5,233 | 0% | -27% |
+| node CPU ms a search at 4,000/s | 2.20, 2.16, 2.14 | 2.28, 2.28, 2.52 | +6% | +18% |
+| the same at 6,000/s | 1.82, 1.74, 1.73 | 1.85, 1.86, 1.88 | +7% | +9% |
+| p99 ms at 6,000/s | 35, 26, 41 | 35, 40, 100 | | |
+
+Not in the medians. But 7548de8 took more CPU in all six pairs, so a small cost is likely, and round 3 is unexplained: the host withheld only 3 CPU seconds.
+
+### What changed since the first measurement
+
+- **Better.** All three runs at 30 million passed 6,000/s, where two had stayed below 3,000/s without the view of failed inspections. In run 3 that view came late: `count_by_port` still made 0.4 calls a minute after the start. The 10 ms round trip went from a p99 of 94 to 119 to one of 43 to 49.
+- **Worse.** Cold starts missed 15%, 36% and 30%, against 9%, 14% and 10%, and a rehearsal on 533e653 missed 25%. The machines differ and the versions did not alternate, so the cause is unknown.
+- **Worse.** With security on, p99 at 4,000/s was 5,550, 50 and 267, against 32, 23 and 122. The traffic before the measured period was cut from 35 s to 25 s, and the warm-up does not compile TLS, so this may be the backlog of the start. That was not tested.
+- Central PostgreSQL rose from 1,802 to 2,378/s over the rounds, above the earlier 1,689. It chooses its plans again in each run. Its Poisson rate search was omitted: the closed loop bounds it.
+- Both docfed versions were slower in round 3 on the first machine (`baseline` 710/s), although the peers just before them were at their fastest.
+
+### Mistakes and omissions
+
+- Trino ran on a third machine, whose setup script adopted a copy of the databases and did not stop that docfed cluster. Its nodes may have run, without traffic and pointed at the same PostgreSQL port, during Trino's 9.1, 9.6 and 9.9/s. Ratios therefore use the earlier 10.4, 10.6 and 10.7.
+- On that machine, the rehearsal at 30 million went straight from the cold start to higher rates: p99 34 and 27 at 1,500/s, 35 at 3,000/s, 51 at 4,500/s, and 17% missed at 6,000/s. Disk reads were suspected, so the final runs read the files once after the cold step. The leftover nodes may have contributed too.
+- In the same rehearsal, docfed on PostgreSQL had a p99 of 1,465 at 800/s after only 30 s at 160/s.
+- Time ran out before docfed on PostgreSQL, the slow lab and the shapes. The manual marks their figures as an earlier build's.
+- The plot was drawn from printed summaries, with docfed's offered rates on the x axis.
+
+## First measurement: commits c6e265c and 7d3a64d
+
+### Did later work cost speed?
 
 Commit d0b13f9 ended the speed work, before block checksums and auditing before execution. 3 million dossiers on 16 cores, alternating, one driver. Its third run was dropped for time.
 
@@ -15,12 +50,12 @@ Commit d0b13f9 ended the speed work, before block checksums and auditing before 
 Runs 2 and 3 show no loss. The 13,000/s that d0b13f9 once reached did not repeat on this host (CPU family 25), for that commit either.
 Run 1 of c6e265c refused searches with 10 of 16 cores busy, while the host withheld CPU.
 
-## What repeating found
+### What repeating found
 
 The first of three cold starts at 30 million built the view of failed inspections, and the other two did not: `count_by_port` made 1.6 calls instead of 0,
 and the mediator took 3.6 ms instead of 1.8. A single run would have hidden it. The view's gain lay at the threshold for a build, which beb29a5 changes.
 
-## Method
+### Method
 
 - The rate search doubled its rate, and a doubled overload disturbs the next trial. `--rate-step` makes the steps small. Even a step of 1.15 was once followed by 8% misses at a lower rate.
 - The plot was drawn from the runs' printed summaries, because their JSON reports were not kept.
