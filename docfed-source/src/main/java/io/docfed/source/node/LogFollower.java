@@ -144,11 +144,18 @@ final class LogFollower implements Runnable, AutoCloseable {
       enterReadyIfCurrent();
     }
     CommitPage page = log.readCommits(shard.name(), position, lifetime);
-    for (Commit commit : page.commits()) {
-      if (!tryApply(commit)) {
-        copyReplica(commit);
+    for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
+      // No query waits for a recovering node, so its commits can share a transaction.
+      ReplayBatch batch = state.isReady() ? null : ReplayBatch.tryCollect(pending);
+      if (batch != null) {
+        storage.run(batch::applyTo);
+      } else if (!tryApply(pending.getFirst())) {
+        copyReplica(pending.getFirst());
         return;
       }
+      int appliedCount = batch == null ? 1 : batch.changesByNumber().size();
+      Commit commit = pending.get(appliedCount - 1);
+      pending = pending.subList(appliedCount, pending.size());
       position = commit.position();
       state.setAppliedCommit(commit.number());
     }

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,27 @@ public final class VersionedStore {
     if (position < number) {
       write(number, List.of(), null, update.puts(), update.deletes());
     }
+  }
+
+  /** Applies several commits of one change each, by ascending commit number, in one store write. */
+  public synchronized void applyBatch(
+      SortedMap<Long, DocumentChange> changesByNumber, JournalUpdate update) {
+    long firstNumber = changesByNumber.firstKey();
+    checkArgument(
+        firstNumber > position, "commit %s is not above position %s", firstNumber, position);
+    Map<String, byte[]> puts = new HashMap<>(update.puts());
+    List<Revision> revisions = new ArrayList<>();
+    changesByNumber.forEach(
+        (number, change) ->
+            revisions.add(
+                history.addRevision(number, 0, getImportPosition(change.id()), change, puts)));
+    write(
+        changesByNumber.lastKey(),
+        List.copyOf(changesByNumber.values()),
+        null,
+        puts,
+        update.deletes());
+    revisions.forEach(revision -> revision.written = true);
   }
 
   private synchronized void applyPart(

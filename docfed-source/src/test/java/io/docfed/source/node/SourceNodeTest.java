@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +134,22 @@ class SourceNodeTest {
     cluster.logReachable = true;
     waitUntil(cluster.nodes[0]::isReady);
     cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void replayAppliesManyCommitsInOneStoreWrite() throws Exception {
+    startCluster(1);
+    cluster.nodes[0].close();
+    MemoryStore oldStore = cluster.getStore(0).copy();
+    restartAndAwait(0);
+    cluster.amend(100);
+    cluster.nodes[0].close();
+    AtomicInteger writeCount = new AtomicInteger();
+    oldStore.writeHook = writeCount::incrementAndGet;
+    MemoryStoreProvider.setStore(cluster.getDirectory(0).resolve("store"), oldStore);
+    restartAndAwait(0);
+    cluster.assertServesExpectedData();
+    assertThat(writeCount).hasValueBetween(1, 25);
   }
 
   @Test
