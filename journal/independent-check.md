@@ -171,8 +171,7 @@ The audit probe was not run under power loss on a build without the sync, so it 
 
 ### Still slow
 
-- A replay is one database transaction for each commit. Seed 612 needs batches, with several revisions in one store write. That was not tried.
-  A replaying node also keeps its earlier reason, `unreachable`, until it has applied a whole page of the log: 150 s in that run.
+- A replaying node keeps its earlier reason, `unreachable`, until it has applied a whole page of the log: 150 s in that run.
 - That lookup takes one read for each import within the horizon, and every import clears the remembered results. With back-to-back imports of 200 dossiers, the mixed federation on 7548de8
   committed 886 amendments in 480 s, and 1,176 reads timed out while 2,283 were answered. The embedded one beside it committed 17,435. The lookup is the suspected cause; the run was not profiled, nor repeated on 7dae452.
 
@@ -205,3 +204,12 @@ Seed 604 was stopped after 19 faults, unchecked, to free its cores for seed 612.
 
 Not checked: HTTP sources under faults; a failed write in the commit log, whose nodes kept running through 8 s of a full disk; an attachment on several machines or during faults;
 block checksums and shared ids, which have their own tests. The failover and overload figures are those of the second check.
+
+### Batched replay
+
+Seed 612's replay was one database transaction for each commit. A recovering node now applies consecutive small commits, up to 256 rows, in one store write.
+A ready node still applies them singly, so that a query waits only for its own commit. The replay rate itself was not measured.
+
+The change's author then ran, once each and on one machine: seed 612 with its parameters and cores unchanged (103,449 operations, 66 faults), mixed seed 613 (52,124 and 50),
+differential seeds 5000 to 5019, and mixed ones 4210 to 4215. All passed. The machine was less loaded than in the failing runs, which may have contributed.
+The check on several machines was not repeated after this change or after 9d0d391.
