@@ -210,6 +210,6 @@ block checksums and shared ids, which have their own tests. The failover and ove
 Seed 612's replay was one database transaction for each commit. A recovering node now applies consecutive small commits, up to 256 rows, in one store write.
 A ready node still applies them singly, so that a query waits only for its own commit. The replay rate itself was not measured.
 
-The change's author then ran, once each and on one machine: seed 612 with its parameters and cores unchanged (103,449 operations, 66 faults), mixed seed 613 (52,124 and 50),
+The change's author then ran, once each and on one machine: seed 612 with its parameters and cores unchanged (103,449 operations, 66 faults), mixed seed 613 (52,124 and 50), embedded seed 606 (403,914 and 70),
 differential seeds 5000 to 5019, and mixed ones 4210 to 4215. All passed. The machine was less loaded than in the failing runs, which may have contributed.
 The check on several machines was not repeated after this change or after 9d0d391.
