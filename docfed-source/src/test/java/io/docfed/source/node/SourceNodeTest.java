@@ -74,6 +74,18 @@ class SourceNodeTest {
             failure -> assertThat(failure.unreachableSources()).containsExactly("shop"));
   }
 
+  /** Leaves the only node stopped, with a store that lacks the last missingCount amendments. */
+  private MemoryStore stopNodeWithOldStore(int missingCount) throws Exception {
+    startCluster(1);
+    cluster.nodes[0].close();
+    MemoryStore oldStore = cluster.getStore(0).copy();
+    restartAndAwait(0);
+    cluster.amend(missingCount);
+    cluster.nodes[0].close();
+    MemoryStoreProvider.setStore(cluster.getDirectory(0).resolve("store"), oldStore);
+    return oldStore;
+  }
+
   private void restartAndAwait(int index) throws Exception {
     cluster.startNode(index);
     waitUntil(cluster.nodes[index]::isReady);
@@ -121,13 +133,7 @@ class SourceNodeTest {
 
   @Test
   void oldDiskAnswersNothingUntilItHasCaughtUp() throws Exception {
-    startCluster(1);
-    cluster.nodes[0].close();
-    MemoryStore oldStore = cluster.getStore(0).copy();
-    restartAndAwait(0);
-    cluster.amend(20);
-    cluster.nodes[0].close();
-    MemoryStoreProvider.setStore(cluster.getDirectory(0).resolve("store"), oldStore);
+    var _ = stopNodeWithOldStore(20);
     cluster.logReachable = false;
     cluster.startNode(0);
     assertUnreachable(() -> cluster.execute(COUNT), "recovering");
@@ -138,15 +144,9 @@ class SourceNodeTest {
 
   @Test
   void replayAppliesManyCommitsInOneStoreWrite() throws Exception {
-    startCluster(1);
-    cluster.nodes[0].close();
-    MemoryStore oldStore = cluster.getStore(0).copy();
-    restartAndAwait(0);
-    cluster.amend(100);
-    cluster.nodes[0].close();
+    MemoryStore oldStore = stopNodeWithOldStore(100);
     AtomicInteger writeCount = new AtomicInteger();
     oldStore.writeHook = writeCount::incrementAndGet;
-    MemoryStoreProvider.setStore(cluster.getDirectory(0).resolve("store"), oldStore);
     restartAndAwait(0);
     cluster.assertServesExpectedData();
     assertThat(writeCount).hasValueBetween(1, 25);
