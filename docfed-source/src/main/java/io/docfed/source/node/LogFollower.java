@@ -1,13 +1,11 @@
 package io.docfed.source.node;
 
-import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -20,6 +18,7 @@ import io.docfed.source.wire.GeneratedImport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -146,18 +145,14 @@ final class LogFollower implements Runnable, AutoCloseable {
     CommitPage page = log.readCommits(shard.name(), position, lifetime);
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
       // No query waits for a recovering node, so its commits can share a transaction.
-      ReplayBatch batch = state.isReady() ? null : ReplayBatch.tryCollect(pending);
-      if (batch != null) {
-        storage.run(batch::applyTo);
-      } else if (!tryApply(pending.getFirst())) {
+      int appliedCount = applyPrefix(state.isReady() ? pending.subList(0, 1) : pending);
+      if (appliedCount == 0) {
         copyReplica(pending.getFirst());
         return;
       }
-      int appliedCount = batch == null ? 1 : batch.changesByNumber().size();
-      Commit commit = pending.get(appliedCount - 1);
+      position = pending.get(appliedCount - 1).position();
+      state.setAppliedCommit(position.number());
       pending = pending.subList(appliedCount, pending.size());
-      position = commit.position();
-      state.setAppliedCommit(commit.number());
     }
     position = page.position();
     if (position.number() >= page.headNumber()) {
@@ -179,7 +174,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         return;
       }
       if (readySnapshot.number() == 0 && storage.call(data -> data.hasDocuments(lifetime))) {
-        RowAttachment.reserveFirstCommit(log, lifetime);
+        reserveFirstCommit();
       }
       storage.deletePreviousStore();
       state.enter(State.READY, "");
@@ -188,39 +183,46 @@ final class LogFollower implements Runnable, AutoCloseable {
     }
   }
 
-  private boolean tryApply(Commit commit) {
+  /**
+   * Makes commit 1 an empty import, unless it exists. Adopted documents may have {@code _version}
+   * 1, so an amendment with that number would leave its document's version unchanged.
+   */
+  private void reserveFirstCommit() {
+    try {
+      var _ = log.commitImport("adoption", 0, Map.of(), _ -> true, lifetime);
+    } catch (DocfedException e) {
+      RowAttachment.throwUnlessRejection(e);
+    }
+  }
+
+  /**
+   * Returns the count of leading commits that it applied: 0 if the first needs a replica's copy.
+   */
+  private int applyPrefix(List<Commit> commits) {
     state.setApplying(true);
     try {
-      return storage.call(
-          data ->
-              switch (commit) {
-                case Commit.Amendment amendment -> {
-                  applyAmendment(data, amendment);
-                  yield true;
-                }
-                case Commit.Import committed when RowAttachment.isAttachment(committed) -> {
-                  data.versions.apply(
-                      committed.number(),
-                      List.of(),
-                      ShardData.advanceTo(committed.position(), List.of()));
-                  yield true;
-                }
-                case Commit.Import committed ->
-                    data.imports.tryAttach(committed.importId(), committed.position())
-                        || tryRegenerate(data, committed);
-              });
+      return switch (commits.getFirst()) {
+        case Commit.Amendment _ -> {
+          ReplayBatch batch = ReplayBatch.collectPrefix(commits);
+          storage.run(batch::applyTo);
+          yield batch.amendments().size();
+        }
+        case Commit.Import committed ->
+            storage.call(data -> tryApplyImport(data, committed)) ? 1 : 0;
+      };
     } finally {
       state.setApplying(false);
     }
   }
 
-  private void applyAmendment(ShardData data, Commit.Amendment amendment) {
-    List<String> intentKeys =
-        data.intents.removeSettled(amendment.documentId(), amendment.number());
-    data.versions.apply(
-        amendment.number(),
-        Iterables.transform(amendment.changes(), ShardChange::change),
-        ShardData.advanceTo(amendment.position(), intentKeys));
+  private boolean tryApplyImport(ShardData data, Commit.Import committed) {
+    if (RowAttachment.isAttachment(committed)) {
+      data.versions.apply(
+          committed.number(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
+      return true;
+    }
+    return data.imports.tryAttach(committed.importId(), committed.position())
+        || tryRegenerate(data, committed);
   }
 
   private boolean tryRegenerate(ShardData data, Commit.Import committed) {

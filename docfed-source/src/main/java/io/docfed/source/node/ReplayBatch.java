@@ -2,43 +2,72 @@ package io.docfed.source.node;
 
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
-import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.ShardChange;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.source.version.JournalUpdate;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive small amendments of one shard, which a replay applies in one store transaction. */
-record ReplayBatch(SortedMap<Long, DocumentChange> changesByNumber, LogPosition end) {
+/**
+ * The amendments by which a shard's position advances in one step: consecutive small ones, which
+ * share a store transaction, or a single large one, which needs a transaction for each change.
+ *
+ * @param changesByNumber empty for a large amendment
+ */
+record ReplayBatch(
+    List<Commit.Amendment> amendments, SortedMap<Long, DocumentChange> changesByNumber) {
   /** A batch ends with the commit that reaches this many rows. */
   private static final int MAX_ROW_COUNT = 256;
 
-  /** Returns the batch that the commits begin with, or null if it would have fewer than two. */
-  static @Nullable ReplayBatch tryCollect(List<Commit> commits) {
+  /** Returns the batch that commits begins with. Its first element must be an amendment. */
+  static ReplayBatch collectPrefix(List<Commit> commits) {
+    List<Commit.Amendment> amendments = new ArrayList<>();
     SortedMap<Long, DocumentChange> changes = new TreeMap<>();
     int rowCount = 0;
     for (Commit commit : commits) {
-      if (rowCount >= MAX_ROW_COUNT
-          || !(commit instanceof Commit.Amendment amendment)
-          || amendment.chunked()
-          || Iterables.size(amendment.changes()) != 1) {
+      if (rowCount >= MAX_ROW_COUNT || !(commit instanceof Commit.Amendment amendment)) {
         break;
       }
-      DocumentChange change = Iterables.getOnlyElement(amendment.changes()).change();
-      changes.put(commit.number(), change);
+      DocumentChange change = decodeOnlyChange(amendment);
+      if (change == null) {
+        break;
+      }
+      amendments.add(amendment);
+      changes.put(amendment.number(), change);
       rowCount += change.rows().size();
     }
-    return changes.size() < 2
-        ? null
-        : new ReplayBatch(changes, commits.get(changes.size() - 1).position());
+    if (amendments.isEmpty()) {
+      amendments.add((Commit.Amendment) commits.getFirst());
+    }
+    return new ReplayBatch(amendments, changes);
+  }
+
+  /** Returns null unless the amendment consists of one inline change. */
+  private static @Nullable DocumentChange decodeOnlyChange(Commit.Amendment amendment) {
+    Iterator<ShardChange> changes = amendment.changes().iterator();
+    if (amendment.chunked() || !changes.hasNext()) {
+      return null;
+    }
+    DocumentChange first = changes.next().change();
+    return changes.hasNext() ? null : first;
   }
 
   void applyTo(ShardData data) {
     List<String> intentKeys = new ArrayList<>();
-    changesByNumber.forEach(
-        (number, change) -> intentKeys.addAll(data.intents.removeSettled(change.id(), number)));
-    data.versions.applyBatch(changesByNumber, ShardData.advanceTo(end, intentKeys));
+    for (Commit.Amendment amendment : amendments) {
+      intentKeys.addAll(data.intents.removeSettled(amendment.documentId(), amendment.number()));
+    }
+    Commit.Amendment last = amendments.getLast();
+    JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
+    if (changesByNumber.isEmpty()) {
+      data.versions.apply(
+          last.number(), Iterables.transform(last.changes(), ShardChange::change), update);
+    } else {
+      data.versions.applyBatch(changesByNumber, update);
+    }
   }
 }

@@ -39,19 +39,8 @@ final class RowAttachment {
     this.check = check;
   }
 
-  /**
-   * Makes commit 1 an empty import, unless it exists. Adopted documents may have {@code _version}
-   * 1, so an amendment with that number would leave its document's version unchanged.
-   */
-  static void reserveFirstCommit(CommitLog log, Deadline deadline) {
-    try {
-      var _ = log.commitImport("adoption", 0, Map.of(), _ -> true, deadline);
-    } catch (DocfedException e) {
-      throwUnlessRejection(e);
-    }
-  }
-
-  private static void throwUnlessRejection(DocfedException failure) {
+  /** Throws failure unless it is the log's rejection of an import. */
+  static void throwUnlessRejection(DocfedException failure) {
     if (failure.code() != ErrorCode.ALREADY_EXISTS
         && failure.code() != ErrorCode.VERSION_CONFLICT) {
       throw failure;

@@ -26,6 +26,8 @@ import io.docfed.source.testing.Orders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -60,6 +62,25 @@ class VersionedStoreTest {
   private void commitChanges(List<DocumentChange> changes) {
     versions.apply(statesBySnapshot.size(), changes);
     statesBySnapshot.add(store.copy());
+  }
+
+  /** Commits changes to two documents in one write. A copy of the store applies them one by one. */
+  private void commitRandomBatch() {
+    writing = true;
+    MemoryStore expected = store.copy();
+    VersionedStore expectedVersions = new VersionedStore(SOURCE, expected, false);
+    int[] ids = random.ints(2, 0, Orders.ID_COUNT).toArray();
+    SortedMap<Long, DocumentChange> changesByNumber = new TreeMap<>();
+    for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
+      long number = statesBySnapshot.size();
+      DocumentId id = DocumentId.of(ids[random.nextInt(ids.length)]);
+      DocumentChange change = orders.drawChange(id, expected.findDocument(id));
+      changesByNumber.put(number, change);
+      expectedVersions.apply(number, List.of(change));
+      statesBySnapshot.add(expected.copy());
+    }
+    versions.applyBatch(changesByNumber, JournalUpdate.NONE);
+    writing = false;
   }
 
   private void commitRandomWrite() {
@@ -109,6 +130,9 @@ class VersionedStoreTest {
           };
       for (int step = 0; step < 60; step++) {
         commitRandomWrite();
+        if (random.nextInt(8) == 0) {
+          commitRandomBatch();
+        }
         if (durable && random.nextInt(20) == 0) {
           versions = new VersionedStore(SOURCE, store, true);
         }
