@@ -65,3 +65,15 @@ async-profiler sampled five nodes for 45 s. The TLS columns are the CPU ms in th
 | A mediator without the commit log kept streaming to a user who may have been revoked | Cancelling after 3 s would end every export during a slow election. | It cancels once reading the accounts fails, which has a timeout of 30 s. |
 
 `restore --all` also refuses to run beside a mediator, whose copy of the accounts would outlive it. Asking `/health` missed such a mediator, which answers too late without a commit log, so the check opens a TCP connection.
+
+## Concurrent account changes
+
+`user set` read the stored policy and wrote the whole user back, so a role change could undo another administrator's new row filter. A delayed copy of a write, which the log's client may resend, could do the same.
+
+| Option | Outcome |
+|---|---|
+| One key for each field | Rejected: an administrator must have no policy, which spans the fields. |
+| Compare the old value of each key | Rejected: a delayed copy applies again once the value has returned. |
+| **One entry with all changes, conditional on the metadata version** | Chosen. The version only grows, so a rejection is permanent. The log keeps the update's id, so a resent copy is not taken for a conflict. Unrelated changes conflict too, and are retried. |
+
+The map was also read key by key while entries were applied, so a reader could miss both a deleted user and the tombstone. It is now read again if the version changed meanwhile.

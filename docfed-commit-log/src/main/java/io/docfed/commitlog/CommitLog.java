@@ -6,7 +6,9 @@ import io.docfed.model.id.DocumentId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +103,16 @@ public interface CommitLog extends AutoCloseable {
   void putMetadata(String key, byte @Nullable [] value, Deadline deadline);
 
   /**
-   * Returns the map with every acknowledged {@link #putMetadata}. While it is unchanged, this costs
-   * one {@link #readHead} and returns the same instance.
+   * Reads and changes the map atomically. The editor returns the entries to change, of which an
+   * empty value removes its key. It runs again if another write intervenes. At most one of its
+   * results takes effect.
+   */
+  void updateMetadata(
+      Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor, Deadline deadline);
+
+  /**
+   * Returns the map with every acknowledged write. While it is unchanged, this costs one {@link
+   * #readHead} and returns the same instance.
    */
   Map<String, byte[]> readMetadata(Deadline deadline);
 

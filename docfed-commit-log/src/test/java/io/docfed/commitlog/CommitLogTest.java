@@ -9,15 +9,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.state.EntryTime;
+import io.docfed.commitlog.state.LogStateMachine;
+import io.docfed.commitlog.state.MemoryKeyValueStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.value.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +213,36 @@ class CommitLogTest {
     log.putMetadata("b", new byte[0], NO_DEADLINE);
     assertThatThrownBy(() -> log.readHead(NO_DEADLINE)).hasMessage("b is set");
     assertThatThrownBy(() -> log.resolveSnapshot(0, NO_DEADLINE)).hasMessage("b is set");
+  }
+
+  @Test
+  void metadataUpdateRunsAgainAfterAConcurrentWrite() {
+    log.putMetadata("a", new byte[] {1}, NO_DEADLINE);
+    log.updateMetadata(
+        entries -> {
+          if (entries.get("a")[0] == 1) {
+            log.putMetadata("a", new byte[] {2}, NO_DEADLINE);
+          }
+          return Map.of("a", Optional.empty(), "b", Optional.of(entries.get("a")));
+        },
+        NO_DEADLINE);
+    assertThat(log.readMetadata(NO_DEADLINE)).containsOnlyKeys("b");
+    assertThat(log.readMetadata(NO_DEADLINE).get("b")).containsExactly(2);
+  }
+
+  @Test
+  void delayedCopyOfAMetadataUpdateIsADuplicateAndHasNoEffect() {
+    LogStateMachine machine = new LogStateMachine(new MemoryKeyValueStore());
+    EntryTime time = new EntryTime(0, 0, 0);
+    Command update = new Command.UpdateMetadata(7, 0, Map.of("a", Optional.of(new byte[] {1})));
+    assertThat(machine.apply(1, time, update)).isEqualTo(new Decision.Accepted(1));
+    // A removal of "a" as format version 1 encodes it.
+    Command removal = Command.read(new ByteReader(new byte[] {4, 1, 'a', 0}));
+    assertThat(machine.apply(2, time, removal)).isEqualTo(new Decision.Accepted(2));
+
+    assertThat(machine.apply(3, time, Command.read(new ByteReader(update.encode()))))
+        .isEqualTo(new Decision.Duplicate(0, 1));
+    assertThat(machine.getArchive().readMetadata()).isEmpty();
   }
 
   @Test

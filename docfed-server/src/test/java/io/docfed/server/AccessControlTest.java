@@ -20,6 +20,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AccessControlTest extends ClusterTestBase {
@@ -187,6 +188,37 @@ class AccessControlTest extends ClusterTestBase {
         .send("PUT", "/v1/users/promoted", "{\"role\": \"officer\", \"hidden_fields\": []}")
         .getOk();
     assertThat(client.get("/v1/documents/orders/1").getOk().findValue("total")).isNotNull();
+  }
+
+  @Test
+  void concurrentAccountChangesOnTwoMediatorsAreSerializable() throws IOException {
+    ApiClient other = new ApiClient(cluster.startServer("{}"), TestCluster.ADMIN_TOKEN);
+    String path = "/v1/users/contended";
+    for (int i = 0; i < 100; i++) {
+      admin.send("PUT", path, "{\"role\": \"analyst\"}").getOk();
+      runConcurrently(
+          () -> admin.send("PUT", path, "{\"role\": \"officer\"}").getOk(),
+          () ->
+              other
+                  .send("PUT", path, "{\"role\": \"officer\", \"row_filter\": \"urgent\"}")
+                  .getOk());
+      assertThat(admin.get("/v1/users").getOk().findValuesAsText("row_filter")).contains("urgent");
+
+      runConcurrently(
+          () -> admin.send("DELETE", path, "").getOk(),
+          () ->
+              assertThat(other.post("/v1/tokens", "{\"user\": \"contended\"}").status())
+                  .isIn(200, 404));
+      assertThat(admin.get("/v1/tokens").getOk().findValuesAsText("user"))
+          .doesNotContain("contended");
+    }
+  }
+
+  private static void runConcurrently(Runnable first, Runnable second) {
+    CompletableFuture.allOf(
+            CompletableFuture.runAsync(first, Thread::startVirtualThread),
+            CompletableFuture.runAsync(second, Thread::startVirtualThread))
+        .join();
   }
 
   @Test

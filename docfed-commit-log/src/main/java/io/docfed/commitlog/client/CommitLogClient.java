@@ -31,8 +31,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,7 @@ final class CommitLogClient implements CommitLog {
     LogHead head = connection.readHead(deadline);
     Consumer<Map<String, byte[]>> check = metadataCheck;
     if (check != null && head.metadataVersion() > checkedMetadataVersion) {
-      check.accept(readMetadata(head, deadline));
+      check.accept(readMetadata(head, deadline).entries());
       checkedMetadataVersion = head.metadataVersion();
     }
     return head;
@@ -227,11 +229,24 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
-  public Map<String, byte[]> readMetadata(Deadline deadline) {
-    return readMetadata(readHead(deadline), deadline);
+  public void updateMetadata(
+      Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor, Deadline deadline) {
+    long updateId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+    Command command;
+    do {
+      deadline.check();
+      Query.Metadata.Content content = readMetadata(readHead(deadline), deadline);
+      command =
+          new Command.UpdateMetadata(updateId, content.version(), editor.apply(content.entries()));
+    } while (connection.propose(command, deadline) instanceof Decision.Conflict);
   }
 
-  private Map<String, byte[]> readMetadata(LogHead minimumHead, Deadline deadline) {
+  @Override
+  public Map<String, byte[]> readMetadata(Deadline deadline) {
+    return readMetadata(readHead(deadline), deadline).entries();
+  }
+
+  private Query.Metadata.Content readMetadata(LogHead minimumHead, Deadline deadline) {
     LogHead head = minimumHead;
     Query.Metadata.Content content = metadata;
     while (content.version() < head.metadataVersion()) {
@@ -243,7 +258,7 @@ final class CommitLogClient implements CommitLog {
         head = connection.readHead(deadline);
       }
     }
-    return content.entries();
+    return content;
   }
 
   private Commit toCommit(CommitRecord record) {

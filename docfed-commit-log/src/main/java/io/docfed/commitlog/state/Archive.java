@@ -121,8 +121,15 @@ public final class Archive {
     return store.get(Table.CHUNKS.createKey(chunk));
   }
 
+  /** Returns the entries of one version, which is this archive's or a later one. */
   public Map<String, byte[]> readMetadata() {
-    return readTable(Table.METADATA, value -> value);
+    while (true) {
+      long version = LogState.load(store).metadataVersion;
+      Map<String, byte[]> entries = readTable(Table.METADATA, value -> value);
+      if (LogState.load(store).metadataVersion == version) {
+        return entries;
+      }
+    }
   }
 
   /** Returns the number stored under key, or 0. */

@@ -7,6 +7,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A write to the log. A client may send one any number of times. */
@@ -26,6 +27,10 @@ public sealed interface Command {
 
   /** Sets or, with a null value, removes a metadata entry. */
   record PutMetadata(String key, byte @Nullable [] value) implements Command {}
+
+  /** Sets or removes metadata entries, unless the metadata has changed since readVersion. */
+  record UpdateMetadata(long updateId, long readVersion, Map<String, Optional<byte[]>> changes)
+      implements Command {}
 
   default byte[] encode() {
     ByteWriter output = new ByteWriter(512);
@@ -54,10 +59,13 @@ public sealed interface Command {
       case PutMetadata put -> {
         output.writeByte(4);
         output.writeString(put.key());
-        output.writeBoolean(put.value() != null);
-        if (put.value() != null) {
-          output.writeByteArray(put.value());
-        }
+        writeValue(output, Optional.ofNullable(put.value()));
+      }
+      case UpdateMetadata update -> {
+        output.writeByte(5);
+        output.writeVarLong(update.updateId());
+        output.writeVarLong(update.readVersion());
+        Codecs.writeMap(output, update.changes(), Command::writeValue);
       }
     }
     return output.toByteArray();
@@ -85,10 +93,21 @@ public sealed interface Command {
               input.readVarLong(),
               Codecs.readMap(input, ByteReader::readByteArray));
       case 3 -> new Abort(input.readString());
-      case 4 ->
-          new PutMetadata(input.readString(), input.readBoolean() ? input.readByteArray() : null);
+      case 4 -> new PutMetadata(input.readString(), readValue(input).orElse(null));
+      case 5 ->
+          new UpdateMetadata(
+              input.readVarLong(), input.readVarLong(), Codecs.readMap(input, Command::readValue));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
+  }
+
+  private static void writeValue(ByteWriter output, Optional<byte[]> value) {
+    output.writeBoolean(value.isPresent());
+    value.ifPresent(output::writeByteArray);
+  }
+
+  private static Optional<byte[]> readValue(ByteReader input) {
+    return input.readBoolean() ? Optional.of(input.readByteArray()) : Optional.empty();
   }
 
   private static void writeMember(AmendmentBatch.Member member, ByteWriter output) {

@@ -35,7 +35,9 @@ enum Table {
   /** The same key to whether a commit refers to the chunk. Removed at the horizon. */
   UPLOADS('u'),
   /** Name to value. */
-  METADATA('m');
+  METADATA('m'),
+  /** Metadata version to the id of the conditional update that replaced it. */
+  METADATA_UPDATES('M');
 
   private final byte tag;
 

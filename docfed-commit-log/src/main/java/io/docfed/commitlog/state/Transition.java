@@ -51,6 +51,7 @@ final class Transition {
       case Command.Import request -> commitImport(request);
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
       case Command.PutMetadata entry -> putMetadata(entry);
+      case Command.UpdateMetadata update -> updateMetadata(update);
     };
   }
 
@@ -62,11 +63,27 @@ final class Transition {
   }
 
   private Decision putMetadata(Command.PutMetadata entry) {
-    byte[] key = Table.METADATA.createKey(entry.key());
-    if (!entry.key().startsWith(CommitLog.WRITE_ONCE_PREFIX) || store.get(key) == null) {
-      put(key, entry.value());
-    }
+    putMetadataEntry(entry.key(), entry.value());
     return new Decision.Accepted(++state.metadataVersion);
+  }
+
+  private Decision updateMetadata(Command.UpdateMetadata update) {
+    byte[] updateKey = Table.METADATA_UPDATES.createKey(update.readVersion());
+    if (update.readVersion() != state.metadataVersion) {
+      return Arrays.equals(store.get(updateKey), Longs.toByteArray(update.updateId()))
+          ? new Decision.Duplicate(0, update.readVersion() + 1)
+          : new Decision.Conflict();
+    }
+    putNumber(updateKey, update.updateId());
+    update.changes().forEach((name, value) -> putMetadataEntry(name, value.orElse(null)));
+    return new Decision.Accepted(++state.metadataVersion);
+  }
+
+  private void putMetadataEntry(String name, byte @Nullable [] value) {
+    byte[] key = Table.METADATA.createKey(name);
+    if (!name.startsWith(CommitLog.WRITE_ONCE_PREFIX) || store.get(key) == null) {
+      put(key, value);
+    }
   }
 
   private Decision commitAmendments(AmendmentBatch batch) {

@@ -9,6 +9,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Accounts;
 import io.docfed.server.auth.StoredToken;
+import io.docfed.server.auth.Tokens;
 import io.docfed.server.auth.User;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
@@ -23,7 +24,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Users and their tokens. */
@@ -90,29 +93,30 @@ public final class AccountEndpoints {
             .orElseThrow(
                 () ->
                     JsonFields.createInvalid("role", "must be analyst, officer or administrator"));
-    AccessPolicy policy = mergePolicy(fields, exchange.getPathParameter(0));
+    String rowFilter = fields.findString("row_filter");
+    Set<String> hiddenFields =
+        fields.getArray("hidden_fields").stream().map(JsonNode::asText).collect(Collectors.toSet());
+    auditStart(exchange, Json.parse(exchange.getBody()));
+    // An omitted field keeps its stored value, so that changing a role cannot lift a restriction.
+    UnaryOperator<AccessPolicy> policyEditor =
+        stored -> {
+          AccessPolicy policy =
+              new AccessPolicy(
+                  fields.isOmitted("row_filter") ? stored.rowFilter() : rowFilter,
+                  fields.isOmitted("hidden_fields") ? stored.hiddenFields() : hiddenFields);
+          checkPolicy(policy, role);
+          return policy;
+        };
+    User user = directory.putUser(exchange.getPathParameter(0), role, policyEditor);
+    exchange.writeJson(describeUser(user.toPrincipal()));
+  }
+
+  private void checkPolicy(AccessPolicy policy, Role role) {
     if (role == Role.ADMINISTRATOR && !policy.isUnrestricted()) {
       throw JsonFields.createInvalid(
           "role", "cannot be administrator for a user with a policy, who could remove it");
     }
     policy.compile(schema);
-    Principal principal = new Principal(exchange.getPathParameter(0), role, policy);
-    auditStart(exchange, describeUser(principal));
-    exchange.writeJson(describeUser(directory.putUser(principal).toPrincipal()));
-  }
-
-  /** An omitted field keeps its stored value, so that changing a role cannot lift a restriction. */
-  private AccessPolicy mergePolicy(JsonFields fields, String userName) {
-    User stored = directory.readLatest().usersByName().get(userName);
-    return new AccessPolicy(
-        stored != null && fields.isOmitted("row_filter")
-            ? stored.rowFilter()
-            : fields.findString("row_filter"),
-        stored != null && fields.isOmitted("hidden_fields")
-            ? stored.hiddenFields()
-            : fields.getArray("hidden_fields").stream()
-                .map(JsonNode::asText)
-                .collect(Collectors.toSet()));
   }
 
   private void confirmAccess(Exchange exchange) {
@@ -152,14 +156,15 @@ public final class AccountEndpoints {
             AccountDirectory.MAX_TOKEN_LIFETIME.toSeconds(),
             DEFAULT_TOKEN_LIFETIME.toSeconds());
     String user = fields.getString("user");
+    String secret = Tokens.generateToken();
     auditStart(
-        exchange, Json.createObject().put("user", user).put("lifetime_seconds", lifetimeSeconds));
-    AccountDirectory.IssuedToken token =
-        directory.issueToken(user, Duration.ofSeconds(lifetimeSeconds));
-    exchange
-        .request()
-        .describe(exchange.request().getText(), List.of(describeToken(token.stored())));
-    exchange.writeJson(describeToken(token.stored()).put("token", token.secret()));
+        exchange,
+        Json.createObject()
+            .put("token_id", StoredToken.toId(Tokens.hashToken(secret)))
+            .put("user", user)
+            .put("lifetime_seconds", lifetimeSeconds));
+    StoredToken token = directory.addToken(user, secret, Duration.ofSeconds(lifetimeSeconds));
+    exchange.writeJson(describeToken(token).put("token", secret));
   }
 
   private void revokeToken(Exchange exchange) {

@@ -1,20 +1,30 @@
 package io.docfed.server.auth;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.access.Role;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.server.json.Json;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +43,6 @@ public final class AccountDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(AccountDirectory.class);
 
   private record Copy(Accounts accounts, Map<String, byte[]> entries, long readStartNanos) {}
-
-  /** A new token. {@code secret} cannot be recovered later. */
-  public record IssuedToken(String secret, StoredToken stored) {}
 
   private final AccountStore store;
   private final Clock clock;
@@ -118,89 +125,134 @@ public final class AccountDirectory {
             .allMatch(entry -> Arrays.equals(entry.getValue(), right.get(entry.getKey())));
   }
 
-  /** Creates a user, or replaces the role and policy of one, whose tokens stay valid. */
-  public User putUser(Principal principal) {
-    String name = principal.name();
+  /**
+   * Creates a user, or replaces the role and policy of one, whose tokens stay valid.
+   *
+   * @param policyEditor maps the stored policy, unrestricted for a new user, to the new one. It
+   *     runs again after a concurrent change
+   */
+  @CanIgnoreReturnValue
+  public User putUser(String name, Role role, UnaryOperator<AccessPolicy> policyEditor) {
     if (!USER_NAME.matcher(name).matches() || name.equals(Principal.ADMINISTRATOR.name())) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "a user name has 1 to 128 letters, digits or _.@|+- and is not \"admin\", which is built in");
     }
-    User existing = readLatest().usersByName().get(name);
-    User user =
-        new User(
-            name,
-            existing == null ? UUID.randomUUID().toString() : existing.incarnation(),
-            principal.role(),
-            principal.policy().rowFilter(),
-            principal.policy().hiddenFields());
-    store.put(Accounts.USER_PREFIX + name, Json.encode(user));
-    readLatest();
-    return user;
+    return callTransaction(
+        (accounts, changes) -> {
+          User existing = accounts.usersByName().get(name);
+          AccessPolicy policy =
+              policyEditor.apply(
+                  existing == null ? AccessPolicy.UNRESTRICTED : existing.toPrincipal().policy());
+          String incarnation =
+              existing == null ? UUID.randomUUID().toString() : existing.incarnation();
+          User user = new User(name, incarnation, role, policy.rowFilter(), policy.hiddenFields());
+          changes.put(Accounts.USER_PREFIX + name, Optional.of(Json.encode(user)));
+          return user;
+        });
   }
 
   /** Deletes a user and all of the user's tokens. No JWT's role claim applies to the name again. */
   public void deleteUser(String name) {
-    getUser(name);
-    // The tombstone is first, so that no intermediate state accepts the role claim.
-    store.put(Accounts.DELETED_PREFIX + name, new byte[0]);
-    store.put(Accounts.USER_PREFIX + name, null);
-    store.put(Accounts.UNCONFIRMED_PREFIX + name, null);
-    deleteTokens(token -> token.user().equals(name));
+    runTransaction(
+        (accounts, changes) -> {
+          getUser(accounts, name);
+          changes.put(Accounts.DELETED_PREFIX + name, Optional.of(new byte[0]));
+          changes.put(Accounts.USER_PREFIX + name, Optional.empty());
+          changes.put(Accounts.UNCONFIRMED_PREFIX + name, Optional.empty());
+          changes.putAll(listTokenRemovals(accounts, token -> token.user().equals(name)));
+        });
   }
 
   /** Ends {@link Accounts#suspendAccess} for the named users, and optionally for role claims. */
   public void confirmAccess(List<String> userNames, boolean roleClaims) {
-    userNames.forEach(this::getUser);
-    userNames.forEach(name -> store.put(Accounts.UNCONFIRMED_PREFIX + name, null));
-    if (roleClaims) {
-      store.put(Accounts.UNCONFIRMED_ROLE_CLAIMS_KEY, null);
-    }
-    readLatest();
+    runTransaction(
+        (accounts, changes) -> {
+          for (String name : userNames) {
+            getUser(accounts, name);
+            changes.put(Accounts.UNCONFIRMED_PREFIX + name, Optional.empty());
+          }
+          if (roleClaims) {
+            changes.put(Accounts.UNCONFIRMED_ROLE_CLAIMS_KEY, Optional.empty());
+          }
+        });
   }
 
-  public IssuedToken issueToken(String userName, Duration lifetime) {
-    User user = getUser(userName);
-    if (readLatest().unconfirmedNames().contains(userName)) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "the user %s was restored from a backup; check the role and policy, then run docfed user confirm"
-              .formatted(userName));
-    }
-    String secret = Tokens.generateToken();
-    long nowMillis = clock.millis();
-    StoredToken token =
-        new StoredToken(
-            Tokens.hashToken(secret),
-            userName,
-            user.incarnation(),
-            nowMillis,
-            nowMillis + lifetime.toMillis());
-    store.put(Accounts.TOKEN_PREFIX + token.hash(), Json.encode(token));
-    deleteTokens(other -> other.user().equals(userName) && other.expiresAtMillis() < nowMillis);
-    return new IssuedToken(secret, token);
+  /**
+   * Makes a secret from {@link Tokens#generateToken} valid, and removes the user's expired ones.
+   */
+  @CanIgnoreReturnValue
+  public StoredToken addToken(String userName, String secret, Duration lifetime) {
+    return callTransaction(
+        (accounts, changes) -> {
+          User user = getUser(accounts, userName);
+          if (accounts.unconfirmedNames().contains(userName)) {
+            throw new DocfedException(
+                ErrorCode.INVALID_REQUEST,
+                "the user %s was restored from a backup; check the role and policy, then run docfed user confirm"
+                    .formatted(userName));
+          }
+          long nowMillis = clock.millis();
+          StoredToken token =
+              new StoredToken(
+                  Tokens.hashToken(secret),
+                  userName,
+                  user.incarnation(),
+                  nowMillis,
+                  nowMillis + lifetime.toMillis());
+          changes.put(Accounts.TOKEN_PREFIX + token.hash(), Optional.of(Json.encode(token)));
+          changes.putAll(
+              listTokenRemovals(
+                  accounts,
+                  other -> other.user().equals(userName) && other.expiresAtMillis() < nowMillis));
+          return token;
+        });
   }
 
   public void revokeToken(String tokenId) {
-    if (deleteTokens(token -> token.id().equals(tokenId)) == 0) {
-      throw new DocfedException(ErrorCode.NOT_FOUND, "no token has the id " + tokenId);
-    }
+    runTransaction(
+        (accounts, changes) -> {
+          changes.putAll(listTokenRemovals(accounts, token -> token.id().equals(tokenId)));
+          if (changes.isEmpty()) {
+            throw new DocfedException(ErrorCode.NOT_FOUND, "no token has the id " + tokenId);
+          }
+        });
+  }
+
+  private void runTransaction(BiConsumer<Accounts, Map<String, Optional<byte[]>>> transaction) {
+    callTransaction(
+        (accounts, changes) -> {
+          transaction.accept(accounts, changes);
+          return changes;
+        });
+  }
+
+  /** Repeats the transaction until its changes apply to the accounts that it read. */
+  @CanIgnoreReturnValue
+  private <T> T callTransaction(
+      BiFunction<Accounts, Map<String, Optional<byte[]>>, T> transaction) {
+    AtomicReference<T> result = new AtomicReference<>();
+    store.update(
+        entries -> {
+          Map<String, Optional<byte[]>> changes = new HashMap<>();
+          result.set(transaction.apply(Accounts.decode(entries), changes));
+          return changes;
+        });
+    readLatest();
+    return Objects.requireNonNull(result.get());
+  }
+
+  private static Map<String, Optional<byte[]>> listTokenRemovals(
+      Accounts accounts, Predicate<StoredToken> selector) {
+    return accounts.tokensByHash().values().stream()
+        .filter(selector)
+        .collect(
+            Collectors.toMap(token -> Accounts.TOKEN_PREFIX + token.hash(), _ -> Optional.empty()));
   }
 
   @CanIgnoreReturnValue
-  private int deleteTokens(Predicate<StoredToken> selector) {
-    List<StoredToken> selected =
-        readLatest().tokensByHash().values().stream().filter(selector).toList();
-    if (!selected.isEmpty()) {
-      selected.forEach(token -> store.put(Accounts.TOKEN_PREFIX + token.hash(), null));
-      readLatest();
-    }
-    return selected.size();
-  }
-
-  @CanIgnoreReturnValue
-  private User getUser(String name) {
-    User user = readLatest().usersByName().get(name);
+  private static User getUser(Accounts accounts, String name) {
+    User user = accounts.usersByName().get(name);
     if (user == null) {
       throw new DocfedException(ErrorCode.NOT_FOUND, "no user is named " + name);
     }

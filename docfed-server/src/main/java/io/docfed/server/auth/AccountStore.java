@@ -1,13 +1,14 @@
 package io.docfed.server.auth;
 
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** A small key-value map that all mediators share. Its methods block, and may throw. */
 public interface AccountStore {
   /** Returns all entries, including every write that was acknowledged before the call. */
   Map<String, byte[]> readAll();
 
-  /** Durably sets an entry, or removes it if the value is null. */
-  void put(String key, byte @Nullable [] value);
+  /** Changes entries atomically, as {@link io.docfed.commitlog.CommitLog#updateMetadata} does. */
+  void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor);
 }

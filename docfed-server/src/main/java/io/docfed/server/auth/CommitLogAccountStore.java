@@ -4,7 +4,8 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import java.time.Duration;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Keeps the accounts in the commit log's replicated map. */
 public final class CommitLogAccountStore implements AccountStore {
@@ -22,7 +23,7 @@ public final class CommitLogAccountStore implements AccountStore {
   }
 
   @Override
-  public void put(String key, byte @Nullable [] value) {
-    commitLog.putMetadata(key, value, Deadline.after(TIMEOUT));
+  public void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor) {
+    commitLog.updateMetadata(editor, Deadline.after(TIMEOUT));
   }
 }

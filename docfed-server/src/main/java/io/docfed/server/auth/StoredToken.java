@@ -7,6 +7,10 @@ public record StoredToken(
 
   /** Returns the public name by which the token is listed and revoked. */
   public String id() {
+    return toId(hash);
+  }
+
+  public static String toId(String hash) {
     return hash.substring(0, ID_LENGTH);
   }
 }

@@ -43,9 +43,11 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,12 +76,24 @@ class AuthenticatorTest {
           }
 
           @Override
-          public void put(String name, byte[] value) {
-            entries.compute(name, (_, _) -> value);
+          public void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor) {
+            editor
+                .apply(readAll())
+                .forEach((name, value) -> entries.compute(name, (_, _) -> value.orElse(null)));
           }
         };
     return new AccountDirectory(
         store, Clock.systemUTC(), () -> System.nanoTime() + skewNanos.get());
+  }
+
+  private void putUser(Principal user) {
+    directory.putUser(user.name(), user.role(), _ -> user.policy());
+  }
+
+  private String issueToken(String userName) {
+    String secret = Tokens.generateToken();
+    directory.addToken(userName, secret, Duration.ofHours(1));
+    return secret;
   }
 
   @BeforeEach
@@ -136,8 +150,8 @@ class AuthenticatorTest {
 
   @Test
   void aTokenIsStoredHashedAndExpires() throws IOException {
-    directory.putUser(ALICE);
-    String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
+    putUser(ALICE);
+    String token = issueToken("alice");
     assertThat(createAuthenticator(Duration.ZERO).authenticate(token)).isEqualTo(ALICE);
     assertRefused(createAuthenticator(Duration.ofHours(2)), token);
     entries.forEach(
@@ -146,20 +160,20 @@ class AuthenticatorTest {
 
   @Test
   void aTokenDoesNotPassToALaterUserOfTheSameName() throws IOException {
-    directory.putUser(ALICE);
-    String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
+    putUser(ALICE);
+    String token = issueToken("alice");
     Map<String, byte[]> before = Map.copyOf(entries);
     directory.deleteUser("alice");
     assertThat(entries).containsOnlyKeys("deleted-user/alice");
-    directory.putUser(ALICE);
+    putUser(ALICE);
     before.forEach(entries::putIfAbsent);
     assertRefused(createAuthenticator(Duration.ZERO), token);
   }
 
   @Test
   void aMediatorCutOffFromTheStoreStopsTrustingItsCopy() throws IOException {
-    directory.putUser(ALICE);
-    String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
+    putUser(ALICE);
+    String token = issueToken("alice");
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
     assertThat(authenticator.authenticate(token)).isEqualTo(ALICE);
     storeIsDown = true;
@@ -170,7 +184,7 @@ class AuthenticatorTest {
 
   @Test
   void aJwtGetsTheStoredPolicyOrElseItsClaimedRole() throws IOException, JOSEException {
-    directory.putUser(ALICE);
+    putUser(ALICE);
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
     assertThat(authenticator.authenticate(sign(createClaims("alice"), key))).isEqualTo(ALICE);
     assertThat(authenticator.authenticate(sign(createClaims("bob"), key)))
@@ -180,19 +194,19 @@ class AuthenticatorTest {
   @Test
   void aDeletedUserDoesNotFallBackToTheClaimedRole() throws IOException, JOSEException {
     String jwt = sign(createClaims("alice"), key);
-    directory.putUser(ALICE);
+    putUser(ALICE);
     directory.deleteUser("alice");
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
     assertRefused(authenticator, jwt);
     assertThat(authenticator.isRevoked(jwt, ALICE)).isTrue();
-    directory.putUser(ALICE);
+    putUser(ALICE);
     assertThat(authenticator.authenticate(jwt)).isEqualTo(ALICE);
   }
 
   @Test
   void restoredAccountsGrantNothingUntilConfirmed() throws IOException, JOSEException {
-    directory.putUser(ALICE);
-    String token = directory.issueToken("alice", Duration.ofHours(1)).secret();
+    putUser(ALICE);
+    String token = issueToken("alice");
     String storedUserJwt = sign(createClaims("alice"), key);
     String roleClaimJwt = sign(createClaims("bob"), key);
     entries.put("other", new byte[0]);
@@ -217,7 +231,7 @@ class AuthenticatorTest {
 
   @Test
   void aMediatorCutOffFromTheStoreCancelsRunningReads() throws IOException {
-    directory.putUser(ALICE);
+    putUser(ALICE);
     AdmissionController admission =
         new AdmissionController(
             ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
@@ -225,7 +239,7 @@ class AuthenticatorTest {
         new RequestTracker(
             admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
     ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
-    request.setToken(directory.issueToken("alice", Duration.ofHours(1)).secret());
+    request.setToken(issueToken("alice"));
     Deadline deadline = request.start(Duration.ofHours(1).toMillis()).deadline();
     storeIsDown = true;
     try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
