@@ -63,25 +63,32 @@ final class ConstraintOverride {
 
   private final PostgresSettings settings;
   private final Connection connection;
-  private final Database.Work<?> write;
 
-  /** The write is run several times, and all runs but the last are rolled back. */
-  ConstraintOverride(PostgresSettings settings, Connection connection, Database.Work<?> write) {
+  ConstraintOverride(PostgresSettings settings, Connection connection) {
     this.settings = settings;
     this.connection = connection;
-    this.write = write;
   }
 
-  /** Applies the write in the connection's transaction, or throws the error that remains. */
-  void applyWrite(List<MappedTable> tables) throws SQLException {
+  /**
+   * Applies the writes in the connection's transaction, or throws the error that remains. An object
+   * is suspended only for the writes that it refuses. Each write is run several times, and all runs
+   * but the last are rolled back.
+   */
+  void applyWrites(List<Database.Work<?>> writes, List<MappedTable> tables) throws SQLException {
     // A lock request that waits would block the owner's sessions behind it.
     Sql.of("SET LOCAL lock_timeout = '3s'").execute(connection);
-    List<OwnerObject> refusing = findRefusing(listObjects(tables));
-    writeWithout(refusing);
-    for (OwnerObject object : refusing) {
-      executeDefinition(object.restoreSql());
+    List<OwnerObject> overridden = new ArrayList<>();
+    for (Database.Work<?> write : writes) {
+      List<OwnerObject> refusing = findRefusing(write, listObjects(tables));
+      writeWithout(write, refusing);
+      for (OwnerObject object : refusing) {
+        executeDefinition(object.restoreSql());
+      }
+      overridden.addAll(refusing);
+      // writeWithout has made the deferred constraints immediate.
+      Sql.of("SET CONSTRAINTS ALL DEFERRED").execute(connection);
     }
-    for (OwnerObject object : refusing) {
+    for (OwnerObject object : overridden) {
       LOG.error(
           "The database of source {} refused a committed change, so {}",
           settings.source(),
@@ -90,9 +97,12 @@ final class ConstraintOverride {
   }
 
   /** Returns a minimal set of objects without which the write succeeds. */
-  private List<OwnerObject> findRefusing(List<OwnerObject> objects) throws SQLException {
+  private List<OwnerObject> findRefusing(Database.Work<?> write, List<OwnerObject> objects)
+      throws SQLException {
     List<OwnerObject> suspended = new ArrayList<>();
-    for (SQLException error = tryWrite(suspended); error != null; error = tryWrite(suspended)) {
+    for (SQLException error = tryWrite(write, suspended);
+        error != null;
+        error = tryWrite(write, suspended)) {
       List<OwnerObject> suspects = listSuspects(objects, suspended, getErrorName(error));
       if (suspects.isEmpty()) {
         suspects = listSuspects(objects, suspended, "");
@@ -103,7 +113,7 @@ final class ConstraintOverride {
     }
     for (OwnerObject object : List.copyOf(suspended)) {
       suspended.remove(object);
-      if (tryWrite(suspended) != null) {
+      if (tryWrite(write, suspended) != null) {
         suspended.add(object);
       }
     }
@@ -126,17 +136,19 @@ final class ConstraintOverride {
   }
 
   /** Runs the write and undoes it. Returns the error with which it was refused, or null. */
-  private @Nullable SQLException tryWrite(List<OwnerObject> suspended) throws SQLException {
+  private @Nullable SQLException tryWrite(Database.Work<?> write, List<OwnerObject> suspended)
+      throws SQLException {
     return Database.runAndUndo(
         settings,
         connection,
         _ -> {
-          writeWithout(suspended);
+          writeWithout(write, suspended);
           return true;
         });
   }
 
-  private void writeWithout(List<OwnerObject> suspended) throws SQLException {
+  private void writeWithout(Database.Work<?> write, List<OwnerObject> suspended)
+      throws SQLException {
     for (OwnerObject object : suspended) {
       executeDefinition(object.suspendSql());
     }

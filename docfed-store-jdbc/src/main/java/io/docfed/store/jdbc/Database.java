@@ -156,6 +156,7 @@ final class Database implements AutoCloseable {
       error = e;
     }
     connection.rollback(savepoint);
+    connection.releaseSavepoint(savepoint);
     return error;
   }
 

@@ -253,40 +253,48 @@ final class ManagedStore extends PostgresStore {
   }
 
   private boolean commitWrite(StoreWrite write) {
-    Database.Work<Boolean> work = connection -> applyWrite(connection, write);
     try {
-      return writer.commit(work);
+      return writer.commit(connection -> applyWrite(connection, write));
     } catch (DocfedException e) {
       if (e.code() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
         throw e;
       }
       return writer.commit(
           connection -> {
-            new ConstraintOverride(settings, connection, work).applyWrite(getTables());
+            new ConstraintOverride(settings, connection).applyWrites(listSteps(write), getTables());
             return true;
           });
     }
   }
 
   private boolean applyWrite(Connection connection, StoreWrite write) throws SQLException {
-    List<Sql> statements = listBookkeeping(write);
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
+      // The common write takes one round trip.
+      List<Sql> statements = listBookkeeping(write);
       write.changes().forEach(change -> statements.addAll(listStatements(change)));
       return executeAll(connection, statements);
     }
-    executeAll(connection, statements);
-    if (write.attachedImportId() != null) {
-      loads.attach(connection, write.attachedImportId(), write.position(), getTables());
-    }
-    return applyChanges(connection, write.changes());
-  }
-
-  private boolean applyChanges(Connection connection, List<DocumentChange> changes)
-      throws SQLException {
-    for (DocumentChange change : changes) {
-      executeAll(connection, listStatements(change));
+    for (Database.Work<?> step : listSteps(write)) {
+      var _ = step.run(connection);
     }
     return true;
+  }
+
+  /** Returns one step for the bookkeeping and the import, and one for each change. */
+  private List<Database.Work<?>> listSteps(StoreWrite write) {
+    List<Database.Work<?>> steps = new ArrayList<>();
+    steps.add(
+        connection -> {
+          executeAll(connection, listBookkeeping(write));
+          if (write.attachedImportId() != null) {
+            loads.attach(connection, write.attachedImportId(), write.position(), getTables());
+          }
+          return true;
+        });
+    for (DocumentChange change : write.changes()) {
+      steps.add(connection -> executeAll(connection, listStatements(change)));
+    }
+    return steps;
   }
 
   private List<Sql> listStatements(DocumentChange change) {

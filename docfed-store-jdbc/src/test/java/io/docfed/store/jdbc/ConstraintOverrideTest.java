@@ -78,6 +78,21 @@ class ConstraintOverrideTest extends ManagedFixture {
   }
 
   @Test
+  void firesTheTriggerForTheOtherChangesOfAWrite() {
+    source.execute("CREATE TABLE audit (id integer)");
+    try (Store store = source.openManaged(OVERRIDE, directory)) {
+      createTrigger(
+          "AFTER INSERT ON orders",
+          "IF NEW.id = 3 THEN RAISE EXCEPTION 'closed'; END IF; INSERT INTO audit VALUES (NEW.id); RETURN NULL");
+      store.write(
+          createWrite(
+              5, createOrder(2, "N", 10), createOrder(3, "N", 10), createOrder(4, "N", 10)));
+      assertThat(source.findIds(store)).containsExactly("1", "2", "3", "4");
+      assertThat(SERVER.queryStrings(source.database, "TABLE audit")).containsExactly("2", "4");
+    }
+  }
+
+  @Test
   void skipsRule() {
     try (Store store = source.openManaged(OVERRIDE, directory)) {
       source.execute("CREATE RULE keep_lines AS ON DELETE TO lines DO INSTEAD NOTHING");
