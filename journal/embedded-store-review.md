@@ -27,4 +27,4 @@ A model that had not written the module read all of its product code, for edge c
 - `IdIndex.Numeric` needs a span below 2^63, a top-k needs a number field, and strings must be valid UTF-16. The parsers and the configuration refuse anything else.
 - `ByteStringSet` and `PackedArray` are written by hand. fastutil has no string set without an object for each entry, and no packed array in a mapping.
 - RocksDB recovers a damaged log up to the damage, so the node starts from an older state and catches up. A stricter mode could also refuse the torn end that a power loss leaves.
-- The scrub's day counts from the start of the process, so a node that restarts daily never scrubs. Reads do not depend on it.
+- The scrub's day counted from the start of the process, so a node that restarted daily never scrubbed. The manifest now holds the time of the last scrub.

@@ -8,6 +8,7 @@ import io.docfed.store.embedded.state.PagedBitSet;
 import io.docfed.store.embedded.state.SegmentView;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Manifest implements AutoCloseable {
   private static final String DESCRIPTION_PREFIX = "description/";
   private static final String POSITION_KEY = "position";
+  private static final String SCRUB_TIME_KEY = "scrub-time";
   private static final String SEGMENT_PREFIX = "segment/";
   private static final String SHADOW_PREFIX = "shadow/";
   private static final String STAGED_PREFIX = "staged/";
@@ -49,6 +51,11 @@ final class Manifest implements AutoCloseable {
 
   long readPosition() {
     return readAll(POSITION_KEY, ByteReader::readVarLong).getOrDefault("", 0L);
+  }
+
+  /** Returns when the current interval between scrubs began, or null if none is recorded. */
+  @Nullable Instant readScrubTime() {
+    return readAll(SCRUB_TIME_KEY, input -> Instant.ofEpochMilli(input.readVarLong())).get("");
   }
 
   /** Returns the import position of each attached segment, by file name. */
@@ -123,6 +130,10 @@ final class Manifest implements AutoCloseable {
 
     void putPosition(long position) {
       put(POSITION_KEY, output -> output.writeVarLong(position));
+    }
+
+    void putScrubTime(Instant time) {
+      put(SCRUB_TIME_KEY, output -> output.writeVarLong(time.toEpochMilli()));
     }
 
     void putJournal(String key, byte @Nullable [] value) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ final class Scrubber implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("store-scrub").daemon().unstarted(this::scrubPeriodically);
   private final CountDownLatch closed = new CountDownLatch(1);
+  private Duration firstDelay = SCRUB_INTERVAL;
   private volatile @Nullable UncheckedIOException failure;
 
   Scrubber(SegmentDirectory directory, Manifest manifest, StateHolder holder) {
@@ -35,10 +37,21 @@ final class Scrubber implements AutoCloseable {
     this.holder = holder;
   }
 
+  /**
+   * The interval counts from the time in the manifest, so that restarts do not postpone a scrub.
+   */
   void startScrubbing() {
-    if (directory.durable()) {
-      thread.start();
+    if (!directory.durable()) {
+      return;
     }
+    Instant now = Instant.now();
+    Instant scrubTime = manifest.readScrubTime();
+    if (scrubTime == null || scrubTime.isAfter(now)) {
+      scrubTime = now;
+      saveScrubTime(now);
+    }
+    firstDelay = Duration.between(now, scrubTime.plus(SCRUB_INTERVAL));
+    thread.start();
   }
 
   /** Throws once background work has found a corrupt file. */
@@ -86,8 +99,24 @@ final class Scrubber implements AutoCloseable {
     try (StateHolder.Lease lease = holder.acquire()) {
       lease.checkpoint().getSegments().forEach(view -> view.segment().loadChecksums());
     }
-    while (!Uninterruptibles.awaitUninterruptibly(closed, SCRUB_INTERVAL)) {
+    Duration delay = firstDelay;
+    while (!Uninterruptibles.awaitUninterruptibly(closed, delay)) {
       scrub();
+      // After a restart, an interrupted scrub or one that found damage runs again at once.
+      if (closed.getCount() > 0 && failure == null) {
+        try {
+          saveScrubTime(Instant.now());
+        } catch (UncheckedIOException e) {
+          LOG.warn("Cannot record the scrub of {}", directory.path(), e);
+        }
+      }
+      delay = SCRUB_INTERVAL;
     }
+  }
+
+  private void saveScrubTime(Instant time) {
+    Manifest.Batch batch = manifest.beginBatch();
+    batch.putScrubTime(time);
+    batch.commit();
   }
 }

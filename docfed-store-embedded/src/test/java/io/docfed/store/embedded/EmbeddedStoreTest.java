@@ -69,7 +69,7 @@ class EmbeddedStoreTest {
     Path file = importAndClose();
     byte[] bytes = Files.readAllBytes(file);
     bytes[(int) ((bytes.length - 1) * relativeOffset)] ^= 4;
-    Files.write(file, bytes);
+    Files.write(SilentDamageTest.makeWritable(file), bytes);
     assertOpenFails(file + " is corrupt");
   }
 
@@ -77,7 +77,8 @@ class EmbeddedStoreTest {
   @ValueSource(ints = {0, 4096})
   void refusesTruncatedSegment(int length) throws IOException {
     Path file = importAndClose();
-    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), length));
+    Files.write(
+        SilentDamageTest.makeWritable(file), Arrays.copyOf(Files.readAllBytes(file), length));
     assertOpenFails(file + " is corrupt");
   }
 

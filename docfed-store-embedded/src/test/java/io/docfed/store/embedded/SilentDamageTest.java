@@ -26,12 +26,15 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,8 +132,50 @@ class SilentDamageTest {
   @Test
   void reportsUnreadablePageAsDamage() throws IOException {
     try (EmbeddedStore store = openStore()) {
-      Files.write(importSegment(store), new byte[0]);
+      Files.write(makeWritable(importSegment(store)), new byte[0]);
       assertReadFails(store, directory + " cannot be read");
+    }
+  }
+
+  @Test
+  void restartKeepsTheTimeOfTheLastScrub() throws IOException {
+    openStore().close();
+    Instant scrubTime = readScrubTime();
+    openStore().close();
+    assertThat(readScrubTime()).isNotNull().isEqualTo(scrubTime);
+  }
+
+  @Test
+  void overdueScrubRunsAfterARestart() throws IOException {
+    Path file;
+    try (EmbeddedStore store = openStore()) {
+      file = importSegment(store);
+    }
+    invertBlock(file, Files.size(file) / 2);
+    try (Manifest manifest = openManifest()) {
+      Manifest.Batch batch = manifest.beginBatch();
+      batch.putScrubTime(Instant.now().minus(Duration.ofHours(25)));
+      batch.commit();
+    }
+    try (EmbeddedStore store = openStore()) {
+      Deadline deadline = Deadline.after(Duration.ofSeconds(20));
+      assertThatThrownBy(
+              () -> {
+                while (!deadline.isExpired()) {
+                  // A write without changes reads no segment.
+                  store.write(StoreExerciser.createWrite(store.getPosition()));
+                  Thread.sleep(10);
+                }
+              })
+          .hasMessageContaining(file + " is corrupt");
+    }
+  }
+
+  @Test
+  void finishedSegmentIsReadOnly() throws IOException {
+    try (EmbeddedStore store = openStore()) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(importSegment(store))))
+          .doesNotContain("w");
     }
   }
 
@@ -191,7 +236,7 @@ class SilentDamageTest {
         new ProcessBuilder(
                 "dd",
                 "if=/dev/zero",
-                "of=" + file,
+                "of=" + makeWritable(file),
                 "bs=4096",
                 "count=1",
                 "oflag=direct",
@@ -200,6 +245,20 @@ class SilentDamageTest {
     assertThat(writer.waitFor(Duration.ofMinutes(1))).isTrue();
     assertThat(writer.exitValue()).isZero();
     Files.setLastModifiedTime(file, modifiedTime);
+  }
+
+  private @Nullable Instant readScrubTime() throws IOException {
+    try (Manifest manifest = openManifest()) {
+      return manifest.readScrubTime();
+    }
+  }
+
+  private Manifest openManifest() throws IOException {
+    return new Manifest(directory.resolve("manifest"), true);
+  }
+
+  static Path makeWritable(Path file) throws IOException {
+    return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
   }
 
   private EmbeddedStore openDefaultStore() {
@@ -249,7 +308,7 @@ class SilentDamageTest {
   }
 
   private static void invertBlock(Path path, long offset) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+    try (RandomAccessFile file = new RandomAccessFile(makeWritable(path).toFile(), "rw")) {
       byte[] bytes = new byte[(int) Math.min(BLOCK_BYTES, file.length() - offset)];
       file.seek(offset);
       file.readFully(bytes);

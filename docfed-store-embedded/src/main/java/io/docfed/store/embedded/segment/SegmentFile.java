@@ -42,7 +42,7 @@ final class SegmentFile {
 
   private SegmentFile() {}
 
-  /** Creates the file, and lets the writer fill its zeroed sections. */
+  /** Creates the file, lets the writer fill its zeroed sections, and makes it read-only. */
   static void write(
       Path path, SegmentLayout layout, long sectionBytes, boolean durable, SectionWriter writer)
       throws IOException {
@@ -67,6 +67,8 @@ final class SegmentFile {
       writer.write(new Memory(file, null, written));
       new BlockChecksums(path, file, sectionBytes).writeTable(written);
       file.asSlice(footerOffset).copyFrom(MemorySegment.ofArray(footer));
+      // Fails on a file system without permissions, where the store must still work.
+      var _ = path.toFile().setReadOnly();
       if (durable) {
         file.force();
         channel.force(true);
