@@ -29,7 +29,7 @@ final class SharedIdCheck {
 
   private final Federation federation;
   private final Map<Shard, IdList> checkedIds = new HashMap<>();
-  private List<PendingProbe> pendingProbes = new ArrayList<>(0);
+  private final List<PendingProbe> pendingProbes = new ArrayList<>(0);
 
   /** A probe for ids that {@code origin} has returned. */
   record PendingProbe(Source origin, PartitionProbe probe) {
@@ -102,14 +102,16 @@ final class SharedIdCheck {
     return result instanceof FindResult found ? found.ids() : IdList.EMPTY;
   }
 
-  /** Removes the queued probes. The caller passes each one's result to {@link #checkResult}. */
-  List<PendingProbe> takeProbes() {
-    if (pendingProbes.isEmpty()) {
-      return List.of();
-    }
-    List<PendingProbe> taken = pendingProbes;
-    pendingProbes = new ArrayList<>();
-    return taken;
+  /** Returns a copy of the queued probes. */
+  List<PendingProbe> listProbes() {
+    return pendingProbes.isEmpty() ? List.of() : List.copyOf(pendingProbes);
+  }
+
+  /**
+   * Removes the queued probes. The caller then passes each one's result to {@link #checkResult}.
+   */
+  void clearProbes() {
+    pendingProbes.clear();
   }
 
   boolean hasProbes() {

@@ -170,7 +170,7 @@ public final class SubqueryRunner {
   }
 
   private List<@Nullable Object> runWithProbes(List<? extends Call<?>> calls) {
-    List<SharedIdCheck.PendingProbe> probes = idCheck.takeProbes();
+    List<SharedIdCheck.PendingProbe> probes = idCheck.listProbes();
     List<@Nullable Object> results;
     if (probes.isEmpty()) {
       results = runRound(calls);
@@ -178,6 +178,8 @@ public final class SubqueryRunner {
       List<Call<?>> allCalls = new ArrayList<>(calls);
       probes.forEach(probe -> allCalls.add(probe.toCall()));
       results = runRound(allCalls);
+      // Not earlier: the query continues after a round that throws ViewExpiredException.
+      idCheck.clearProbes();
       List<Source> unreachable = new ArrayList<>(0);
       for (SharedIdCheck.PendingProbe pending : probes.reversed()) {
         if (results.removeLast() instanceof FindResult result) {
