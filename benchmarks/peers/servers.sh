@@ -10,6 +10,10 @@ docfed_port=$((port + 10))
 docfed_directory=$work_directory/docfed
 background_pids=()
 
+# The superuser's password for this invocation. The driver, postgres_fdw, Trino and docfed inherit it.
+PGPASSWORD=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
+export PGPASSWORD
+
 # PostgreSQL and PgBouncer refuse to run as root.
 server_prefix=(taskset -c "$cores")
 if [[ $(id -u) == 0 ]]; then
@@ -44,11 +48,19 @@ initialize_postgresql() {
   rm -rf "$database_directory"
   mkdir "$database_directory"
   [[ $(id -u) != 0 ]] || chown nobody "$database_directory"
-  run_postgresql_tool initdb -D "$database_directory" --username postgres --locale C --encoding UTF8 --auth trust --no-data-checksums
+  run_postgresql_tool initdb -D "$database_directory" --username postgres --locale C --encoding UTF8 --auth reject --no-data-checksums
   cat "$config_directory/postgresql.conf" >>"$database_directory/postgresql.conf"
 }
 
+# A random password needs no key stretching, whose CPU time would count against peers that open many connections.
+set_postgresql_password() {
+  echo "host all postgres 127.0.0.1/32 password" >"$database_directory/pg_hba.conf"
+  run_postgresql_tool postgres --single -D "$database_directory" -c exit_on_error=on -c log_checkpoints=off \
+    -c scram_iterations=1 postgres <<<"ALTER ROLE postgres PASSWORD '$PGPASSWORD'"
+}
+
 start_postgresql() {
+  set_postgresql_password
   run_postgresql_tool pg_ctl start --wait -D "$database_directory" --log "$database_directory/server.log" \
     --options "-c port=$postgresql_port -c shared_buffers=${memory_gb}GB"
   postgresql_pid=$(head -1 "$database_directory/postmaster.pid")
@@ -57,14 +69,18 @@ start_postgresql() {
 # Trino opens a connection for each split, so it reaches PostgreSQL through a pool.
 start_pgbouncer() {
   local directory=$work_directory/pgbouncer
+  install -m 600 /dev/null "$directory/users.txt"
+  echo "\"postgres\" \"$PGPASSWORD\"" >"$directory/users.txt"
+  [[ $(id -u) != 0 ]] || chown nobody "$directory/users.txt"
   cat >"$directory/pgbouncer.ini" <<CONFIG
 [databases]
-* = host=127.0.0.1 port=$postgresql_port user=postgres
+* = host=127.0.0.1 port=$postgresql_port
 [pgbouncer]
 listen_addr = 127.0.0.1
 listen_port = $pgbouncer_port
 unix_socket_dir =
-auth_type = any
+auth_type = plain
+auth_file = $directory/users.txt
 server_reset_query = DEALLOCATE ALL
 default_pool_size = 70
 max_client_conn = 5000

@@ -26,6 +26,9 @@ record Databases(int port) {
   static final List<String> SOURCE_NAMES =
       Stream.concat(COLLECTION_SOURCES.values().stream(), PORT_NAMES.stream()).toList();
 
+  /** Exported by servers.sh. */
+  private static final String PASSWORD_VARIABLE = "PGPASSWORD";
+
   static String getPortDatabase(String portCode) {
     return "port" + portCode.substring(1);
   }
@@ -47,7 +50,7 @@ record Databases(int port) {
     String url =
         "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
             .formatted(port, source.replace("-", ""));
-    return new CustomsStores.Assignment("postgresql", Map.of("url", url, "user", "postgres"));
+    return new CustomsStores.Assignment("postgresql", Map.of("url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE));
   }
 
   Connection connect(String database) throws SQLException {
@@ -56,7 +59,7 @@ record Databases(int port) {
             + port
             + "/"
             + database
-            + "?user=postgres&sslmode=disable&gssEncMode=disable&preferQueryMode=simple");
+            + "?sslmode=disable&gssEncMode=disable&preferQueryMode=simple", "postgres", System.getenv(PASSWORD_VARIABLE));
   }
 
   void executeStatements(String database, List<String> statements) throws SQLException {
