@@ -15,9 +15,10 @@ The reviewer worked from its knowledge of the manuals, and then tried the seriou
 | `pg_partition_tree` lists every table that a `SELECT` reads | It omits `INHERITS` children, so they had no guard trigger | Run | Fixed: recursion over `pg_inherits` |
 | A statement after a lock sees earlier commits | Not if the database or role defaults to repeatable read. Two loads could miss a duplicate id | Read | Fixed: the session sets read committed |
 | No value depends on the session's zone | pgJDBC sends the JVM's zone, which a `timestamptz` read as text follows | Read | Fixed: the session sets UTC |
+| The cast of a float to `numeric` is exact | It keeps 6 or 15 digits: the `real` 12345.67 was read as 12345.70, and an amendment of another field wrote that back. The text form alone is no remedy: it prints the `real` 9e9, which docfed may have written, as 8.999999e9 | Run, after a first reading had found it consistent | Fixed: the cast if it converts back to the float, else the text form |
 | Any version, pooler and policy works | `regcollation` needs version 13. A transaction pooler loses session locks. Row-level security hides rows | Read | Documented; a policy is an error in managed mode |
 
-Read and found consistent: collations and `~>=~`, `char(n)` padding, float-to-numeric digits, repeated local times, CSV quoting in `COPY`, cursors needing a transaction, the pool's rollback, repeated cancel requests, and asynchronous commits flushed by a later synchronous one.
+Read and found consistent: collations and `~>=~`, `char(n)` padding, repeated local times, CSV quoting in `COPY`, cursors needing a transaction, the pool's rollback, repeated cancel requests, and asynchronous commits flushed by a later synchronous one.
 
 ## MongoDB
 

@@ -22,11 +22,12 @@ import org.postgresql.util.ServerErrorMessage;
 final class Database implements AutoCloseable {
   /**
    * Compiling a short statement takes far longer than running it. The others replace defaults of
-   * the JVM and the role, which would change the text of a time and what a transaction sees.
+   * the JVM and the role, which would change the text of a time or a float, and what a transaction
+   * sees.
    */
   static final String SESSION_SETTINGS =
       "SET jit = off; SET TimeZone = 'UTC'; SET default_transaction_isolation = 'read committed'"
-          + "; SET row_security = off";
+          + "; SET row_security = off; SET extra_float_digits = 3";
 
   private static final int CONNECTION_TIMEOUT_MILLIS = 2500;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

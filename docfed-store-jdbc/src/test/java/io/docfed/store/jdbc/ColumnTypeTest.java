@@ -1,20 +1,34 @@
 package io.docfed.store.jdbc;
 
+import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +76,104 @@ class ColumnTypeTest extends ReadOnlyFixture {
       assertThat(floats.findIds(store, FieldFilter.In.of(floats.getField("v"), 30L)))
           .containsExactly("2");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "real, 12345.67, 12345.70",
+    "real, 9000000000.00, 8999999000.00",
+    "float8, 12345678901234.56, 12345678901234.60"
+  })
+  void readsAndFiltersFloatsWithoutRounding(String columnType, String value, String rounded) {
+    TestSource source = createSource(columnType, "DECIMAL(18,2)", value);
+    Field field = source.getField("v");
+    try (Store store = source.openReadOnly("")) {
+      assertThat(source.readValues(store, "v")).containsExactly(value);
+      assertThat(source.findIds(store, source.createRange("v", value, value))).containsExactly("1");
+      assertThat(source.findIds(store, source.createRange("v", rounded, rounded))).isEmpty();
+      assertThat(source.findIds(store, FieldFilter.In.of(field, source.parseValue("v", value))))
+          .containsExactly("1");
+      assertThat(source.findIds(store, FieldFilter.In.of(field, source.parseValue("v", rounded))))
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"real, 1234.567", "float8, 0.30000000000000004", "float8, 1.7976931348623157e308"})
+  void refusesFloatThatDoesNotFitItsField(String columnType, String value) {
+    TestSource source = createSource(columnType, "DECIMAL(15,2)", value);
+    try (Store store = source.openReadOnly("")) {
+      TestSource.assertFails(
+          () -> source.readValues(store, "v"), ErrorCode.SOURCE_ERROR, "field v");
+    }
+  }
+
+  /**
+   * Equality filters and writes both use findLiteral, which must accept every value that is read.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "real, 'DECIMAL(18,9)', 0, 29",
+    "real, BIGINT, 24, 62",
+    "float8, 'DECIMAL(18,16)', 0, 6",
+    "float8, 'DECIMAL(18,2)', 47, 53",
+    "float8, BIGINT, 53, 62"
+  })
+  void findsEveryFloatByItsValue(
+      String columnType, String fieldType, int minExponent, int maxExponent) {
+    String values =
+        DoubleStream.concat(
+                IntStream.rangeClosed(minExponent, maxExponent).asDoubleStream(),
+                new Random(1).doubles(900, minExponent, maxExponent))
+            .mapToObj(exponent -> Double.toString(Math.pow(2, exponent)))
+            .collect(Collectors.joining(", "));
+    TestSource source = createSource(columnType, fieldType, values);
+    try (Store store = source.openReadOnly("")) {
+      Object[] storedValues =
+          source.readValues(store, "v").stream()
+              .map(text -> source.parseValue("v", text))
+              .toArray();
+      assertThat(source.findIds(store, FieldFilter.In.of(source.getField("v"), storedValues)))
+          .hasSameSizeAs(storedValues);
+    }
+  }
+
+  @Test
+  void amendsAndSumsFloatsWithoutRounding(@TempDir Path directory) {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id integer PRIMARY KEY, v real, memo text);
+            CREATE TABLE lines (id integer, n integer, price real, PRIMARY KEY (id, n));
+            INSERT INTO orders VALUES (1, 12345.67, 'old');
+            INSERT INTO lines VALUES (1, 1, 12345.67), (1, 2, 76543.21)""",
+            "identity: {id: BIGINT}, fields: {v: 'DECIMAL(15,2)', memo: VARCHAR}, collections: {lines: {n: INTEGER, price: 'DECIMAL(15,2)'}}",
+            "SELECT id, v, memo, lines FROM orders");
+    Fragment lines = source.schema.getCollection("lines");
+    Subquery.Find sum =
+        new Subquery.Find(
+            Selection.of(),
+            Order.IDENTITY_ASCENDING,
+            1,
+            List.of(new Output.ItemSum(Atom.of(lines), lines.getField("price"))));
+    try (Store store = source.openManaged("", directory)) {
+      Object value = source.parseValue("v", source.readValues(store, "v").getFirst());
+      store.write(
+          createWrite(1, createHeaderChange(Row.of(1L, value, "old"), Row.of(2L, value, "new"))));
+
+      assertThat(SERVER.queryStrings(source.database, "SELECT v || memo FROM orders"))
+          .containsExactly("12345.67new");
+      assertThat(store.find(sum, LATEST).columns().getFirst().get(0)).isEqualTo(8_888_888L);
+      DocumentChange inexact =
+          createHeaderChange(Row.of(2L, value, "new"), Row.of(3L, 123_456_789L, "new"));
+      TestSource.assertFails(
+          () -> store.checkChanges(List.of(inexact)), ErrorCode.INVALID_REQUEST, "1234567.89");
+    }
+  }
+
+  private static DocumentChange createHeaderChange(Row before, Row after) {
+    return new DocumentChange(DocumentId.of(1), List.of(new RowChange(0, before, after)));
   }
 
   @Test

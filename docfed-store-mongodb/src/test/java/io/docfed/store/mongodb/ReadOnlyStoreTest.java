@@ -64,6 +64,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
       DATE          | {$date: '2026-03-01T00:00:00Z'} | {$date: '2026-02-28T10:30:00Z'} | 2026-03-01 | false
       INTEGER       | 2                               | 1.5                             | 2          | false
       DECIMAL(15,2) | 0.11                            | 0.104                           | 0.11       | false
+      DECIMAL(15,2) | 0.3                             | 0.30000000000000004             | 0.3        | true
       DECIMAL(15,2) | 0.11                            | 1e30                            | 0.11       | false
       """)
   void reportsValueBetweenTwoOfItsField(

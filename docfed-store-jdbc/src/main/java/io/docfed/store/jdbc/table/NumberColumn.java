@@ -5,15 +5,18 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.value.ValueParser;
 import io.docfed.source.mapping.FieldMapping;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An integer, numeric or floating-point column. No constant is rounded to the column's type, and no
- * value passes through a double. A floating-point value is the decimal that PostgreSQL casts it to.
+ * value passes through a double. A floating-point value is the shortest decimal that converts back
+ * to it.
  */
 final class NumberColumn extends MappedColumn {
   private static final int REAL_DIGIT_COUNT = 6;
@@ -37,7 +40,15 @@ final class NumberColumn extends MappedColumn {
 
   @Override
   public String getValue(String alias) {
-    return getReference(alias) + (isFloat ? "::numeric" : "");
+    if (!isFloat) {
+      return getReference(alias);
+    }
+    // The cast to numeric rounds to 6 or 15 digits. The text form has enough digits, but is never
+    // halfway between two floats, so 9e9 prints as 8.999999e9. Above 1e38, where no field has
+    // values, the cast back could overflow.
+    return ("(CASE WHEN abs(%1$s) > 1e38 THEN %1$s::numeric WHEN %1$s::numeric::%2$s = %1$s THEN %1$s::numeric"
+            + " ELSE %1$s::text::numeric END)")
+        .formatted(getReference(alias), column.typeName());
   }
 
   @Override
@@ -57,8 +68,8 @@ final class NumberColumn extends MappedColumn {
           case "int2" -> hasBitCount(value, Short.SIZE);
           case "int4" -> hasBitCount(value, Integer.SIZE);
           case "int8" -> hasBitCount(value, Long.SIZE);
-          case "float4" -> value.precision() <= REAL_DIGIT_COUNT;
-          case "float8" -> value.precision() <= DOUBLE_DIGIT_COUNT;
+          case "float4" -> value.precision() <= REAL_DIGIT_COUNT || isShortestReal(value);
+          case "float8" -> value.precision() <= DOUBLE_DIGIT_COUNT || isShortestDouble(value);
           default ->
               column.modifier() < 0
                   || value.signum() == 0
@@ -67,6 +78,45 @@ final class NumberColumn extends MappedColumn {
                           <= column.getPrecision() - column.getScale());
         };
     return fits ? value.toPlainString() : null;
+  }
+
+  private static boolean isShortestReal(BigDecimal value) {
+    float number = value.abs().floatValue();
+    return number < Float.MAX_VALUE
+        && roundDigits(number, REAL_DIGIT_COUNT, RoundingMode.HALF_EVEN).floatValue() != number
+        && findShortestDecimal(Math.nextDown(number), number, Math.nextUp(number))
+                .compareTo(value.abs())
+            == 0;
+  }
+
+  private static boolean isShortestDouble(BigDecimal value) {
+    double number = value.abs().doubleValue();
+    return roundDigits(number, DOUBLE_DIGIT_COUNT, RoundingMode.HALF_EVEN).doubleValue() != number
+        && findShortestDecimal(Math.nextDown(number), number, Math.nextUp(number))
+                .compareTo(value.abs())
+            == 0;
+  }
+
+  /**
+   * Returns PostgreSQL's text form of a positive number, given the adjacent floats. {@link
+   * Double#toString} differs: it may return a decimal that is halfway to one of them.
+   */
+  private static BigDecimal findShortestDecimal(double previous, double number, double next) {
+    BigDecimal lower = new BigDecimal(previous).add(new BigDecimal(number)).divide(BigDecimal.TWO);
+    BigDecimal upper = new BigDecimal(next).add(new BigDecimal(number)).divide(BigDecimal.TWO);
+    for (int digitCount = 1; ; digitCount++) {
+      // At a power of two the interval is wider above the number than below it.
+      for (RoundingMode rounding : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+        BigDecimal candidate = roundDigits(number, digitCount, rounding);
+        if (candidate.compareTo(lower) > 0 && candidate.compareTo(upper) < 0) {
+          return candidate;
+        }
+      }
+    }
+  }
+
+  private static BigDecimal roundDigits(double number, int digitCount, RoundingMode rounding) {
+    return new BigDecimal(number, new MathContext(digitCount, rounding));
   }
 
   private static boolean hasBitCount(BigDecimal value, int bitCount) {
