@@ -189,11 +189,16 @@ final class ManagedSetup {
     }
   }
 
+  /**
+   * The new validator holds the owner's as its second conjunct, and the owner's level and action in
+   * its $comment. The release script in docs/mongodb.md restores them from there.
+   */
   private static void installGuard(Database database, String name) {
-    BsonDocument validator =
-        Objects.requireNonNull(database.findCollectionInfo(name))
-            .getDocument("options")
-            .getDocument("validator", new BsonDocument());
+    BsonDocument options =
+        Objects.requireNonNull(database.findCollectionInfo(name)).getDocument("options");
+    BsonDocument validator = options.getDocument("validator", new BsonDocument());
+    BsonDocument originalSettings = options.clone();
+    originalSettings.keySet().retainAll(Set.of("validationLevel", "validationAction"));
     if (!validator.getArray("$and", new BsonArray()).contains(GUARD)) {
       database
           .database()
@@ -201,7 +206,8 @@ final class ManagedSetup {
               new BsonDocument("collMod", new BsonString(name))
                   .append(
                       "validator",
-                      new BsonDocument("$and", new BsonArray(List.of(GUARD, validator))))
+                      new BsonDocument("$and", new BsonArray(List.of(GUARD, validator)))
+                          .append("$comment", originalSettings))
                   .append("validationLevel", new BsonString("strict"))
                   .append("validationAction", new BsonString("error")));
     }

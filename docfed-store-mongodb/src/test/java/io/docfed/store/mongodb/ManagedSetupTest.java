@@ -43,6 +43,34 @@ class ManagedSetupTest extends PaymentsFixture {
     }
   }
 
+  /** Sends the command of the script in docs/mongodb.md, "Releasing a database". */
+  @Test
+  void releaseRestoresOriginalValidation() {
+    database.runCommand(
+        BsonDocument.parse(
+            "{create: 'payments', validator: {$and: [{amount: {$gt: 0}}]}, validationLevel: 'moderate', validationAction: 'warn'}"));
+    BsonDocument originalOptions = readCollectionOptions();
+    openStore(false).close();
+    openStore(false).close();
+
+    BsonDocument validator = readCollectionOptions().getDocument("validator");
+    BsonDocument command =
+        BsonDocument.parse("{collMod: 'payments'}")
+            .append("validator", validator.getArray("$and").get(1));
+    command.putAll(validator.getDocument("$comment", new BsonDocument()));
+    database.runCommand(command);
+
+    assertThat(readCollectionOptions()).isEqualTo(originalOptions);
+  }
+
+  private BsonDocument readCollectionOptions() {
+    return database
+        .listCollections(BsonDocument.class)
+        .filter(Filters.eq("name", "payments"))
+        .first()
+        .getDocument("options");
+  }
+
   @Test
   void refusesToManageInvalidDocumentsOrUniqueIndex() {
     insert("{id: 1, number: 1, status: 'U'}");
