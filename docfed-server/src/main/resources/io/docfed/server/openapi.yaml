@@ -48,6 +48,10 @@ paths:
       responses:
         "200":
           description: The document.
+          headers:
+            Docfed-Unversioned-Sources:
+              description: The read-only sources that were read without a snapshot, separated by commas. Absent if there are none.
+              schema: {type: string}
           content: {application/json: {schema: {type: object, required: [_version]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/documents/{type}/{id}/history:

@@ -54,6 +54,9 @@ class HttpSourceTest {
           .containsExactly("3", "2");
       assertThat(client.sendQuery(LICENSED.formatted("")).getStrings("/unversioned_sources"))
           .containsExactly("registry");
+      assertThat(
+              client.getDocument("dossiers", 1).headers().allValues("Docfed-Unversioned-Sources"))
+          .containsExactly("registry");
       assertThat(client.getDocument("dossiers", 1).requireSuccess().get("licences"))
           .isEqualTo(
               Json.parse(

@@ -10,6 +10,7 @@ import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.mediator.query.QuerySummary;
+import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -179,9 +180,12 @@ public final class QueryEndpoints {
         parameters.getLong(
             "timeout_ms", 1, MAX_TIMEOUT_MILLIS, CommitLog.SNAPSHOT_RETENTION.toMillis());
     QueryContext context = exchange.request().start(timeoutMillis);
-    queries
-        .getDocument(id, snapshot, exchange.principal(), context)
-        .writeDocument(exchange, numbersAsStrings);
+    AssembledDocument document = queries.getDocument(id, snapshot, exchange.principal(), context);
+    List<String> unversionedSources = context.getUnversionedSources();
+    if (!unversionedSources.isEmpty()) {
+      exchange.setHeader("docfed-unversioned-sources", String.join(", ", unversionedSources));
+    }
+    document.writeDocument(exchange, numbersAsStrings);
   }
 
   /** Returns the id in a path whose parameters are the document type and the id. */
