@@ -17,3 +17,5 @@ Before it sends a batch of ids to every port, the importer asks for one id in th
 **Generated data.** Each node computes its own shard, and the log entry holds the generator's name and parameters. The import id is a hash of those and of the snapshot, so a second attempt finds the finished shards. This was first exercised by accident: I killed every node when 35 of 36 shards of 30 million dossiers were complete, and the repeated command built only the last, in 93 s. The same accident showed that 5 retries over 20 s do not outlast a node's restart. There are now 12, over 132 s.
 
 **Files as people save them.** Of 130 mechanical variants of a CSV and a JSON Lines file, none was misread. One ordinary form was wrongly refused and is now accepted: `1.23450E+03`, which has all its digits, unlike a rounded `1.2E+11`.
+
+**Importing an export.** The CSV of `docfed sql` came back changed: the apostrophe that protects `0101` stayed in the value, and an empty string became NULL. Always removing the apostrophe would change other files' text, and always reading `""` as text would change the NULLs of files that quote every cell. Detection cannot decide either: `csv`, `raw-csv` and any writer that quotes all but numbers have one layout, and a marker line would break other readers. So only the ambiguous cells are refused, with their line, and `--dialect` decides. The export now escapes `'=1` too, which it used to write like `=1`.

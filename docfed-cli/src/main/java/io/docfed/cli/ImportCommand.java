@@ -4,6 +4,7 @@ import io.docfed.cli.cluster.ClusterImport;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
+import io.docfed.mediator.load.CsvDialect;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.format.DateTimeFormatter;
@@ -36,6 +37,13 @@ final class ImportCommand implements Callable<Integer> {
   private @Nullable String datePattern;
 
   @Option(
+      names = "--dialect",
+      paramLabel = "DIALECT",
+      description =
+          "How CSV files encode text: csv or raw-csv for that format of docfed sql, or plain. Default: auto, which refuses an ambiguous cell.")
+  private CsvDialect dialect = CsvDialect.AUTO;
+
+  @Option(
       names = "--generate",
       paramLabel = "N",
       description =
@@ -58,7 +66,8 @@ final class ImportCommand implements Callable<Integer> {
         new ClusterImport(cluster).importGenerated(seed, dossierCount);
       } else {
         new ClusterImport(cluster)
-            .importFiles(files, datePattern == null ? null : parseDatePattern(datePattern));
+            .importFiles(
+                files, datePattern == null ? null : parseDatePattern(datePattern), dialect);
       }
     }
     return 0;

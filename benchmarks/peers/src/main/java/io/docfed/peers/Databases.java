@@ -50,7 +50,8 @@ record Databases(int port) {
     String url =
         "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
             .formatted(port, source.replace("-", ""));
-    return new CustomsStores.Assignment("postgresql", Map.of("url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE));
+    return new CustomsStores.Assignment(
+        "postgresql", Map.of("url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE));
   }
 
   Connection connect(String database) throws SQLException {
@@ -59,7 +60,9 @@ record Databases(int port) {
             + port
             + "/"
             + database
-            + "?sslmode=disable&gssEncMode=disable&preferQueryMode=simple", "postgres", System.getenv(PASSWORD_VARIABLE));
+            + "?sslmode=disable&gssEncMode=disable&preferQueryMode=simple",
+        "postgres",
+        System.getenv(PASSWORD_VARIABLE));
   }
 
   void executeStatements(String database, List<String> statements) throws SQLException {

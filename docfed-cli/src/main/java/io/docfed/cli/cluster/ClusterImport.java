@@ -8,6 +8,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.mediator.load.CsvDialect;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -34,11 +35,12 @@ public record ClusterImport(LocalCluster cluster) {
   /**
    * Imports one JSON Lines file, {@code -} for standard input, or the CSV files of one data set.
    */
-  public void importFiles(List<Path> files, @Nullable DateTimeFormatter dateFormat)
+  public void importFiles(
+      List<Path> files, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
       throws IOException, InterruptedException {
     Path first = files.getFirst();
     if (files.stream().allMatch(file -> file.toString().matches("(?i).*\\.(csv|tsv)(\\.gz)?"))) {
-      runImport(importer -> importer.importCsv(files, dateFormat));
+      runImport(importer -> importer.importCsv(files, dateFormat, dialect));
     } else if (files.size() > 1) {
       throw new CommandException(
           "expected one JSON Lines file, or files that all end in .csv or .tsv");

@@ -3,6 +3,7 @@ package io.docfed.cli.sql;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.io.FileBackedOutputStream;
+import io.docfed.mediator.load.CsvDialect;
 import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -10,7 +11,6 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Prints RFC 4180 CSV. Text is always quoted, NULL is an empty cell without quotes, and a
@@ -20,15 +20,11 @@ import java.util.regex.Pattern;
 final class CsvPrinter implements RowPrinter {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
-  /** Text that a spreadsheet would run as a formula, or turn into a number with other digits. */
-  private static final Pattern ALTERED_BY_SPREADSHEETS =
-      Pattern.compile(
-          "[\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]|\\s*+(0\\d++|\\d{12,}+|\\d++[eE][+-]?\\d++)\\s*+$");
-
   private final Writer output;
   private final boolean protectsText;
   private final List<String> columns = new ArrayList<>();
   private boolean hasHeader;
+  private long truncationCount;
 
   /** With protectsText, text that a spreadsheet would alter gets a leading apostrophe. */
   CsvPrinter(Writer output, boolean protectsText) {
@@ -60,6 +56,11 @@ final class CsvPrinter implements RowPrinter {
     hasHeader = true;
   }
 
+  @Override
+  public long getUnmarkedTruncationCount() {
+    return truncationCount;
+  }
+
   /** Every row has its keys in one order, but a document in a partial answer may lack _version. */
   private void writeRow(JsonParser row, Writer target) throws IOException {
     int columnIndex = 0;
@@ -71,6 +72,9 @@ final class CsvPrinter implements RowPrinter {
       }
       int distance = columns.subList(columnIndex, columns.size()).indexOf(name);
       if (distance < 0) {
+        if (name.equals("_truncated")) {
+          truncationCount++;
+        }
         row.skipChildren();
         continue;
       }
@@ -90,8 +94,7 @@ final class CsvPrinter implements RowPrinter {
   }
 
   private void writeText(String text, Writer target) throws IOException {
-    target.write(
-        (protectsText && ALTERED_BY_SPREADSHEETS.matcher(text).lookingAt()) ? "\"'" : "\"");
+    target.write((protectsText && CsvDialect.needsEscape(text)) ? "\"'" : "\"");
     target.write(text.replace("\"", "\"\""));
     target.write('"');
   }

@@ -12,6 +12,11 @@ interface RowPrinter {
   /** Consumes the object that the parser is at the start of. */
   void printRow(JsonParser row) throws IOException;
 
+  /** Returns the number of rows whose _truncated key the format has omitted. */
+  default long getUnmarkedTruncationCount() {
+    return 0;
+  }
+
   /** Prints what is still buffered. */
   default void finish() throws IOException {}
 }

@@ -102,7 +102,7 @@ final class StatementRunner {
     }
   }
 
-  /** Returns the response's other fields, and the number of rows as row_count. */
+  /** Returns the response's other fields, with row_count and unmarked_truncation_count. */
   private JsonNode printRows(JsonParser body, Writer output, String sql) throws IOException {
     RowPrinter printer = options.getFormat(isTerminal).createPrinter(output);
     ObjectNode summary = MAPPER.createObjectNode();
@@ -131,7 +131,9 @@ final class StatementRunner {
     output.flush();
     checkStandardOutput();
     checkSuccess(200, summary, sql);
-    return summary.put("row_count", rowCount);
+    return summary
+        .put("row_count", rowCount)
+        .put("unmarked_truncation_count", printer.getUnmarkedTruncationCount());
   }
 
   /** A PrintWriter hides failures, such as a full disk or a pipe that head has closed. */
@@ -147,8 +149,21 @@ final class StatementRunner {
           "WARNING: the answer is partial. Unreachable sources: "
               + join(summary.path("unreachable_sources")));
     }
+    if (!summary.path("unversioned_sources").isEmpty()) {
+      messages.println(
+          "WARNING: these read-only sources were read without a snapshot: "
+              + join(summary.path("unversioned_sources")));
+    }
+    long truncationCount = summary.path("unmarked_truncation_count").asLong();
+    long rowCount = summary.path("row_count").asLong();
+    if (truncationCount > 0) {
+      messages.printf(
+          Locale.ROOT,
+          "WARNING: --max-collection-size truncated collections in %,d of %,d rows. The json format marks them with _truncated.%n",
+          truncationCount,
+          rowCount);
+    }
     if (isTerminal || options.output != null) {
-      long rowCount = summary.path("row_count").asLong();
       messages.printf(
           Locale.ROOT,
           "%,d %s%s in %.1f ms, snapshot %s%n",

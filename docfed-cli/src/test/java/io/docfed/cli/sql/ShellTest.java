@@ -108,6 +108,8 @@ class ShellTest {
     "0101, true",
     "12E5, true",
     "1234567890123456, true",
+    "'''=1', true",
+    "'''s-Hertogenbosch', false",
     "8501, false",
     "a=b, false",
     "0, false",
@@ -155,6 +157,24 @@ class ShellTest {
 
     assertThat(run(OutputFormat.JSON)).isEmpty();
     assertThat(messages.toString()).contains("partial", "east, west");
+  }
+
+  @Test
+  void reportsUnversionedSources() throws Exception {
+    response = "{\"rows\":[],\"complete\":true,\"unversioned_sources\":[\"east\",\"west\"]}";
+
+    assertThat(run(OutputFormat.JSON)).isEmpty();
+    assertThat(messages.toString()).contains("without a snapshot: east, west");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CSV", "RAW_CSV"})
+  void reportsTruncatedCollectionsInCsv(OutputFormat format) throws Exception {
+    String truncated = "{\"lines\":[{}],\"_truncated\":{\"lines\":5}}";
+    response = createResponse(truncated + ",{\"lines\":[]}," + truncated);
+
+    assertThat(run(format).lines()).containsExactly("\"lines\"", "\"[{}]\"", "\"[]\"", "\"[{}]\"");
+    assertThat(messages.toString()).contains("truncated collections in 2 of 3 rows");
   }
 
   @Test

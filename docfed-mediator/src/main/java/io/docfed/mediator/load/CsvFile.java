@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile {
   private static final int MAX_PREAMBLE_CHARACTERS = 1 << 16;
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final Pattern QUOTED_ROW =
+      Pattern.compile("(?:\"[^\"]*+\"(?:,(?=\"))?+)++(?:\\n|\\z)");
 
   /**
    * Replaces bytes that are not UTF-8, so that the error can name their line. No value may contain
@@ -68,31 +70,20 @@ final class CsvFile {
       CSVFormat format,
       Location headerLocation,
       List<String> columnNames,
-      @Nullable DateTimeFormatter dateFormat) {
+      Fragment fragment,
+      CsvValues values) {
     this.file = file;
     this.schema = schema;
     this.format = format;
     this.headerLocation = headerLocation;
     this.columnNames = columnNames;
-    fragment =
-        Collections.max(
-            schema.fragments(),
-            Comparator.<Fragment>comparingLong(
-                    candidate ->
-                        columnNames.stream()
-                            .filter(name -> candidate.findField(name) != null)
-                            .count())
-                .thenComparing(
-                    candidate ->
-                        file.getFileName()
-                            .toString()
-                            .toLowerCase(Locale.ROOT)
-                            .contains(candidate.name())));
-    values = new CsvValues(format.getDelimiterString().equals(";"), dateFormat);
+    this.fragment = fragment;
+    this.values = values;
     checkColumns();
   }
 
-  static CsvFile inspect(Path file, Schema schema, @Nullable DateTimeFormatter dateFormat)
+  static CsvFile inspect(
+      Path file, Schema schema, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
       throws IOException {
     char[] preamble = new char[MAX_PREAMBLE_CHARACTERS];
     List<String> lines;
@@ -120,8 +111,15 @@ final class CsvFile {
                   .setNullString("")
                   .setQuoteMode(QuoteMode.ALL_NON_NULL)
                   .get();
+          Fragment fragment = findFragment(file, schema, names);
+          CsvValues values =
+              new CsvValues(
+                  delimiter.equals(";"),
+                  dateFormat,
+                  dialect,
+                  mayBeExport(schema, fragment, names, lines.subList(i, lines.size())));
           return new CsvFile(
-              file, schema, format, new Location(file.toString(), i + 1), names, dateFormat);
+              file, schema, format, new Location(file.toString(), i + 1), names, fragment, values);
         }
       }
     }
@@ -130,6 +128,32 @@ final class CsvFile {
             "found no header row with the column "
                 + schema.identityName()
                 + ", separated by commas, semicolons, tabs or bars");
+  }
+
+  private static Fragment findFragment(Path file, Schema schema, List<String> columnNames) {
+    return Collections.max(
+        schema.fragments(),
+        Comparator.<Fragment>comparingLong(
+                candidate ->
+                    columnNames.stream().filter(name -> candidate.findField(name) != null).count())
+            .thenComparing(
+                candidate ->
+                    file.getFileName()
+                        .toString()
+                        .toLowerCase(Locale.ROOT)
+                        .contains(candidate.name())));
+  }
+
+  /** docfed sql quotes every column name, and no number. The lines start with the header row. */
+  private static boolean mayBeExport(
+      Schema schema, Fragment fragment, List<String> names, List<String> lines) {
+    boolean hasNumberColumn =
+        !schema.identityType().isText()
+            || fragment.fields().stream()
+                .anyMatch(field -> field.type().isNumeric() && names.contains(field.name()));
+    String rows = String.join("\n", lines.subList(1, lines.size())).strip();
+    return QUOTED_ROW.matcher(lines.getFirst()).matches()
+        && !(hasNumberColumn && QUOTED_ROW.matcher(rows).lookingAt());
   }
 
   Fragment getFragment() {
@@ -189,7 +213,7 @@ final class CsvFile {
                 : ValueParser.parseId(
                     schema,
                     schema.identityType().isText()
-                        ? cell
+                        ? values.dialect().unescapeText(name, cell)
                         : values.normalizeNumber(name, DataType.BIGINT, cell));
       } else if (cell != null && !cell.isBlank()) {
         throw new DocfedException(

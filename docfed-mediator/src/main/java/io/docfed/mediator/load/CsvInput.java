@@ -50,11 +50,14 @@ final class CsvInput implements DocumentInput {
   }
 
   void readFiles(
-      List<Path> files, @Nullable DateTimeFormatter dateFormat, Consumer<String> progress)
+      List<Path> files,
+      @Nullable DateTimeFormatter dateFormat,
+      CsvDialect dialect,
+      Consumer<String> progress)
       throws IOException {
     List<CsvFile> csvFiles = new ArrayList<>();
     for (Path file : files) {
-      CsvFile csv = CsvFile.inspect(file, schema, dateFormat);
+      CsvFile csv = CsvFile.inspect(file, schema, dateFormat, dialect);
       String other = fileNames.put(csv.getFragment().index(), file.toString());
       if (other != null) {
         throw new DocfedException(

@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * @param mayUseDecimalComma whether the file's delimiter suggests a locale in which 1.000 is a
  *     thousand
  * @param dateFormat reads dates that do not start with the year, or null
+ * @param mayBeExport whether the file is quoted like the output of docfed sql
  */
-record CsvValues(boolean mayUseDecimalComma, @Nullable DateTimeFormatter dateFormat) {
+record CsvValues(
+    boolean mayUseDecimalComma,
+    @Nullable DateTimeFormatter dateFormat,
+    CsvDialect dialect,
+    boolean mayBeExport) {
   private static final Pattern ONE_GROUP = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
   private static final Pattern COMMA_GROUPS =
       Pattern.compile("[-+]?[1-9]\\d{0,2}(,\\d{3}){1,6}(\\.\\d+)?");
@@ -54,22 +59,37 @@ record CsvValues(boolean mayUseDecimalComma, @Nullable DateTimeFormatter dateFor
                       .withResolverStyle(ResolverStyle.STRICT))
           .toList();
 
-  /**
-   * An empty cell is NULL, except that {@code ""} in a required VARCHAR column is the empty string.
-   */
+  /** An empty cell is NULL, except that {@code ""} in a VARCHAR column may be the empty string. */
   @Nullable Object parseCell(Field field, @Nullable String cell) {
     DataType type = field.type();
-    if (cell == null || (cell.isEmpty() && (field.nullable() || !type.isText()))) {
+    if (cell == null || (cell.isEmpty() && isQuotedEmptyNull(field))) {
       return null;
     }
     return ValueParser.parse(
         field.name(),
         type,
         switch (type.kind()) {
-          case VARCHAR, BOOLEAN -> cell;
+          case VARCHAR -> dialect.unescapeText(field.name(), cell);
+          case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
           case DATE, TIMESTAMP -> normalizeDate(field.name(), cell.strip());
         });
+  }
+
+  private boolean isQuotedEmptyNull(Field field) {
+    if (!field.type().isText()) {
+      return true;
+    }
+    if (!field.nullable() || dialect == CsvDialect.CSV || dialect == CsvDialect.RAW_CSV) {
+      return false;
+    }
+    if (dialect == CsvDialect.AUTO && mayBeExport) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          field.name()
+              + ": \"\" may be the empty string or NULL; run docfed import with --dialect csv or raw-csv if docfed sql wrote the file in that format, or with --dialect plain for NULL");
+    }
+    return true;
   }
 
   String normalizeNumber(String name, DataType type, String cell) {

@@ -109,10 +109,11 @@ public final class Importer {
    *
    * @param dateFormat reads dates that do not start with the year, or null to reject ambiguous ones
    */
-  public Result importCsv(List<Path> files, @Nullable DateTimeFormatter dateFormat)
+  public Result importCsv(
+      List<Path> files, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
       throws IOException {
     try (CsvInput input = new CsvInput(federation, temporaryDirectory)) {
-      input.readFiles(files, dateFormat, progress);
+      input.readFiles(files, dateFormat, dialect, progress);
       return importDocuments(input);
     }
   }

@@ -63,6 +63,7 @@ class ImporterTest {
       """;
   private static final String ORDERS_CSV =
       "order_id,region,total,note\n300,S,1234.50,\"caf\u00e9, \"\"x\"\"\"\n7,N,3,\n";
+  private static final String QUOTED_HEADER = "\"order_id\",\"region\",\"total\",\"note\"\r\n";
   private static final String ITEMS_CSV =
       "order_id,number,shipped\n300,2,2026-03-01\n300,1,2026-02-01\n";
   private static final Map<String, List<Document>> EXPECTED =
@@ -189,6 +190,7 @@ class ImporterTest {
       7,N        | 300,N      | a.csv, line 3: duplicate order_id 300, which is also on line 2
       7,N,3,     | 7,N,3,a,b  | a.csv, line 3: column 5 has a value but no name
       7,N,3,     | 7,N,3,"a   | a.csv, line 3: a quote is not closed
+      7,N,3,     | 7,N,3,'007 | a.csv, line 3: note: the leading apostrophe may be
       7,N        | 7,         | a.csv, line 3: region is required
       7,N        | 1.2E+11,N  | was rounded by a spreadsheet
       shipped    | shiped     | b.csv, line 1: items has no field "shiped"; did you mean "shipped"?
@@ -205,10 +207,54 @@ class ImporterTest {
   }
 
   @Test
+  void readsQuotedEmptyCellAsNullIfEveryCellIsQuoted() throws IOException {
+    importCsv(
+        QUOTED_HEADER
+            + "\"7\",\"N\",\"3\",\"\"\r\n\"300\",\"S\",\"1234.50\",\"caf\u00e9, \"\"x\"\"\"\r\n",
+        ITEMS_CSV,
+        null);
+    assertThat(shards.listCommitted()).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void refusesQuotedEmptyCellInExportWithoutDialect() {
+    assertThatThrownBy(() -> importCsv(QUOTED_HEADER + "300,\"S\",3,\"\"\r\n", ITEMS_CSV, null))
+        .hasMessageContainingAll("a.csv, line 2: note:", "--dialect");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CSV     | '0101 | 0101
+      CSV     | '=1   | =1
+      CSV     | ''=1  | '=1
+      CSV     | 'tis  | 'tis
+      CSV     | ``    | ``
+      RAW_CSV | '=1   | '=1
+      RAW_CSV | ``    | ``
+      PLAIN   | '=1   | '=1
+      PLAIN   | ``    |
+      AUTO    | 'tis  | 'tis
+      """)
+  void decodesTextByDialect(CsvDialect dialect, String cell, String expected) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a.csv"), QUOTED_HEADER + "7,\"N\",3,\"" + cell + "\"\r\n");
+    createImporter().importCsv(List.of(file), null, dialect);
+    assertThat(shards.listCommitted().get("north"))
+        .containsExactly(
+            new Document(
+                DocumentId.of(7), List.of(List.of(Row.of(null, "N", 300L, expected)), List.of())));
+  }
+
+  @Test
   void namesLineThatIsNotUtf8() throws IOException {
     Path file =
         Files.writeString(directory.resolve("a.csv"), ORDERS_CSV, StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(() -> createImporter().importCsv(List.of(file), null))
+    assertThatThrownBy(() -> createImporter().importCsv(List.of(file), null, CsvDialect.AUTO))
         .hasMessageContaining("line 2: note is not UTF-8 text");
   }
 
@@ -245,7 +291,7 @@ class ImporterTest {
           pool.submit(
               () -> {
                 importingThread.complete(Thread.currentThread());
-                return importer.importCsv(files, null);
+                return importer.importCsv(files, null, CsvDialect.AUTO);
               });
       try {
         otherBlocked.get(1, TimeUnit.MINUTES);
@@ -276,7 +322,8 @@ class ImporterTest {
             List.of(
                 Files.writeString(directory.resolve("b.csv"), items),
                 Files.writeString(directory.resolve("a.csv"), orders)),
-            dateFormat);
+            dateFormat,
+            CsvDialect.AUTO);
   }
 
   private static String createOrders(LongStream ids) {

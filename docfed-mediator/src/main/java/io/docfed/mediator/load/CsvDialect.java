@@ -1,0 +1,52 @@
+package io.docfed.mediator.load;
+
+import com.google.common.base.Ascii;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import java.util.regex.Pattern;
+
+/** How a CSV file encodes text, which its content does not always show. */
+public enum CsvDialect {
+  /** Unknown: an ambiguous cell is refused. */
+  AUTO,
+  /**
+   * Text that {@link #needsEscape} has a leading apostrophe, and {@code ""} is the empty string.
+   */
+  CSV,
+  /** Text is unchanged, and {@code ""} is the empty string. */
+  RAW_CSV,
+  /** Text is unchanged, and {@code ""} in a nullable column is NULL. */
+  PLAIN;
+
+  private static final Pattern NEEDS_ESCAPE =
+      Pattern.compile(
+          "'*+([\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]|\\s*+(0\\d++|\\d{12,}+|\\d++[eE][+-]?\\d++)\\s*+$)");
+
+  /**
+   * Returns whether a spreadsheet would run text as a formula, or turn it into a number with other
+   * digits. Leading apostrophes are skipped, which makes the escape reversible.
+   */
+  public static boolean needsEscape(String text) {
+    return NEEDS_ESCAPE.matcher(text).lookingAt();
+  }
+
+  String unescapeText(String fieldName, String cell) {
+    if (!cell.startsWith("'") || !needsEscape(cell)) {
+      return cell;
+    }
+    return switch (this) {
+      case CSV -> cell.substring(1);
+      case RAW_CSV, PLAIN -> cell;
+      case AUTO ->
+          throw new DocfedException(
+              ErrorCode.INVALID_REQUEST,
+              fieldName
+                  + ": the leading apostrophe may be text or an escape that docfed sql added; run docfed import with --dialect csv to remove it, or with --dialect raw-csv or plain to keep it");
+    };
+  }
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name()).replace('_', '-');
+  }
+}
