@@ -3,6 +3,7 @@ package io.docfed.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Throwables;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.model.json.JsonInput;
@@ -11,10 +12,16 @@ import java.net.ConnectException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code docfed amend}. */
@@ -30,6 +37,13 @@ final class AmendCommand implements Callable<Integer> {
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description =
+          "The time limit of all attempts together. It does not cancel the amendment. Default: 120.")
+  private int timeoutSeconds = 120;
+
   @Parameters(
       paramLabel = "JSON|FILE",
       defaultValue = "-",
@@ -39,35 +53,62 @@ final class AmendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (timeoutSeconds < 1) {
+      throw new CommandException("--timeout must be at least 1, but is " + timeoutSeconds);
+    }
     ObjectNode amendment = readAmendment();
     if (!amendment.has("amendment_id")) {
       amendment.put("amendment_id", UUID.randomUUID().toString());
     }
+    String reason = "no final answer in " + MAX_ATTEMPTS + " attempts";
     try (MediatorClient client = connection.connect()) {
-      // The id makes a repeated request safe, and repeating it is what resolves an unknown outcome.
-      for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-        try {
-          MediatorClient.Response response = client.post("/v1/amendments", amendment);
-          // A refusal is final only for this attempt: an earlier one may still commit.
-          if (response.status() == 200
-              || (isRefusal(response) && (attempt == 0 || isAborted(client, amendment)))) {
-            System.out.println(response.getBodyOrThrow());
-            return 0;
-          }
-        } catch (IOException e) {
-          if (attempt == 0 && e instanceof ConnectException) {
-            throw e;
-          }
-          System.err.println(
-              "docfed: no response (" + e.getMessage() + "); sending the amendment again");
+      // The timeout of an HttpRequest would not cover the response's body.
+      FutureTask<Boolean> attempts = new FutureTask<>(() -> sendAmendment(client, amendment));
+      Thread.startVirtualThread(attempts);
+      try {
+        if (attempts.get(timeoutSeconds, TimeUnit.SECONDS)) {
+          return 0;
         }
-        Thread.sleep(1000);
+      } catch (TimeoutException e) {
+        attempts.cancel(true);
+        reason = "no final answer within the --timeout of " + timeoutSeconds + " s";
+      } catch (ExecutionException e) {
+        Throwable cause = Objects.requireNonNull(e.getCause());
+        Throwables.throwIfInstanceOf(cause, IOException.class);
+        Throwables.throwIfUnchecked(cause);
+        throw new IllegalStateException(e);
       }
     }
-    System.err.println(
-        "docfed: the outcome is unknown; send it again with \"amendment_id\": "
-            + amendment.get("amendment_id"));
+    System.err.printf(
+        "docfed: the outcome is unknown (%s): the amendment may have committed, or may still commit.%n"
+            + "Run docfed amend again as the same user, with the same JSON and \"amendment_id\": %s in it. It is never applied twice.%n",
+        reason, amendment.get("amendment_id"));
     return UNKNOWN_OUTCOME;
+  }
+
+  /** Returns true if it committed, and false if the outcome is unknown. Throws a refusal. */
+  private static boolean sendAmendment(MediatorClient client, JsonNode amendment)
+      throws IOException, InterruptedException {
+    // The id makes a repeated request safe, and repeating it is what resolves an unknown outcome.
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      try {
+        MediatorClient.Response response = client.post("/v1/amendments", amendment);
+        // A refusal is final only for this attempt: an earlier one may still commit.
+        if (response.status() == 200
+            || (isRefusal(response) && (attempt == 0 || isAborted(client, amendment)))) {
+          System.out.println(response.getBodyOrThrow());
+          return true;
+        }
+      } catch (IOException e) {
+        if (attempt == 0 && e instanceof ConnectException) {
+          throw e;
+        }
+        System.err.println(
+            "docfed: no response (" + e.getMessage() + "); sending the amendment again");
+      }
+      Thread.sleep(1000);
+    }
+    return false;
   }
 
   /** Any other error, such as a proxy's 502 or 504, says nothing about the outcome. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +74,30 @@ class ClientCommandsTest {
     responses.addAll(List.of(new Response(202, "{\"status\": \"pending\"}"), REFUSED, COMMITTED));
 
     assertThat(runCommand("amend", "{}")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(30)
+  void amendTimesOutWithAnUnknownOutcomeAndNamesTheId(boolean sendsHead) throws IOException {
+    server.createContext(
+        "/v1/amendments",
+        exchange -> {
+          if (sendsHead) {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().flush();
+          }
+        });
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, StandardCharsets.UTF_8));
+    try {
+      assertThat(runCommand("amend", "--timeout=1", "{\"amendment_id\": \"a1\"}")).isEqualTo(3);
+    } finally {
+      System.setErr(standardError);
+    }
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .contains("outcome is unknown", "\"amendment_id\": \"a1\"");
   }
 
   @Test
