@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.docfed.server.json.Json;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -185,12 +186,24 @@ class PostgresJdbcTest extends ClusterTestBase {
     cluster.faults.fail("south");
     String sql = "SELECT order_id FROM orders WHERE order_id <= 4";
     assertFails(sql, "HV00N", "south");
+    assertFails(sql, "HV00N", "Hint: SET allow_partial");
     execute("SET allow_partial = on");
     Statement statement = connection.createStatement();
     assertThat(readColumn(statement.executeQuery(sql), 1)).containsExactly("4", "2");
     assertThat(statement.getWarnings().getMessage()).contains("partial", "south");
     execute("RESET allow_partial");
     assertFails(sql, "HV00N", "south");
+  }
+
+  @Test
+  void anOutdatedMediatorHintsAtARestartAndNotAtAllowPartial() throws IOException, SQLException {
+    try (TestCluster outdated = new TestCluster(directory.resolve("outdated"));
+        Connection session = outdated.connectJdbc(TestCluster.ADMIN_TOKEN, "")) {
+      outdated.registerUnknownSource();
+      assertThatThrownBy(() -> session.createStatement().execute("SELECT count(*) FROM orders"))
+          .hasMessageContaining("Hint: Connect to another mediator")
+          .hasMessageNotContaining("allow_partial");
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.cache.CacheSettings;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
@@ -22,7 +23,9 @@ import io.docfed.rpc.Transport;
 import io.docfed.server.auth.Tokens;
 import io.docfed.server.json.Json;
 import io.docfed.source.client.RemoteSources;
+import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.SourceNode;
+import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -169,6 +172,13 @@ final class TestCluster implements AutoCloseable {
         new ClientServer(mediator, settings, sourcePeers, mediatorDirectory, true);
     resources.register(started::close);
     return started;
+  }
+
+  /** Registers the view of a source that the mediators' federation file lacks. Irreversible. */
+  void registerUnknownSource() {
+    Source source =
+        FederationLoader.parse(FEDERATION.replace(" quality:", " added:")).findSource("added");
+    ViewRegistry.registerViews(log, SourceViews.of(source), Deadline.unlimited());
   }
 
   Path getNextMediatorDirectory() {

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.query.ResultColumn;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.sql.SqlException;
 import io.docfed.server.net.BufferPool;
@@ -113,7 +114,11 @@ final class BackendWriter {
     if (failure instanceof SqlException positioned) {
       addByte('P').addString(Integer.toString(positioned.position()));
     }
-    if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
+    if (failure instanceof OutdatedMediatorException) {
+      addByte('H')
+          .addString(
+              "Connect to another mediator, or restart this one with the current federation file.");
+    } else if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
       addByte('H').addString("SET allow_partial = on accepts an answer without these sources.");
     }
     addByte('\0').end();

@@ -3,7 +3,7 @@ package io.docfed.source.client;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
+import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
@@ -65,9 +65,7 @@ public final class ViewRegistry {
             .map(SourceViews::decodeSourceName)
             .toList();
     if (!unknownNames.isEmpty()) {
-      throw DocfedException.sourceUnreachable(
-          unknownNames,
-          "its view is not in this mediator's federation file: restart the mediator with the current one");
+      throw new OutdatedMediatorException(unknownNames);
     }
   }
 

@@ -1,0 +1,19 @@
+package io.docfed.model;
+
+import java.util.Collection;
+
+/** This mediator's federation file lacks views in use, so it cannot give even a partial answer. */
+public final class OutdatedMediatorException extends DocfedException {
+  private static final long serialVersionUID = 1;
+
+  public OutdatedMediatorException(Collection<String> sourceNames) {
+    this(
+        sourceUnreachable(
+            sourceNames,
+            "its view is not in this mediator's federation file: restart the mediator with the current one"));
+  }
+
+  private OutdatedMediatorException(DocfedException error) {
+    super(error.code(), error.getMessage(), error.unreachableSources(), null);
+  }
+}
