@@ -49,3 +49,11 @@ A loop of 1,000 writes and syncs, three runs, on a virtual disk with ext4 withou
 ## The file
 
 Logback's rolling appender cannot report a failed write or sync a file, so `AuditFile` and `AuditArchive` replace it. Lines stay in memory until they are synced, because Linux may discard dirty pages after a failed fsync and report success for the next.
+
+## Refusals and end records
+
+A power loss still took up to 100 ms of refusals, and of end records. Those were the only place of a read's snapshot, an issued token's id, and the link from an amendment's request to its document.
+
+- A refusal now joins the group sync. One that the event loop decides waits on a virtual thread.
+- A rate limit on bad tokens was rejected: many clients whose tokens expire together would get 429 instead of 401. A flood is bounded in memory and in syncs, but still grows the file.
+- Syncing the end record before the answer would add a whole sync to every request. Instead, `STARTED` is written once the snapshot is known or the amendment is parsed. A read's sync no longer overlaps its planning and its snapshot read. That cost was not measured.

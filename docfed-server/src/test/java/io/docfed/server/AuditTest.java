@@ -2,6 +2,7 @@ package io.docfed.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,8 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,6 +39,75 @@ class AuditTest extends ClusterTestBase {
     }
     runLongQuery(admin).getOk();
     assertThat(Files.readString(file).contains("audited_tail")).isTrue();
+  }
+
+  @Test
+  void writesRefusalRecordBeforeRefusal() throws IOException {
+    String analystToken = cluster.createUser("refused", "{\"role\": \"analyst\"}");
+    for (int i = 0; i < 10; i++) {
+      for (String token : List.of("", "wrong", analystToken)) {
+        assertThat(readFirstRecord(new ApiClient(cluster.server, token).get("/v1/users")))
+            .contains(token.equals(analystToken) ? "FORBIDDEN" : "UNAUTHENTICATED");
+      }
+    }
+    assertThat(
+            readFirstRecord(
+                new ApiClient(cluster.server, "").get("/v1/documents/orders/" + "1".repeat(3000))))
+        .hasSizeLessThan(600);
+  }
+
+  @Test
+  void sendsNoRefusalUnlessRecordIsSynced() throws IOException {
+    Path audit = Files.createDirectories(cluster.getNextMediatorDirectory().resolve("audit"));
+    Files.createSymbolicLink(audit.resolve("audit.jsonl"), Path.of("/dev/null"));
+    ClientServer server = cluster.startServer("{}");
+
+    new ApiClient(server, "wrong")
+        .search()
+        .assertError(ErrorCode.AUDIT_LOG_UNAVAILABLE, "audit log");
+    try (Socket socket = connect(server.getPostgresPort())) {
+      sendMessage(socket, "", "\0\3\0\0\0");
+      sendMessage(socket, "p", "wrong\0");
+      assertThat(readUntil(socket, "cannot write its audit log")).contains("58030");
+    }
+  }
+
+  @Test
+  void auditsRevokedTokenOfOpenPostgresSession() throws IOException, SQLException {
+    String token = cluster.createUser("deleted", "{\"role\": \"analyst\"}");
+    try (Connection connection = cluster.connectJdbc(token, "")) {
+      admin.send("DELETE", "/v1/users/deleted", "").getOk();
+      assertThatThrownBy(() -> connection.createStatement().execute("SELECT 1"))
+          .hasMessageContaining("revoked");
+    }
+    assertThat(
+            readLines(cluster.getMediatorDirectory(0).resolve("audit")).stream()
+                .anyMatch(line -> line.contains("\"login\"") && line.contains("UNAUTHENTICATED")))
+        .isTrue();
+  }
+
+  @Test
+  void startedRecordNamesSnapshotAmendmentAndToken() throws IOException {
+    ApiClient.Answer search = admin.search();
+    assertThat(readFirstRecord(search))
+        .contains("STARTED", "\"snapshot\":" + search.getOk().path("snapshot"));
+
+    String amendment =
+        "{\"amendment_id\": \"named\", \"type\": \"orders\", \"id\": 77, \"drop\": true}";
+    assertThat(readFirstRecord(admin.post("/v1/amendments", amendment)))
+        .contains("STARTED", "[\"named\",\"77\"]");
+
+    admin.send("PUT", "/v1/users/holder", "{\"role\": \"analyst\"}").getOk();
+    ApiClient.Answer token = admin.post("/v1/tokens", "{\"user\": \"holder\"}");
+    assertThat(readFirstRecord(token)).contains("STARTED", token.getOk().path("token_id").asText());
+  }
+
+  private static String readFirstRecord(ApiClient.Answer answer) throws IOException {
+    String queryId = answer.headers().firstValue("docfed-query-id").orElseThrow();
+    return readLines(cluster.getMediatorDirectory(0).resolve("audit")).stream()
+        .filter(line -> line.contains(queryId))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -129,14 +129,15 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   @Override
-  public AmendmentOutcome amend(InputStream body, Principal principal) throws IOException {
+  public AmendmentOutcome amend(InputStream body, Principal principal, StartListener listener)
+      throws IOException {
     RequestParser parser = new RequestParser(schema, documents);
     try {
       return handleBody(
           body,
           (input, bytes) -> {
             try (AmendmentRequest request = parser.parse(input, principal.name())) {
-              return submitRequest(request, bytes, principal);
+              return submitRequest(request, bytes, principal, listener);
             }
           });
     } catch (DocfedException e) {
@@ -159,9 +160,17 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
-  /** Throws nothing: from here on, every refusal goes through the log. */
+  /** Throws nothing: after the listener, every refusal goes through the log. */
   private AmendmentOutcome submitRequest(
-      AmendmentRequest request, byte @Nullable [] smallBody, Principal principal) {
+      AmendmentRequest request,
+      byte @Nullable [] smallBody,
+      Principal principal,
+      StartListener listener) {
+    try {
+      listener.onStart(request.info().amendmentId(), request.id());
+    } catch (DocfedException e) {
+      return new AmendmentOutcome.Aborted(e);
+    }
     PolicyGuard guard;
     LogHead head;
     try {

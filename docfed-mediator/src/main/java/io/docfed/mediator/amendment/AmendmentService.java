@@ -16,6 +16,11 @@ public interface AmendmentService extends AutoCloseable {
    */
   long MAX_BODY_BYTES = 1L << 30;
 
+  /** Learns of a valid amendment before it runs, and refuses it by throwing a DocfedException. */
+  interface StartListener {
+    void onStart(String amendmentId, DocumentId documentId);
+  }
+
   /**
    * Runs the amendment in a JSON request body. Every refusal, also of malformed JSON, is an
    * outcome. The service applies its own timeout, because a disconnect must not leave an outcome
@@ -23,7 +28,8 @@ public interface AmendmentService extends AutoCloseable {
    *
    * @throws IOException if body cannot be read, in which case nothing has changed
    */
-  AmendmentOutcome amend(InputStream body, Principal principal) throws IOException;
+  AmendmentOutcome amend(InputStream body, Principal principal, StartListener listener)
+      throws IOException;
 
   /** Returns the final outcome of amendmentId, or Pending while the commit log is unavailable. */
   AmendmentOutcome getStatus(String amendmentId);

@@ -96,7 +96,7 @@ public final class QueryEngine implements QueryService {
     DocumentReader reader =
         readers.open(
             context,
-            snapshots.readSnapshot(snapshot, context.deadline()),
+            readSnapshot(snapshot, context),
             new ReaderOptions(new Object[] {id.storedValue()}, false, false));
     Projection projection = PreparedQuery.projectWholeDocument(access);
     Iterator<AssembledDocument> documents;
@@ -148,7 +148,7 @@ public final class QueryEngine implements QueryService {
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
             : original.withPageSize(QueryRequest.UNPAGED);
-    Snapshot snapshot = snapshots.readSnapshot(request.snapshot(), context.deadline());
+    Snapshot snapshot = readSnapshot(request.snapshot(), context);
     DocumentReader reader =
         readers.open(
             context, snapshot, new ReaderOptions(slots.clone(), request.allowPartial(), isTraced));
@@ -194,6 +194,12 @@ public final class QueryEngine implements QueryService {
       }
       return new ExplainResult(new QueryPlan(root, execution), page.getSummary());
     }
+  }
+
+  private Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
+    Snapshot snapshot = snapshots.readSnapshot(number, context.deadline());
+    context.recordSnapshot(snapshot.number());
+    return snapshot;
   }
 
   private static QuerySummary summarize(

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 
 /** One request's deadline, admission and running totals. Thread-safe. */
 public final class QueryContext {
@@ -15,11 +16,19 @@ public final class QueryContext {
   private final Set<String> sourcesContacted = new TreeSet<>();
   private final Set<String> unreachableSources = new TreeSet<>();
   private final Set<String> unversionedSources = new TreeSet<>();
+  private final LongConsumer snapshotListener;
   private long subqueryCount;
   private long bytesFromSources;
   private long processedIdCount;
 
   public QueryContext(long queryId, Deadline deadline, ResourceGovernor governor) {
+    this(queryId, deadline, governor, _ -> {});
+  }
+
+  /** The listener receives the query's snapshot number before any document is read. */
+  public QueryContext(
+      long queryId, Deadline deadline, ResourceGovernor governor, LongConsumer snapshotListener) {
+    this.snapshotListener = snapshotListener;
     this.queryId = queryId;
     this.deadline = deadline;
     this.governor = governor;
@@ -41,6 +50,10 @@ public final class QueryContext {
 
   public ResourceGovernor governor() {
     return governor;
+  }
+
+  public void recordSnapshot(long number) {
+    snapshotListener.accept(number);
   }
 
   public synchronized void recordSubquery(Source source, int byteCount) {

@@ -113,7 +113,7 @@ abstract class AmendmentFixture {
 
   static AmendmentOutcome send(AmendmentService service, String body, Principal principal) {
     try {
-      return service.amend(toStream(body), principal);
+      return service.amend(toStream(body), principal, (_, _) -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,7 @@ import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.json.JsonFields;
+import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -48,21 +49,31 @@ public final class AmendmentEndpoints {
   }
 
   private void amend(Exchange exchange) throws IOException {
-    try {
-      exchange.request().start(QUEUE_TIMEOUT_MILLIS);
-    } catch (DocfedException e) {
-      // An amendment never gets 504: one that did not start has had no effect.
-      throw new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
-    }
+    ActiveRequest request = exchange.request();
+    runBeforeAmendment(() -> request.start(QUEUE_TIMEOUT_MILLIS));
+    AmendmentService.StartListener auditor =
+        (amendmentId, documentId) -> {
+          request.describe(request.getText(), List.of(amendmentId, documentId.storedValue()));
+          runBeforeAmendment(request::auditStart);
+        };
     AmendmentOutcome outcome;
     try {
-      outcome = amendments.amend(exchange.getBodyStream(), exchange.principal());
+      outcome = amendments.amend(exchange.getBodyStream(), exchange.principal(), auditor);
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       // The commit may have been sent, so the answer must not say "aborted".
       exchange.request().recordFailure(e);
       outcome = new AmendmentOutcome.Pending();
     }
     writeOutcome(exchange, outcome);
+  }
+
+  /** An amendment never gets 504: one that did not start has had no effect. */
+  private static void runBeforeAmendment(Runnable step) {
+    try {
+      step.run();
+    } catch (DocfedException e) {
+      throw new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
+    }
   }
 
   private void getStatus(Exchange exchange) {

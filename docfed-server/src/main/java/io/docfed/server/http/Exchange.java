@@ -209,7 +209,15 @@ public final class Exchange implements JsonSink {
   }
 
   void sendFailure(Throwable cause) {
-    DocfedException failure = request.recordFailure(cause);
+    DocfedException failure = request.enqueueFailure(cause);
+    if (channel.eventLoop().inEventLoop() && request.isAuditPending()) {
+      Thread.startVirtualThread(() -> sendError(request.awaitFailureAudit(failure)));
+    } else {
+      sendError(request.awaitFailureAudit(failure));
+    }
+  }
+
+  private void sendError(DocfedException failure) {
     // Stops the subqueries that are still in flight.
     request.cancel();
     if (output.hasStarted()) {

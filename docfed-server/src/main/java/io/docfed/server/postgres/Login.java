@@ -78,17 +78,7 @@ final class Login {
           PostgresException.PROTOCOL_VIOLATION, "expected a password message");
     }
     String token = message.readString().strip();
-    Principal user;
-    try {
-      user = protocol.authenticator.authenticate(token);
-    } catch (DocfedException e) {
-      ActiveRequest request =
-          protocol.tracker.begin(Operation.LOGIN, RequestTracker.ANONYMOUS, client);
-      request.recordFailure(e);
-      request.finish();
-      throw e;
-    }
-    auditLogin(user, client);
+    auditLogin(authenticateToken(token, client), client);
     String database =
         requireNonNullElse(parameters.remove("database"), PostgresProtocol.DATABASE_NAME);
     if (!database.equals(PostgresProtocol.DATABASE_NAME)) {
@@ -106,6 +96,19 @@ final class Login {
     writer.begin('R').addInt(AUTHENTICATION_OK).end();
     settings.initialize(parameters);
     return token;
+  }
+
+  /** Returns the token's user, or throws once the refusal is audited. */
+  Principal authenticateToken(String token, Client client) {
+    try {
+      return protocol.authenticator.authenticate(token);
+    } catch (DocfedException e) {
+      ActiveRequest request =
+          protocol.tracker.begin(Operation.LOGIN, RequestTracker.ANONYMOUS, client);
+      DocfedException refusal = request.recordFailure(e);
+      request.finish();
+      throw refusal;
+    }
   }
 
   private void auditLogin(Principal user, Client client) {

@@ -87,8 +87,7 @@ final class QueryRunner {
     } catch (DocfedException e) {
       CatalogQuery query = CatalogQuery.parseIfCatalog(sql);
       if (query == null) {
-        auditRejection(sql, user, e);
-        throw e;
+        throw auditRejection(sql, user, e);
       }
       command = new Command.Catalog(sql, query);
       description = runOnCatalog(sql, user, query::describe);
@@ -112,11 +111,12 @@ final class QueryRunner {
         command, sizeBytes, wireTypes, declaredTypes, description.columns());
   }
 
-  private void auditRejection(String sql, Principal user, DocfedException failure) {
+  private DocfedException auditRejection(String sql, Principal user, DocfedException failure) {
     ActiveRequest request = protocol.tracker.begin(Operation.QUERY, user, client);
     request.describe(sql, List.of());
-    request.recordFailure(failure);
+    DocfedException refusal = request.recordFailure(failure);
     request.finish();
+    return refusal;
   }
 
   /** Catalog queries take their turn like any other, since a client chooses what they cost. */

@@ -169,7 +169,7 @@ final class Session {
 
   /** Authenticates again for every statement, so that revocation also ends open sessions. */
   private Principal getUser() {
-    return protocol.authenticator.authenticate(requireNonNull(token));
+    return login.authenticateToken(requireNonNull(token), client);
   }
 
   private void runScript(String script) {

@@ -1,5 +1,6 @@
 package io.docfed.server.request;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.Ticket;
@@ -10,12 +11,14 @@ import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 
 /** One request from its arrival until its last byte is written. Thread-safe. */
 public final class ActiveRequest {
+  /** How long the refusal of a request that has timed out still waits for its record. */
+  private static final Duration MIN_REFUSAL_SYNC_TIMEOUT = Duration.ofMillis(100);
+
   private final RequestTracker tracker;
   private final long id;
   private final Operation operation;
@@ -32,6 +35,8 @@ public final class ActiveRequest {
   private volatile @Nullable String token;
   private volatile boolean descriptionAudited;
   private volatile @Nullable AuditBarrier auditBarrier;
+  private volatile boolean refusalAudited;
+  private volatile @Nullable Duration timeout;
   private boolean cancelled;
   private boolean finished;
 
@@ -55,7 +60,6 @@ public final class ActiveRequest {
   public void describe(String text, List<?> parameters) {
     this.text = text;
     this.parameters = parameters;
-    descriptionAudited = false;
   }
 
   /** Names the token whose revocation cancels this request. */
@@ -68,8 +72,8 @@ public final class ActiveRequest {
     auditStart(AuditFile.SYNC_TIMEOUT);
   }
 
-  private void auditStart(Duration timeout) {
-    AuditBarrier barrier = new AuditBarrier(tracker.recordStarted(this), timeout);
+  private void auditStart(Duration syncTimeout) {
+    AuditBarrier barrier = new AuditBarrier(tracker.recordStarted(this), syncTimeout);
     if (barrier.isPending() && operation.isCancellable()) {
       auditBarrier = barrier;
     } else {
@@ -83,6 +87,9 @@ public final class ActiveRequest {
    * any output. If it has to wait, it frees its slot.
    */
   public void awaitAudit() {
+    if (context != null && !descriptionAudited && !refusalAudited) {
+      auditStart(getRemainingTime());
+    }
     throwIfPresent(findAuditFailure());
   }
 
@@ -106,14 +113,15 @@ public final class ActiveRequest {
 
   /**
    * Waits for the request's turn, audits its start, and returns a context that expires
-   * timeoutMillis after arrival. A cancellable read then runs while its record is synced; for any
-   * other operation the record is durable on return.
+   * timeoutMillis after arrival. A cancellable read runs while its record is synced. A query or a
+   * document read is audited once its snapshot is known. The caller must audit an amendment once it
+   * is parsed. For any other operation the record is durable on return.
    */
   @CanIgnoreReturnValue
   public QueryContext start(long timeoutMillis) {
-    Deadline deadline =
-        Deadline.after(Duration.ofMillis(timeoutMillis).minusNanos(getElapsedNanos()));
-    QueryContext started = new QueryContext(id, deadline, ticket);
+    timeout = Duration.ofMillis(timeoutMillis);
+    Deadline deadline = Deadline.after(getRemainingTime());
+    QueryContext started = new QueryContext(id, deadline, ticket, this::auditSnapshot);
     synchronized (this) {
       context = started;
       if (cancelled) {
@@ -124,8 +132,20 @@ public final class ActiveRequest {
       ticket.awaitFirstTurn(deadline);
     }
     deadline.check();
-    auditStart(Duration.ofMillis(timeoutMillis).minusNanos(getElapsedNanos()));
+    if (!operation.defersAudit()) {
+      auditStart(getRemainingTime());
+    }
     return started;
+  }
+
+  private void auditSnapshot(long number) {
+    snapshot = number;
+    auditStart(getRemainingTime());
+  }
+
+  private Duration getRemainingTime() {
+    Duration limit = timeout;
+    return limit == null ? AuditFile.SYNC_TIMEOUT : limit.minusNanos(getElapsedNanos());
   }
 
   /** Runs work whose subqueries and log lines carry this request's id. */
@@ -152,15 +172,45 @@ public final class ActiveRequest {
   }
 
   /**
-   * Records the failure and returns it in a form that is safe to send to the client. An error such
-   * as NOT_FOUND discloses data, so a started request waits for its audit record here too.
+   * Records the failure and returns it in a form that is safe to send to the client, once the
+   * request's first audit record is durable.
    */
   @CanIgnoreReturnValue
   public DocfedException recordFailure(Throwable failure) {
-    DocfedException safe =
-        Objects.requireNonNullElse(findAuditFailure(), RequestTracker.toClientError(failure, id));
+    return awaitFailureAudit(enqueueFailure(failure));
+  }
+
+  /** The part of {@link #recordFailure} that never blocks. {@link #awaitFailureAudit} follows. */
+  public DocfedException enqueueFailure(Throwable failure) {
+    DocfedException safe = RequestTracker.toClientError(failure, id);
     failureCode = safe.code();
+    if (!descriptionAudited && !refusalAudited) {
+      refusalAudited = true;
+      auditBarrier =
+          new AuditBarrier(
+              tracker.recordRefused(this),
+              Comparators.max(getRemainingTime(), MIN_REFUSAL_SYNC_TIMEOUT));
+    }
     return safe;
+  }
+
+  /** Returns whether {@link #awaitFailureAudit} would block. */
+  public boolean isAuditPending() {
+    AuditBarrier barrier = auditBarrier;
+    return barrier != null && barrier.isPending();
+  }
+
+  /** Returns the error once its audit record is durable, or else the error that replaces it. */
+  public DocfedException awaitFailureAudit(DocfedException error) {
+    DocfedException auditFailure = findAuditFailure();
+    if (auditFailure == null) {
+      return error;
+    }
+    failureCode = auditFailure.code();
+    // A 503 would claim that no earlier attempt of the amendment can commit either.
+    return operation == Operation.AMENDMENT
+        ? new DocfedException(ErrorCode.OVERLOADED, auditFailure.getMessage())
+        : auditFailure;
   }
 
   /** Frees the request's resources, and audits and measures it. Idempotent. */
@@ -226,6 +276,10 @@ public final class ActiveRequest {
 
   boolean isDescriptionAudited() {
     return descriptionAudited;
+  }
+
+  boolean isRefusalAudited() {
+    return refusalAudited;
   }
 
   long getRowCount() {

@@ -38,6 +38,9 @@ final class AuditFile implements AutoCloseable {
 
   private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
+  /** Less, so that a flood of refusals leaves space for the records of other requests. */
+  private static final int MAX_UNSYNCED_BYTES_FOR_REFUSAL = 16 << 20;
+
   private final Path path;
   private final long maxFileBytes;
   private final AuditArchive archive;
@@ -108,6 +111,19 @@ final class AuditFile implements AutoCloseable {
     }
     syncRequests.release();
     return sync;
+  }
+
+  /** Like {@link #enqueueAndSync}, but keeps the line for the retry if the file is not writable. */
+  CompletableFuture<Boolean> enqueueRefusal(byte[] line) {
+    synchronized (lines) {
+      if (lines.size() < MAX_UNSYNCED_BYTES_FOR_REFUSAL) {
+        if (isWritable()) {
+          return enqueueAndSync(line);
+        }
+        lines.writeBytes(line);
+      }
+    }
+    return CompletableFuture.completedFuture(false);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.docfed.server.request;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
 import io.docfed.server.json.Json;
@@ -16,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * record is durable, so that no crash, power loss or full disk leaves it unaudited. Thread-safe.
  */
 public final class AuditLog implements AutoCloseable {
+  /** Bounds the record of a caller without a valid token. */
+  private static final int MAX_ANONYMOUS_TEXT_LENGTH = 256;
+
   private final AuditFile file;
 
   /** Opens {@code audit.jsonl}. The oldest rotated files are deleted beyond maxTotalBytes. */
@@ -30,28 +34,49 @@ public final class AuditLog implements AutoCloseable {
   /** Does not block. The result is true once the record is durable, or false after a failure. */
   CompletableFuture<Boolean> recordStart(ActiveRequest request) {
     return file.enqueueAndSync(
-        encodeRecord(request, json -> json.writeStringField("outcome", "STARTED")));
+        encodeRecord(
+            request,
+            json -> {
+              json.writeStringField("outcome", "STARTED");
+              if (request.getSnapshot() >= 0) {
+                json.writeNumberField("snapshot", request.getSnapshot());
+              }
+            }));
+  }
+
+  /** Like {@link #recordStart}, for the only record of a request that failed before it started. */
+  CompletableFuture<Boolean> recordRefusal(ActiveRequest request) {
+    return isAudited(request)
+        ? file.enqueueRefusal(encodeEnd(request, request.getElapsedNanos()))
+        : CompletableFuture.completedFuture(true);
   }
 
   /** Does not block. */
   void recordEnd(ActiveRequest request, long elapsedNanos) {
+    if (isAudited(request) && !request.isRefusalAudited()) {
+      file.enqueue(encodeEnd(request, elapsedNanos));
+    }
+  }
+
+  private static boolean isAudited(ActiveRequest request) {
     ErrorCode code = request.getFailureCode();
     boolean denied = code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN;
     boolean shed = code == ErrorCode.OVERLOADED && request.findContext() == null;
-    if (shed || (request.operation() == Operation.STATUS && !denied)) {
-      return;
-    }
-    file.enqueue(
-        encodeRecord(
-            request,
-            json -> {
-              json.writeStringField("outcome", code == null ? "OK" : code.name());
-              if (request.getRowCount() >= 0) {
-                json.writeNumberField("row_count", request.getRowCount());
-                json.writeNumberField("snapshot", request.getSnapshot());
-              }
-              json.writeNumberField("elapsed_us", elapsedNanos / 1000);
-            }));
+    return !shed && (denied || request.operation() != Operation.STATUS);
+  }
+
+  private static byte[] encodeEnd(ActiveRequest request, long elapsedNanos) {
+    ErrorCode code = request.getFailureCode();
+    return encodeRecord(
+        request,
+        json -> {
+          json.writeStringField("outcome", code == null ? "OK" : code.name());
+          if (request.getRowCount() >= 0) {
+            json.writeNumberField("row_count", request.getRowCount());
+            json.writeNumberField("snapshot", request.getSnapshot());
+          }
+          json.writeNumberField("elapsed_us", elapsedNanos / 1000);
+        });
   }
 
   @Override
@@ -74,7 +99,11 @@ public final class AuditLog implements AutoCloseable {
         json.writeStringField("address", request.client().address());
         json.writeStringField("protocol", request.client().protocol());
         json.writeStringField("operation", request.operation().getLabel());
-        json.writeStringField("text", request.getText());
+        json.writeStringField(
+            "text",
+            request.principal().equals(RequestTracker.ANONYMOUS)
+                ? Ascii.truncate(request.getText(), MAX_ANONYMOUS_TEXT_LENGTH, "...")
+                : request.getText());
         json.writeArrayFieldStart("parameters");
         for (Object parameter : request.getParameters()) {
           json.writeString(parameter == null ? null : parameter.toString());

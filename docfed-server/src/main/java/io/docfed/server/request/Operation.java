@@ -32,6 +32,11 @@ public enum Operation {
     return this == AMENDMENT || this == AMENDMENT_STATUS;
   }
 
+  /** Returns whether the STARTED record needs a snapshot or ids that are unknown at the start. */
+  boolean defersAudit() {
+    return this == QUERY || this == DOCUMENT || this == AMENDMENT;
+  }
+
   /** Returns whether the operation only reads, so that it can be stopped at any point. */
   public boolean isCancellable() {
     return switch (this) {

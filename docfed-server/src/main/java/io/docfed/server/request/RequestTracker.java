@@ -113,6 +113,12 @@ public final class RequestTracker {
         : auditLog.recordStart(request);
   }
 
+  CompletableFuture<Boolean> recordRefused(ActiveRequest request) {
+    return auditLog == null
+        ? CompletableFuture.completedFuture(true)
+        : auditLog.recordRefusal(request);
+  }
+
   void recordFinished(ActiveRequest request) {
     long elapsedNanos = request.getElapsedNanos();
     metrics.recordRequest(request, elapsedNanos);
