@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The total order of amendments and imports. Commits are numbered 1, 2, 3, ..., and a snapshot is a
- * commit number. Thread-safe.
+ * The total order of amendments and imports. Commits are numbered 1, 2, 3, ..., with a gap at each
+ * restore, and a snapshot is a commit number. Thread-safe.
  *
  * <p>Methods block, and retry through leader changes. They throw a {@link DocfedException} with
  * COMMIT_LOG_UNAVAILABLE if no quorum answers within a few seconds, and with TIMEOUT if the
@@ -42,7 +42,8 @@ public interface CommitLog extends AutoCloseable {
   /**
    * Returns an earlier snapshot.
    *
-   * @throws DocfedException SNAPSHOT_EXPIRED below the horizon, INVALID_REQUEST above the head
+   * @throws DocfedException SNAPSHOT_EXPIRED below the horizon or in a gap, else INVALID_REQUEST
+   *     above the head
    */
   Snapshot resolveSnapshot(long number, Deadline deadline);
 

@@ -3,6 +3,7 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** {@code docfed backup} and {@code docfed restore} on real processes. */
 class BackupTest {
+  private static final String ALL_DOSSIERS = "SELECT * FROM dossiers ORDER BY dossier_id";
+
   private ProcessCluster cluster;
   private ApiClient client;
 
@@ -41,7 +44,7 @@ class BackupTest {
           .runUp("--import", Files.write(cluster.resolvePath("import.jsonl"), lines).toString())
           .requireSuccess();
       client = cluster.createClient(0);
-      setDuty(1, "2.00");
+      long backupSnapshot = setDuty(1, "2.00");
       JsonNode atBackup = readAllDossiers();
       cluster
           .runCommand("user", "set", "alice", "--role", "analyst", "--hide", "payments")
@@ -49,7 +52,7 @@ class BackupTest {
       String revokedTokenFile = issueToken("revoked.token");
       String backup = cluster.resolvePath("backup").toString();
       cluster.runCommand("backup", "--output", backup).requireSuccess();
-      setDuty(2, "3.00");
+      long lostNumber = setDuty(2, "3.00");
       JsonNode latest = readAllDossiers();
       ApiResponse firstPage =
           client.sendQuery(ApiClient.createQuery("SELECT * FROM dossiers").put("page_size", 10));
@@ -91,12 +94,51 @@ class BackupTest {
       cluster.runUp().requireSuccess();
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
       client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");
-      setDuty(2, "3.00");
-      assertThat(readAllDossiers()).isEqualTo(latest);
-      // The cursor's snapshot number exists again, with another commit.
+      assertNumberIsRefused(lostNumber);
+      long secondLostNumber = setDuty(2, "3.00");
+      ((ObjectNode) latest.get(1)).put("_version", secondLostNumber);
+      assertThat(readAllDossiers()).hasToString(latest.toString());
       client.fetchNextPage(firstPage).requireError(410, "SNAPSHOT_EXPIRED");
+      assertNumberIsRefused(lostNumber);
+      assertThat(queryAtSnapshot(backupSnapshot).requireSuccess().get("rows")).isEqualTo(atBackup);
       checkRestoredAccounts(revokedTokenFile);
+      String secondBackup = cluster.resolvePath("second-backup").toString();
+      cluster.runCommand("backup", "--output", secondBackup).requireSuccess();
+
+      restoreCluster(backup);
+      long thirdLostNumber = setDuty(2, "4.00");
+      assertNumberIsRefused(lostNumber);
+      assertNumberIsRefused(secondLostNumber);
+
+      restoreCluster(secondBackup);
+      assertThat(readAllDossiers()).hasToString(latest.toString());
+      amendAtVersion(secondLostNumber).requireSuccess();
+      assertNumberIsRefused(lostNumber);
+      assertNumberIsRefused(thirdLostNumber);
     }
+  }
+
+  private void restoreCluster(String backup) throws Exception {
+    cluster.runCommand("cluster", "down").requireSuccess();
+    MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+    cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
+    cluster.runUp().requireSuccess();
+  }
+
+  private void assertNumberIsRefused(long lostNumber) {
+    queryAtSnapshot(lostNumber).requireError(410, "SNAPSHOT_EXPIRED");
+    amendAtVersion(lostNumber).requireError(409, "VERSION_CONFLICT");
+  }
+
+  private ApiResponse queryAtSnapshot(long snapshot) {
+    return client.sendQuery(ApiClient.createQuery(ALL_DOSSIERS).put("snapshot", snapshot));
+  }
+
+  private ApiResponse amendAtVersion(long version) {
+    return client.sendAmendment(
+        "dossiers",
+        2,
+        Json.parse("{\"expected_version\": " + version + ", \"set\": {\"status\": \"HELD\"}}"));
   }
 
   private void checkRestoredAccounts(String revokedTokenFile) throws Exception {
@@ -133,14 +175,15 @@ class BackupTest {
     Files.move(path, cluster.resolvePath("lost-" + path.getFileName()));
   }
 
-  private void setDuty(long id, String duty) {
+  /** Returns the commit number. */
+  private long setDuty(long id, String duty) {
     JsonNode changes =
         Json.parse(
             "{\"upsert\": {\"line_items\": [{\"line_number\": 1, \"duty\": " + duty + "}]}}");
-    client.sendAmendment("dossiers", id, changes).requireSuccess();
+    return client.sendAmendment("dossiers", id, changes).requireSuccess().get("version").asLong();
   }
 
   private JsonNode readAllDossiers() {
-    return client.sendQuery("SELECT * FROM dossiers").requireSuccess().get("rows");
+    return client.sendQuery(ALL_DOSSIERS).requireSuccess().get("rows");
   }
 }

@@ -29,7 +29,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +55,12 @@ public final class BackupCommand implements Callable<Integer> {
       description = "A new or empty directory.")
   private Path outputDirectory = Path.of("");
 
+  @Option(
+      names = "--mapped-fields-only",
+      description =
+          "Accept that the backup lacks the unmapped columns and properties of managed databases.")
+  private boolean mappedFieldsOnly;
+
   private final Progress progress = new Progress("backup");
   private final AtomicLong byteCount = new AtomicLong();
 
@@ -64,24 +74,79 @@ public final class BackupCommand implements Callable<Integer> {
     try (ClusterConnection connection = new ClusterConnection(config);
         CommitLog log =
             CommitLogs.connect(config.federation(), config.topology(), connection.getTransport())) {
+      List<Shard> shards =
+          config.federation().shards().stream()
+              .filter(shard -> !shard.source().readOnly())
+              .toList();
+      Map<Shard, String> unmappedNamesByShard = checkUnmappedData(connection, shards);
       LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
       DurableFiles.createPrivateDirectory(outputDirectory);
       List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
       tasks.add(_ -> backUpLog(connection, log, head, backup));
-      for (Shard shard : config.federation().shards()) {
-        if (!shard.source().readOnly()) {
-          tasks.add(_ -> backUpShard(connection, shard, head, backup.getShardFile(shard)));
-        }
+      for (Shard shard : shards) {
+        tasks.add(_ -> backUpShard(connection, shard, head, backup.getShardFile(shard)));
       }
       // All exports start at once, because a node keeps the snapshot only for one that has started.
       ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
-      backup.writeManifest(head.snapshot().number());
+      backup.writeManifest(head.snapshot().number(), unmappedNamesByShard);
       progress.finish(
           "%d shards at snapshot %d in %s"
               .formatted(tasks.size() - 1, head.snapshot().number(), outputDirectory));
     }
     return 0;
+  }
+
+  /**
+   * Returns the columns and properties whose data each shard's file will lack, if that is allowed.
+   */
+  private Map<Shard, String> checkUnmappedData(ClusterConnection connection, List<Shard> shards)
+      throws IOException, InterruptedException {
+    Map<Shard, String> namesByShard = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        shards,
+        Math.max(1, shards.size()),
+        shard -> namesByShard.put(shard, String.join(", ", listUnmappedData(connection, shard))));
+    List<String> omissions =
+        namesByShard.entrySet().stream()
+            .filter(entry -> !entry.getValue().isEmpty())
+            .map(entry -> "%s (%s)".formatted(entry.getKey(), entry.getValue()))
+            .sorted()
+            .toList();
+    if (!omissions.isEmpty()) {
+      String message = "a backup lacks the unmapped data of " + String.join(", ", omissions);
+      if (!mappedFieldsOnly) {
+        throw new CommandException(
+            message
+                + "; back up each such database with its own tools, and pass --mapped-fields-only");
+      }
+      System.err.println("warning: " + message);
+    }
+    return namesByShard;
+  }
+
+  /** Asks every ready replica, because each has its own database. */
+  private static Set<String> listUnmappedData(ClusterConnection connection, Shard shard) {
+    if (shard.source().store().isEmbedded()) {
+      return Set.of();
+    }
+    ClusterConfig config = connection.getConfig();
+    List<Topology.Node> replicas =
+        config.topology().getReplicas(shard.source().name(), shard.number());
+    Set<String> names = new TreeSet<>();
+    List<String> failures = new ArrayList<>();
+    for (Topology.Node replica : replicas) {
+      try {
+        names.addAll(
+            ShardExport.listUnmappedData(connection.getPeer(config.getNode(replica.name()))));
+      } catch (DocfedException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    if (failures.size() == replicas.size()) {
+      throw createNoReplicaError(shard, failures);
+    }
+    return names;
   }
 
   /** The log's copy ends after the snapshot, and replaying it must need no imported file. */
@@ -116,7 +181,11 @@ public final class BackupCommand implements Callable<Integer> {
         failures.add(e.getMessage());
       }
     }
-    throw new CommandException(
+    throw createNoReplicaError(shard, failures);
+  }
+
+  private static CommandException createNoReplicaError(Shard shard, List<String> failures) {
+    return new CommandException(
         "no replica of " + shard + " could send its data: " + String.join("; ", failures));
   }
 

@@ -5,14 +5,18 @@ import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.Shard;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
 record BackupDirectory(Path path) {
   private static final String FORMAT_VERSION = "1";
+  private static final String UNMAPPED_PREFIX = "unmapped.";
 
   Path getShardFile(Shard shard) {
     return path.resolve(shard.name() + ".shard.gz");
@@ -30,14 +34,28 @@ record BackupDirectory(Path path) {
     return path.resolve("backup.properties");
   }
 
-  void writeManifest(long snapshot) throws IOException {
-    DurableFiles.writeString(
-        getManifestFile(),
+  void writeManifest(long snapshot, Map<Shard, String> unmappedNamesByShard) throws IOException {
+    Properties unmapped = new Properties();
+    unmappedNamesByShard.forEach(
+        (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.name(), names));
+    StringWriter text = new StringWriter();
+    text.write(
         "format=" + FORMAT_VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
+    unmapped.store(text, "The columns and properties whose data this backup lacks");
+    DurableFiles.writeString(getManifestFile(), text.toString());
   }
 
   /** Returns the snapshot of the backup's shards, after checking that the backup is complete. */
   String readSnapshot() throws IOException {
+    return readManifest().getProperty("snapshot", "unknown");
+  }
+
+  /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */
+  @Nullable String readUnmappedNames(Shard shard) throws IOException {
+    return readManifest().getProperty(UNMAPPED_PREFIX + shard.name());
+  }
+
+  private Properties readManifest() throws IOException {
     if (!Files.exists(getManifestFile())) {
       throw new CommandException(path + " is not a complete backup: it has no backup.properties");
     }
@@ -48,6 +66,6 @@ record BackupDirectory(Path path) {
           "%s has format version %s, and this docfed reads version %s"
               .formatted(path, manifest.getProperty("format"), FORMAT_VERSION));
     }
-    return manifest.getProperty("snapshot", "unknown");
+    return manifest;
   }
 }

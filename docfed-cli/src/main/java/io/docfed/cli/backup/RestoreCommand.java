@@ -12,10 +12,13 @@ import io.docfed.commitlog.raft.CommitLogBackup;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
+import io.docfed.source.node.ShardStorage;
 import io.docfed.source.node.SourceNode;
+import io.docfed.source.store.StoreProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -34,7 +37,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code docfed restore}. The backup is checked before the first change to a node's data. */
+/**
+ * {@code docfed restore}. The backup and all targets are checked before the first change to a
+ * node's data.
+ */
 @Command(
     name = "restore",
     description =
@@ -65,6 +71,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description =
           "With --all: source nodes to leave as they are, such as those whose database has its own backup.")
   private List<String> excludedNames = new ArrayList<>();
+
+  @Option(
+      names = "--mapped-fields-only",
+      description =
+          "Accept that the unmapped columns and properties of managed databases are not restored.")
+  private boolean mappedFieldsOnly;
 
   @Parameters(paramLabel = "NODE", description = "The source nodes to restore.")
   private List<String> nodeNames = new ArrayList<>();
@@ -166,8 +178,8 @@ public final class RestoreCommand implements Callable<Integer> {
         && !SourceNode.getShard(config.federation(), node.node()).source().readOnly();
   }
 
-  private static void checkNode(
-      ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path) throws IOException {
+  private void checkNode(ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path)
+      throws IOException {
     if (node.role() == Topology.Role.SOURCE) {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       Path shardFile = backup.getShardFile(shard);
@@ -177,12 +189,37 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " cluster created from %s")
                 .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
       }
+      checkUnmappedData(config.federation().schema(), shard, backup);
+      ShardStorage.checkCopyTarget(config.federation().schema(), shard);
       ShardBackup.verify(shardFile, shard);
     } else if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
       throw new CommandException(
           path
               + " holds a commit log, which may have newer commits than the backup; move it away to discard them");
     }
+  }
+
+  private void checkUnmappedData(Schema schema, Shard shard, BackupDirectory backup)
+      throws IOException {
+    String names = backup.readUnmappedNames(shard);
+    boolean isComplete =
+        names == null
+            ? !StoreProvider.forSource(shard.source()).canHoldUnmappedData(schema, shard)
+            : names.isEmpty();
+    if (isComplete) {
+      return;
+    }
+    String message =
+        names == null
+            ? "the backup holds only the mapped fields of %s, and does not record whether its database had other data"
+                .formatted(shard)
+            : "the backup lacks the unmapped data of %s (%s)".formatted(shard, names);
+    if (!mappedFieldsOnly) {
+      throw new CommandException(
+          message
+              + "; restore that database with its own tools and omit its node (--except), or pass --mapped-fields-only");
+    }
+    System.err.println("warning: " + message);
   }
 
   private static void restoreNode(

@@ -74,11 +74,8 @@ final class CommitLogClient implements CommitLog {
     if (number == head.snapshot().number()) {
       return head.snapshot();
     }
-    if (number < 0 || number > head.snapshot().number()) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "snapshot %d does not exist: the newest is %d"
-              .formatted(number, head.snapshot().number()));
+    if (number < 0) {
+      throw createUnknownSnapshotError(number, head);
     }
     if (number < head.horizon()) {
       throw new DocfedException(
@@ -86,8 +83,25 @@ final class CommitLogClient implements CommitLog {
           "snapshot %d has expired: the oldest readable one is %d"
               .formatted(number, head.horizon()));
     }
-    return tracker.createSnapshot(
-        number, connection.query(new Query.ShardHeads(number), number, deadline));
+    Query.ShardHeads.Answer heads =
+        connection.query(
+            new Query.ShardHeads(number), Math.min(number, head.snapshot().number()), deadline);
+    if (heads.isSkipped()) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "snapshot %d has expired: the cluster was restored from a backup that precedes it"
+              .formatted(number));
+    }
+    if (number > head.snapshot().number()) {
+      throw createUnknownSnapshotError(number, head);
+    }
+    return tracker.createSnapshot(number, heads.lastCommitByShard());
+  }
+
+  private static DocfedException createUnknownSnapshotError(long number, LogHead head) {
+    return new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "snapshot %d does not exist: the newest is %d".formatted(number, head.snapshot().number()));
   }
 
   @Override

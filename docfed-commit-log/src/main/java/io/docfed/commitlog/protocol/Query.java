@@ -87,7 +87,10 @@ public sealed interface Query<R> {
   }
 
   /** Each shard's last commit up to number. */
-  record ShardHeads(long number) implements Query<Map<String, Long>> {
+  record ShardHeads(long number) implements Query<ShardHeads.Answer> {
+    /** The answer. If isSkipped, a restore has excluded the number from the log. */
+    public record Answer(Map<String, Long> lastCommitByShard, boolean isSkipped) {}
+
     @Override
     public void write(ByteWriter output) {
       output.writeByte(1);
@@ -97,11 +100,12 @@ public sealed interface Query<R> {
     @Override
     public void writeAnswer(Archive archive, ByteWriter output) {
       Codecs.writeMap(output, archive.resolveSnapshot(number), ByteWriter::writeVarLong);
+      output.writeBoolean(archive.getState().isSkipped(number));
     }
 
     @Override
-    public Map<String, Long> readAnswer(ByteReader input) {
-      return Codecs.readMap(input, ByteReader::readVarLong);
+    public Answer readAnswer(ByteReader input) {
+      return new Answer(Codecs.readMap(input, ByteReader::readVarLong), input.readBoolean());
     }
   }
 

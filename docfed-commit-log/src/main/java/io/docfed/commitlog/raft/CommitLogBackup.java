@@ -115,7 +115,9 @@ public final class CommitLogBackup {
       Path edited = scratch.resolve("edited");
       try (RocksKeyValueStore store = new RocksKeyValueStore(scratch.resolve("archive"), _ -> {})) {
         store.restoreCheckpoint(extracted);
-        editMetadata(new LogStateMachine(store), metadataEditor);
+        LogStateMachine machine = new LogStateMachine(store);
+        editMetadata(machine, metadataEditor);
+        machine.openCommitGap();
         store.createCheckpoint(edited);
       }
       try (RocksKeyValueStore store =

@@ -47,7 +47,7 @@ public final class Archive {
     return state;
   }
 
-  /** Returns the record with a number in 1..head. */
+  /** Returns the record of an existing commit. */
   public CommitRecord readRecord(long number) {
     CommitRecord recent = recentCommits.findRecord(number);
     if (recent != null) {
@@ -65,7 +65,8 @@ public final class Archive {
       return position.number() == head.number() && position.matchesChecksum(head.checksum());
     }
     return position.number() == 0
-        || position.matchesChecksum(readRecord(position.number()).position().checksum());
+        || (!state.isSkipped(position.number())
+            && position.matchesChecksum(readRecord(position.number()).position().checksum()));
   }
 
   /** Returns the numbers of the first limit commits above afterNumber at a shard, or at any. */
@@ -75,7 +76,13 @@ public final class Archive {
       return List.of();
     }
     if (shardName == null) {
-      return LongStream.rangeClosed(afterNumber + 1, lastNumber).limit(limit).boxed().toList();
+      return LongStream.iterate(
+              state.gaps.getNextNumber(afterNumber),
+              number -> number <= lastNumber,
+              state.gaps::getNextNumber)
+          .limit(limit)
+          .boxed()
+          .toList();
     }
     List<Long> recent = recentCommits.listCommits(shardName, afterNumber + 1, lastNumber, limit);
     return recent != null

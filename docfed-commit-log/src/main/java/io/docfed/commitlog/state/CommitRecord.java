@@ -73,13 +73,13 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   }
 
   /** Returns the record that follows previous, with the checksum of the whole chain. */
-  static CommitRecord createAfter(LogPosition previous, long wallMillis, Body body) {
+  static CommitRecord createAfter(LogPosition previous, long number, long wallMillis, Body body) {
     long checksum =
         Hashing.farmHashFingerprint64()
             .hashBytes(new CommitRecord(previous, wallMillis, body).encode())
             .asLong();
     // A zero checksum would mean an unverified position.
-    return new CommitRecord(new LogPosition(previous.number() + 1, checksum | 1), wallMillis, body);
+    return new CommitRecord(new LogPosition(number, checksum | 1), wallMillis, body);
   }
 
   public byte[] encode() {

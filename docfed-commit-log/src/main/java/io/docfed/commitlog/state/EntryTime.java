@@ -8,7 +8,7 @@ import io.docfed.model.io.ByteWriter;
  *
  * @param logMillis the log's own clock, which each leader continues with its monotonic clock. It
  *     never runs faster than real time, so a wrong wall clock cannot expire a snapshot early
- * @param wallMillis epoch milliseconds, only for display
+ * @param wallMillis epoch milliseconds, for display and for the first commit number after a restore
  * @param appliedNumber the last commit that the leader had applied. Entries before this one may
  *     commit much later than their time, so only this number says what was superseded by then
  */

@@ -20,6 +20,7 @@ public final class LogState {
   long lastImport;
   long lastCreate;
   Retention retention = Retention.INITIAL;
+  CommitGaps gaps = CommitGaps.NONE;
   Map<String, Long> lastCommitByShard = Map.of();
 
   /** Returns the Raft index of the last entry applied. */
@@ -51,6 +52,11 @@ public final class LogState {
     return Collections.unmodifiableMap(lastCommitByShard);
   }
 
+  /** Returns whether a restore has excluded the commit number from the log. */
+  public boolean isSkipped(long number) {
+    return gaps.contains(number);
+  }
+
   LogState copy() {
     LogState copy = new LogState();
     copy.appliedIndex = appliedIndex;
@@ -61,6 +67,7 @@ public final class LogState {
     copy.lastImport = lastImport;
     copy.lastCreate = lastCreate;
     copy.retention = retention;
+    copy.gaps = gaps;
     copy.lastCommitByShard = lastCommitByShard;
     return copy;
   }
@@ -75,6 +82,7 @@ public final class LogState {
     output.writeVarLong(lastImport);
     output.writeVarLong(lastCreate);
     retention.write(output);
+    gaps.write(output);
   }
 
   static LogState load(KeyValueStore store) {
@@ -90,6 +98,7 @@ public final class LogState {
       state.lastImport = input.readVarLong();
       state.lastCreate = input.readVarLong();
       state.retention = Retention.read(input);
+      state.gaps = CommitGaps.read(input);
     }
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);

@@ -3,12 +3,13 @@ package io.docfed.commitlog.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.commitlog.Decision;
+import java.util.List;
 
 /**
  * Applies Raft entries in order. Every member reaches the same decisions from the same entries.
  *
- * <p>Commit numbers are dense, and independent of Raft indexes, so one entry can commit a batch and
- * an election commits nothing.
+ * <p>Commit numbers are consecutive except across a restore. They are independent of Raft indexes,
+ * so one entry can commit a batch and an election commits nothing.
  */
 public final class LogStateMachine {
   private final KeyValueStore store;
@@ -37,5 +38,14 @@ public final class LogStateMachine {
     Decision decision = transition.execute(command);
     archive = archive.advanceTo(transition.commit());
     return decision;
+  }
+
+  /** Makes a restored log skip the commit numbers that may have been issued since its backup. */
+  public void openCommitGap() {
+    LogState state = archive.getState().copy();
+    state.gaps = state.gaps.openAfter(state.position.number());
+    store.write(
+        List.of(new KeyValueStore.Entry(Table.STATE.getStartKey(), Codecs.encode(state::write))));
+    archive = archive.advanceTo(state);
   }
 }

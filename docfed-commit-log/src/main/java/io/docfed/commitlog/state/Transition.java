@@ -91,7 +91,6 @@ final class Transition {
     if (rejection != null) {
       return rejection;
     }
-    long firstNumber = state.position.number() + 1;
     DocumentId id = batch.documentId();
     for (AmendmentBatch.Member member : batch.members()) {
       long number = appendRecord(new CommitRecord.Amendment(id, member.info(), member.parts()));
@@ -103,7 +102,7 @@ final class Transition {
       listChunks(member).forEach(chunk -> put(Table.UPLOADS.createKey(chunk), UPLOAD_COMMITTED));
     }
     putNumber(Table.DOCUMENT_HEADS.createKey(id), state.position.number());
-    return new Decision.Accepted(firstNumber);
+    return new Decision.Accepted(state.position.number() - batch.members().size() + 1);
   }
 
   /** Duplicates come first: the copy of an accepted command must never look like a refusal. */
@@ -186,8 +185,9 @@ final class Transition {
   }
 
   private long appendRecord(CommitRecord.Body body) {
-    CommitRecord record = CommitRecord.createAfter(state.position, time.wallMillis(), body);
-    long number = record.position().number();
+    state.gaps = state.gaps.closeAfter(state.position.number(), time.wallMillis());
+    long number = state.gaps.getNextNumber(state.position.number());
+    CommitRecord record = CommitRecord.createAfter(state.position, number, time.wallMillis(), body);
     byte[] encoded = record.encode();
     Set<String> shardNames = body.getShardNames();
     put(Table.COMMITS.createKey(number), encoded);

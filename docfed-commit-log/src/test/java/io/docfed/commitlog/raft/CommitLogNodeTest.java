@@ -298,7 +298,7 @@ class CommitLogNodeTest {
     LogPosition position = log.readHead(createDeadline()).position();
     Path backup = root.resolve("log.zip");
     cluster.writeBackup(backup);
-    commitUpdate(log, "later", 1, "east");
+    long lostNumber = commitUpdate(log, "later", 1, "east");
     cluster.stopAll();
     for (int i = 0; i < 3; i++) {
       cluster.eraseNode(i);
@@ -313,8 +313,13 @@ class CommitLogNodeTest {
     assertThat(log.readHead(createDeadline()).position()).isEqualTo(position);
     assertThat(log.readMetadata(createDeadline()).get("key")).containsExactly(7);
     assertThat(log.readMetadata(createDeadline())).containsOnlyKeys("key", "added");
-    assertThat(commitUpdate(log, "second", 1, "east")).isEqualTo(2);
-    waitUntil(() -> cluster.getNode(2).getStatus().commitNumber() == 2);
+    long secondNumber = commitUpdate(log, "second", 1, "east");
+    assertThat(secondNumber).isGreaterThan(lostNumber);
+    assertThatThrownBy(() -> log.resolveSnapshot(lostNumber, createDeadline()))
+        .hasMessageContaining("restored from a backup");
+    assertThatThrownBy(() -> log.resolveSnapshot(secondNumber + 1, createDeadline()))
+        .hasMessageContaining("does not exist");
+    waitUntil(() -> cluster.getNode(2).getStatus().commitNumber() == secondNumber);
     assertThat(listAmendmentIds()).containsExactly("first", "second");
 
     byte[] bytes = Files.readAllBytes(backup);

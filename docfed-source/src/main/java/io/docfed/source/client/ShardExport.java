@@ -7,11 +7,14 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.wire.SourceMethods;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,10 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
     snapshot = Longs.fromByteArray(Objects.requireNonNull(readItem(stream)));
   }
 
-  /** Opens an export at the node's latest commit, once that is at least {@code minCommit}. */
+  /**
+   * Opens an export at the node's latest commit, once that is at least {@code minCommit}. Throws
+   * INVALID_REQUEST if the node has {@linkplain #listUnmappedData unmapped data}.
+   */
   public static ShardExport openLatest(Peer peer, long minCommit) {
     ByteWriter request = new ByteWriter();
     request.writeVarLong(minCommit);
@@ -40,6 +46,19 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
     request.writeVarLong(snapshot.getLastCommit(shard));
     request.writeVarLong(snapshot.number());
     return new ShardExport(peer, request);
+  }
+
+  /** Returns the columns or properties of the node's database whose data an export lacks. */
+  public static List<String> listUnmappedData(Peer peer) {
+    ByteReader input =
+        new ByteReader(
+            peer.call(
+                Lane.BULK, SourceMethods.LIST_UNMAPPED_DATA, new byte[0], Deadline.unlimited()));
+    List<String> names = new ArrayList<>();
+    while (input.remaining() > 0) {
+      names.add(input.readString());
+    }
+    return names;
   }
 
   public long getSnapshot() {

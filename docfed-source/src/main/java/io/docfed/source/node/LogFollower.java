@@ -250,7 +250,9 @@ final class LogFollower implements Runnable, AutoCloseable {
         lifetime.removeCancelListener(canceller);
         return;
       } catch (DocfedException e) {
-        failures.add(replica.getNode().name());
+        failures.add(
+            replica.getNode().name()
+                + (e.code() == ErrorCode.INVALID_REQUEST ? " (" + e.getMessage() + ")" : ""));
         LOG.debug("Copying node {} failed: {}", replica.getNode().name(), e.getMessage());
       }
     }

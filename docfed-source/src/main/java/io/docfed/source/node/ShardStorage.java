@@ -9,6 +9,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.DocumentDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,11 +134,7 @@ public final class ShardStorage implements AutoCloseable {
   private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {
     // An external database holds its owner's documents even at position 0.
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.unlimited())) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_ERROR,
-          "the database of "
-              + shard
-              + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
+      throw createNotEmptyError(shard);
     }
     String importId = "copy-" + position.number();
     current.store.discardImport(importId);
@@ -148,6 +145,23 @@ public final class ShardStorage implements AutoCloseable {
     }
     current.versions.attachCopy(
         position.number(), importId, ShardData.advanceTo(position, List.of()));
+  }
+
+  /** Throws unless the shard's external database, if any, can take a copy. Changes nothing. */
+  public static void checkCopyTarget(Schema schema, Shard shard) {
+    StoreProvider provider = StoreProvider.forSource(shard.source());
+    var _ = provider.checkSource(schema, shard, false);
+    if (!provider.isDatabaseEmpty(schema, shard)) {
+      throw createNotEmptyError(shard);
+    }
+  }
+
+  private static DocfedException createNotEmptyError(Shard shard) {
+    return new DocfedException(
+        ErrorCode.SOURCE_ERROR,
+        "the database of "
+            + shard
+            + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
   }
 
   void deletePreviousStore() throws IOException {

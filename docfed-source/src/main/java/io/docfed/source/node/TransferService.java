@@ -9,6 +9,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
@@ -56,6 +57,7 @@ final class TransferService implements AutoCloseable {
     addRespondingRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
+    addRespondingRoute(routes, SourceMethods.LIST_UNMAPPED_DATA, this::listUnmappedData);
   }
 
   private void addRoute(Routes routes, int method, Routes.Handler handler) {
@@ -125,11 +127,33 @@ final class TransferService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     state.awaitCommit(input.readVarLong(), call.getDeadline());
     ShardData data = storage.call(current -> current);
-    long snapshot = input.remaining() > 0 ? input.readVarLong() : data.versions.getPosition();
+    boolean isBackup = input.remaining() > 0;
+    if (!isBackup) {
+      checkCopyIsComplete(call);
+    }
+    long snapshot = isBackup ? input.readVarLong() : data.versions.getPosition();
     try (VersionedStore.Pin pin = data.versions.pin(snapshot)) {
       sendNumber(call, pin.getSnapshot());
       new Export(call, data, snapshot).sendDocuments();
     }
+  }
+
+  /** A replica that lacked the unmapped data would report ready, and appear to protect it. */
+  private void checkCopyIsComplete(ServerCall call) {
+    List<String> names = storage.call(data -> data.store.listUnmappedData(call.getDeadline()));
+    if (!names.isEmpty()) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "a copy would lack the unmapped data in " + String.join(", ", names));
+    }
+  }
+
+  private void listUnmappedData(ServerCall call) {
+    ByteWriter output = new ByteWriter();
+    storage
+        .call(data -> data.store.listUnmappedData(call.getDeadline()))
+        .forEach(output::writeString);
+    call.respond(output.toByteArray());
   }
 
   private static void sendNumber(ServerCall call, long number) {

@@ -1,6 +1,7 @@
 package io.docfed.source.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
@@ -72,6 +73,14 @@ public interface Store extends AutoCloseable {
    * and catches up. Reads must fail meanwhile.
    */
   default void checkConnection() {}
+
+  /**
+   * Names the columns or properties of an external database that hold data but map to no field. A
+   * backup or a copy of the shard lacks that data. May scan every row.
+   */
+  default List<String> listUnmappedData(Deadline deadline) {
+    return List.of();
+  }
 
   /** Calls the consumer for each journal record whose key has the prefix, in key order. */
   void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer);

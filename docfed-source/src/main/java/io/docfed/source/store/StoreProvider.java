@@ -33,6 +33,19 @@ public interface StoreProvider {
     return List.of();
   }
 
+  /**
+   * Returns false if a store opened in an empty directory would have documents or a position above
+   * 0, from its external database. Changes nothing there, and throws like {@link #checkSource}.
+   */
+  default boolean isDatabaseEmpty(Schema schema, Shard shard) {
+    return true;
+  }
+
+  /** Returns whether the external database's schema allows {@link Store#listUnmappedData}. */
+  default boolean canHoldUnmappedData(Schema schema, Shard shard) {
+    return false;
+  }
+
   /** Returns the provider of the source's store type, or throws SOURCE_ERROR. */
   static StoreProvider forSource(Source source) {
     String type = source.store().type();

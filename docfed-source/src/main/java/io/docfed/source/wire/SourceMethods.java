@@ -20,7 +20,7 @@ public final class SourceMethods {
   public static final int DISCARD_IMPORT = 105;
 
   /**
-   * Request: a commit to wait for, and optionally a snapshot. The first item of the stream is the
+   * Request: a commit to wait for, and for a backup a snapshot. The first item of the stream is the
    * snapshot of the copy, and the others are chunks of a {@link DocumentEncoder}.
    */
   public static final int EXPORT = 106;
@@ -36,6 +36,9 @@ public final class SourceMethods {
    * federation file covers them.
    */
   public static final int KNOWS_VIEWS = 111;
+
+  /** Response: the names of the columns or properties whose data an {@link #EXPORT} lacks. */
+  public static final int LIST_UNMAPPED_DATA = 112;
 
   private SourceMethods() {}
 }

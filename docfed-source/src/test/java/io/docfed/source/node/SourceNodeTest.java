@@ -167,6 +167,20 @@ class SourceNodeTest {
   }
 
   @Test
+  void emptyReplicaDoesNotCopyAPeerWithUnmappedData() throws Exception {
+    startCluster(2);
+    cluster.getStore(1).unmappedNames = List.of("orders.memo");
+    cluster.emptyDisk(0);
+    cluster.startNode(0);
+    SourceNode node = cluster.nodes[0];
+    waitUntil(() -> node.isReady() || node.getStatus().reason().contains("orders.memo"));
+    assertThat(cluster.getStore(0).getPosition()).isZero();
+
+    cluster.getStore(1).unmappedNames = List.of();
+    waitUntil(node::isReady);
+  }
+
+  @Test
   void replicaThatMissedAnImportCopiesItsPeer() throws Exception {
     startCluster(2);
     cluster.nodes[0].close();

@@ -1,6 +1,7 @@
 package io.docfed.source.testing;
 
 import com.google.common.collect.Lists;
+import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -56,6 +57,8 @@ public final class MemoryStore implements Store {
   /** The values that every change and import needs. */
   public volatile List<UniqueValue> uniqueValues = List.of();
 
+  public volatile List<String> unmappedNames = List.of();
+
   private final NavigableMap<DocumentId, Stored> documents = new ConcurrentSkipListMap<>();
   private final NavigableMap<String, byte[]> journal = new ConcurrentSkipListMap<>();
   private final Map<String, List<Document>> staged = new ConcurrentHashMap<>();
@@ -73,6 +76,11 @@ public final class MemoryStore implements Store {
   public @Nullable Document findDocument(DocumentId id) {
     Stored stored = documents.get(id);
     return stored == null ? null : stored.document();
+  }
+
+  @Override
+  public List<String> listUnmappedData(Deadline deadline) {
+    return unmappedNames;
   }
 
   public int getJournalSize() {

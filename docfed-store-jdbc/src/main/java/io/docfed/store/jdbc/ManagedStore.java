@@ -391,6 +391,21 @@ final class ManagedStore extends PostgresStore {
   }
 
   @Override
+  public List<String> listUnmappedData(Deadline deadline) {
+    return database.call(
+        deadline,
+        connection -> {
+          List<String> names = new ArrayList<>();
+          for (UnmappedColumn column : UnmappedColumn.listAll(connection, getTables())) {
+            if (column.holdsData(connection)) {
+              names.add(column.tableName() + "." + column.name());
+            }
+          }
+          return names;
+        });
+  }
+
+  @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
     String end = SqlField.findPrefixEnd(keyPrefix);
     for (String start = keyPrefix; start != null; ) {

@@ -2,9 +2,16 @@ package io.docfed.store.jdbc;
 
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.store.jdbc.table.CatalogTable;
+import io.docfed.store.jdbc.table.MappedTable;
+import io.docfed.store.jdbc.table.Sql;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Opens the stores of type {@code postgresql}. */
@@ -29,5 +36,50 @@ public final class PostgresStoreProvider implements StoreProvider {
     PostgresSettings settings = PostgresSettings.read(schema, shard);
     return Database.callDirectly(
         settings, connection -> new SourceCheck(settings, connection).run(scansValues));
+  }
+
+  @Override
+  public boolean isDatabaseEmpty(Schema schema, Shard shard) {
+    PostgresSettings settings = PostgresSettings.read(schema, shard);
+    return Database.callDirectly(
+        settings,
+        connection -> {
+          for (MappedTable table : bindExistingTables(connection, settings)) {
+            if (SideTables.hasRows(connection, table)) {
+              return false;
+            }
+          }
+          if (!SideTables.checkState(connection, settings)) {
+            return true;
+          }
+          SideTables.checkGuards(connection, settings);
+          return Sql.of(
+                  "SELECT FROM {} WHERE position = 0", settings.getSideTable(SideTables.STATE))
+              .queryExists(connection);
+        });
+  }
+
+  @Override
+  public boolean canHoldUnmappedData(Schema schema, Shard shard) {
+    PostgresSettings settings = PostgresSettings.read(schema, shard);
+    return Database.callDirectly(
+        settings,
+        connection ->
+            !UnmappedColumn.listAll(connection, bindExistingTables(connection, settings))
+                .isEmpty());
+  }
+
+  /** Omits the tables that {@code create_tables} has yet to create. */
+  private static List<MappedTable> bindExistingTables(
+      Connection connection, PostgresSettings settings) throws SQLException {
+    List<MappedTable> tables = new ArrayList<>();
+    for (FragmentMapping mapping : settings.mappings()) {
+      CatalogTable table = CatalogTable.find(connection, mapping.name());
+      if (table != null) {
+        String documentTable = settings.getSideTable(SideTables.DOCUMENTS);
+        tables.add(new MappedTable(mapping, table, settings.timeZone(), documentTable, null));
+      }
+    }
+    return tables;
   }
 }

@@ -5,7 +5,9 @@ import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -37,6 +39,38 @@ class ManagedStoreTest extends ManagedFixture {
               new DocumentChange(
                   DocumentId.of(1), List.of(header, new RowChange(1, Row.of(1L), null)))));
       assertThat(source.findIds(store)).containsExactly("2");
+    }
+  }
+
+  @Test
+  void listsTheUnmappedColumnsThatACopyWouldChange() {
+    source.execute(
+        """
+        UPDATE orders SET memo = NULL;
+        ALTER TABLE orders ADD unused text, ADD doubled numeric GENERATED ALWAYS AS (2 * total) STORED;
+        CREATE TABLE old_lines ("Clerk" text, unused text) INHERITS (lines);
+        INSERT INTO old_lines VALUES (1, 2, 'jm')""");
+    try (Store store = source.openManaged("", directory)) {
+      assertThat(store.listUnmappedData(Deadline.unlimited()))
+          .containsExactly("orders.memo", "old_lines.Clerk");
+      source.execute(
+          "ALTER TABLE orders ALTER memo DROP DEFAULT; ALTER TABLE old_lines DROP \"Clerk\"");
+      assertThat(store.listUnmappedData(Deadline.unlimited())).isEmpty();
+    }
+  }
+
+  @Test
+  void databaseIsEmptyOnlyWithoutRowsAndPosition() {
+    PostgresStoreProvider provider = new PostgresStoreProvider();
+    Shard shard = source.configureShard(false, "create_tables: true");
+    assertThat(provider.isDatabaseEmpty(source.schema, shard)).isFalse();
+    source.execute("DROP TABLE lines, orders");
+    assertThat(provider.isDatabaseEmpty(source.schema, shard)).isTrue();
+    try (Store store = source.openManaged("create_tables: true", directory)) {
+      assertThat(provider.canHoldUnmappedData(source.schema, shard)).isFalse();
+      assertThat(provider.isDatabaseEmpty(source.schema, shard)).isTrue();
+      store.write(createWrite(5));
+      assertThat(provider.isDatabaseEmpty(source.schema, shard)).isFalse();
     }
   }
 

@@ -213,6 +213,16 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
+  public List<String> listUnmappedData(Deadline deadline) {
+    return database.call(
+        () ->
+            fragments.stream()
+                .flatMap(
+                    fragment -> UnmappedProperties.listNames(database, fragment, deadline).stream())
+                .toList());
+  }
+
+  @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
     long expectedWriteCount = writeCount;
     database.run(

@@ -7,6 +7,8 @@ import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.bson.BsonDocument;
 
 /** Opens stores of the type {@code mongodb}. They keep nothing in the node's directory. */
 public final class MongoStoreProvider implements StoreProvider {
@@ -38,5 +40,32 @@ public final class MongoStoreProvider implements StoreProvider {
     try (Database database = new Database(shard.source())) {
       return database.call(() -> SourceCheck.check(database, fragments, scansValues));
     }
+  }
+
+  @Override
+  public boolean isDatabaseEmpty(Schema schema, Shard shard) {
+    List<MappedFragment> fragments = MappedFragment.readAll(schema, shard.source());
+    try (Database database = new Database(shard.source())) {
+      return database.call(() -> isEmpty(database, fragments));
+    }
+  }
+
+  private static boolean isEmpty(Database database, List<MappedFragment> fragments) {
+    String stateName = new SideCollections(database.source()).getStateName();
+    BsonDocument state =
+        Objects.requireNonNullElseGet(
+            database.getCollection(stateName).find().first(), BsonDocument::new);
+    return SideCollections.readNumber(state, SideCollections.POSITION) == 0
+        && fragments.stream()
+            .allMatch(
+                fragment ->
+                    SideCollections.readNumber(state, RowCounts.getProperty(fragment)) == 0
+                        && database.getCollection(fragment.collectionName()).find().first()
+                            == null);
+  }
+
+  @Override
+  public boolean canHoldUnmappedData(Schema schema, Shard shard) {
+    return true;
   }
 }

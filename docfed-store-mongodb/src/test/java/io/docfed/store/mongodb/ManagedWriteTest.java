@@ -11,14 +11,19 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.node.ShardStorage;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
@@ -144,6 +149,41 @@ class ManagedWriteTest extends PaymentsFixture {
       store.write(createAttach(1, "import"));
       assertThat(store.count(large, LATEST)).isEqualTo(1);
       assertThat(payments.countDocuments()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void listsUnmappedPropertiesExceptNullsAndGeneratedIds() {
+    insert("{id: 1, number: 1, status: 'U', amount: 1, unused: null}");
+    insert("{_id: 'receipt-7', id: 1, number: 2, status: 'U', amount: 1, bank: {iban: 'NL1'}}");
+    try (Store store = openStore(false)) {
+      assertThat(store.listUnmappedData(Deadline.unlimited()))
+          .containsExactly("payments._id", "payments.bank.iban");
+      RowChange delete = new RowChange(1, Row.of(2L, "UNPAID", 100L, null), null);
+      store.write(createWrite(1, new DocumentChange(DocumentId.of(1), List.of(delete))));
+      List<Row> rows = List.of(Row.of(1L, "PAID", 500L, null));
+      stage(store, "import", List.of(new Document(DocumentId.of(2), List.of(List.of(), rows))));
+      new VersionedStore(createSource(false), store, true)
+          .attachImport(2, "import", JournalUpdate.NONE);
+      store.write(createWrite(3, createChange(3, 0)));
+      assertThat(store.listUnmappedData(Deadline.unlimited())).isEmpty();
+    }
+  }
+
+  @Test
+  void databaseIsEmptyOnlyWithoutDocumentsAndPosition() {
+    Schema schema = createSchema(DataType.BIGINT);
+    Shard shard = server.createShard(createSource(false), database, createOptions(Map.of()));
+    Runnable check = () -> ShardStorage.checkCopyTarget(schema, shard);
+    check.run();
+    assertThat(database.listCollectionNames()).isEmpty();
+    insert("{id: 1, number: 1, status: 'U', amount: 1}");
+    assertFails(check, ErrorCode.SOURCE_ERROR, "must be emptied");
+    payments.drop();
+    try (Store store = openStore(false)) {
+      check.run();
+      store.write(createWrite(1));
+      assertFails(check, ErrorCode.SOURCE_ERROR, "must be emptied");
     }
   }
 }

@@ -1,0 +1,53 @@
+package io.docfed.commitlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.commitlog.state.Archive;
+import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.state.EntryTime;
+import io.docfed.commitlog.state.LogStateMachine;
+import io.docfed.commitlog.state.MemoryKeyValueStore;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Commit numbers after restores. */
+class CommitGapTest {
+  private final LogStateMachine machine = new LogStateMachine(new MemoryKeyValueStore());
+  private final List<Long> numbers = new ArrayList<>();
+
+  private void commitImport(String year) {
+    long index = numbers.size() + 1L;
+    long headNumber = machine.getArchive().getLastCommit(null);
+    Decision decision =
+        machine.apply(
+            index,
+            new EntryTime(0, Instant.parse(year + "-01-01T00:00:00Z").toEpochMilli(), headNumber),
+            new Command.Import("import-" + index, headNumber, Map.of("east", new byte[0])));
+    numbers.add(((Decision.Accepted) decision).firstNumber());
+  }
+
+  @Test
+  void numbersIncreaseAndFitADoubleWithAnyClock() {
+    commitImport("2027");
+    for (String year : List.of("2028", "2020", "9999", "2029")) {
+      long lostNumber = numbers.getLast() + 1;
+      machine.openCommitGap();
+      machine.reload();
+      assertThat(machine.getArchive().getState().isSkipped(lostNumber)).isTrue();
+      commitImport(year);
+      long firstNumber = numbers.getLast();
+      commitImport(year);
+      assertThat(numbers.getLast()).isEqualTo(firstNumber + 1).isLessThan(1L << 53);
+      assertThat(machine.getArchive().contains(LogPosition.unverified(lostNumber))).isFalse();
+    }
+
+    machine.reload();
+    Archive archive = machine.getArchive();
+    assertThat(numbers).startsWith(1L).isSorted().noneMatch(archive.getState()::isSkipped);
+    assertThat(archive.listCommits(null, 0, 100)).isEqualTo(numbers);
+    assertThat(archive.listCommits("east", 0, 100)).isEqualTo(numbers);
+  }
+}

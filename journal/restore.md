@@ -1,0 +1,35 @@
+# Restoring a cluster
+
+## Commit numbers
+
+A snapshot and a document's version are both commit numbers. A restored log continued at the backup's
+head, so a stored `snapshot` or `expected_version` of the lost history came to name other data.
+The lost history cannot be consulted, and the same backup may be restored any number of times.
+
+| option | result |
+|---|---|
+| Skip a fixed count of numbers | Two restores of one backup skip to the same number. |
+| A restore counter in the cluster's directory or the backup | The first may be lost, and the second read-only or copied. |
+| A random gap, or the clock of `restore` | `restore` runs on each machine, and the members must agree. |
+| An epoch beside the number | It changes the API, in which both are integers. |
+| **`restore` opens a gap, and the next commit closes it at its entry's wall time in microseconds** | Chosen. Only this one was built. |
+
+The entry's time is replicated, so the members agree. No log commits once a microsecond, so a history's numbers stay below
+the clock, and below those of every later history. If the clock is wrong, numbers still increase, and two histories
+collide only if they start within as many microseconds of each other as they have commits.
+
+Only the archive assumed consecutive numbers: in listing all commits and in testing a position. Sources, cached views, history and
+`docfed verify` compare numbers. Two places subtract them: a search skips a cached view that lacks the first commit after a gap, and a source's
+`lag` spans the gap until the node applies its first commit after it. The gaps follow the stored state, which is unchanged without one.
+
+## Unmapped data
+
+An export reads mapped fields, so a database that was filled from one had lost its other columns without a message.
+
+Carrying them was rejected. They have no before-images, so an export could not read them at its snapshot. The owner's triggers, sequences and
+other tables would still be missing, and the database's own dump has all of these.
+
+`backup` looks for data, not for columns, so a column that is all NULL needs no option. It records the names, because an empty MongoDB database
+cannot tell `restore` what it once had. A replica copy has no operator to ask, so it is refused. `backup` and `restore` with the option give the same copy on request.
+
+Opening a managed store adopts its tables, so `restore` tests that a database is empty through the store's provider, which only reads.
