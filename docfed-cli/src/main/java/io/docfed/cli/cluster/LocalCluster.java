@@ -1,7 +1,5 @@
 package io.docfed.cli.cluster;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -97,9 +95,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Deletes a new cluster. Keeps its logs, and every file that existed before it. */
   void deleteCreatedFiles() throws IOException {
     for (Path path : createdPaths) {
-      if (Files.exists(path)) {
-        MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
+      DurableFiles.deleteDirectory(path);
     }
   }
 

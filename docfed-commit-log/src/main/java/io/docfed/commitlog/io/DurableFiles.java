@@ -64,7 +64,7 @@ public final class DurableFiles {
     }
   }
 
-  /** Deletes the directory and its content, if it exists. */
+  /** Deletes the directory and its content, if it exists. Also accepts a regular file. */
   public static void deleteDirectory(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

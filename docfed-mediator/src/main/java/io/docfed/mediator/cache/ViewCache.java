@@ -2,6 +2,7 @@ package io.docfed.mediator.cache;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.LogHead;
+import io.docfed.mediator.cache.ViewLoader.CpuBudget;
 import io.docfed.mediator.fetch.CachedViewAccess;
 import io.docfed.mediator.warmup.WarmUp;
 import io.docfed.model.Deadline;
@@ -347,7 +348,10 @@ public final class ViewCache implements WarmUp.Views, AutoCloseable {
     try {
       LogHead head = environment.log().readHead(Deadline.after(LOG_TIMEOUT));
       ViewLoader loader = new ViewLoader(environment, view);
-      loader.fill(head.snapshot(), estimatedBytes, !observingDemand);
+      loader.fill(
+          head.snapshot(),
+          estimatedBytes,
+          observingDemand ? CpuBudget.SHARED_WITH_SEARCHES : CpuBudget.ALL_CORES);
       followers.execute(new ViewFollower(environment, feed, view, loader, head.position()));
       // A view that lags is not used, so the one that it replaces serves until it has caught up.
       view.awaitSnapshot(

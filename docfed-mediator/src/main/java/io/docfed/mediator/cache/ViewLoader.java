@@ -49,6 +49,14 @@ final class ViewLoader {
   private static final int STAGED_BATCH_SIZE = 128;
   private static final int MAX_DECODED_ITEMS = 64;
 
+  /** How many cores the build of a large view may use. */
+  enum CpuBudget {
+    /** At most {@link ViewLoader#getMaxThreadCount} segments are built at a time. */
+    SHARED_WITH_SEARCHES,
+    /** Each reader builds its own segment. */
+    ALL_CORES
+  }
+
   private final CacheEnvironment environment;
   private final CachedView view;
   private final Schema schema;
@@ -72,12 +80,8 @@ final class ViewLoader {
                 runtime.maxMemory() / HEAP_BYTES_PER_THREAD));
   }
 
-  /**
-   * Fills the new view as of the snapshot.
-   *
-   * @param usesAllCores whether each reader builds its own segment, which leaves searches no core
-   */
-  void fill(Snapshot snapshot, double estimatedBytes, boolean usesAllCores) {
+  /** Fills the new view as of the snapshot. */
+  void fill(Snapshot snapshot, double estimatedBytes, CpuBudget cpuBudget) {
     FederationStatistics statistics = environment.statistics().get();
     int threadCount =
         Math.clamp((long) (estimatedBytes / MIN_BYTES_PER_THREAD), 1, getMaxThreadCount());
@@ -86,7 +90,7 @@ final class ViewLoader {
         isLarge ? READERS_PER_THREAD : Math.max(READERS_PER_THREAD, MIN_READER_COUNT / threadCount);
     List<IdRange> ranges = statistics.splitIds(threadCount * readersPerThread);
     runInParallel(
-        Lists.partition(ranges, usesAllCores && isLarge ? 1 : readersPerThread),
+        Lists.partition(ranges, cpuBudget == CpuBudget.ALL_CORES && isLarge ? 1 : readersPerThread),
         ownRanges -> stage(ownRanges, snapshot));
     view.versions().attachCopy(snapshot.number(), IMPORT_ID, JournalUpdate.NONE);
     view.refreshStatistics();

@@ -30,8 +30,8 @@ public final class ViewRegistry {
 
   /** Returns the initial sources' names, which the first caller's federation determines. */
   public static List<String> resolveInitialSources(
-      CommitLog log, Federation federation, Deadline deadline) {
-    byte[] names = log.readMetadata(deadline).get(INITIAL_SOURCES_KEY);
+      CommitLog log, Federation federation, Map<String, byte[]> metadata, Deadline deadline) {
+    byte[] names = metadata.get(INITIAL_SOURCES_KEY);
     if (names == null) {
       String ownNames =
           federation.sources().stream().map(Source::name).collect(Collectors.joining("\n"));
@@ -49,9 +49,8 @@ public final class ViewRegistry {
 
   /** Returns the source's widest registered views that {@code schema} can express, or null. */
   public static @Nullable SourceViews findViews(
-      CommitLog log, Schema schema, Source source, Deadline deadline) {
-    return streamViews(log.readMetadata(deadline))
-        .filter(encoded -> SourceViews.decodeSourceName(encoded).equals(source.name()))
+      Schema schema, Source source, Map<String, byte[]> metadata) {
+    return streamSourceViews(source, metadata)
         .flatMap(encoded -> Stream.ofNullable(SourceViews.decode(schema, encoded)))
         .reduce((left, right) -> left.coversViews(right) ? left : right)
         .orElse(null);
@@ -71,10 +70,14 @@ public final class ViewRegistry {
 
   /** Returns whether the federation covers every registered view of the source. */
   public static boolean areViewsKnown(
-      CommitLog log, Federation federation, Source source, Deadline deadline) {
-    return streamViews(log.readMetadata(deadline))
-        .filter(encoded -> SourceViews.decodeSourceName(encoded).equals(source.name()))
+      Federation federation, Source source, Map<String, byte[]> metadata) {
+    return streamSourceViews(source, metadata)
         .allMatch(encoded -> SourceViews.areKnown(federation, encoded));
+  }
+
+  private static Stream<byte[]> streamSourceViews(Source source, Map<String, byte[]> metadata) {
+    return streamViews(metadata)
+        .filter(encoded -> SourceViews.decodeSourceName(encoded).equals(source.name()));
   }
 
   private static Stream<byte[]> streamViews(Map<String, byte[]> metadata) {

@@ -38,6 +38,13 @@ final class SubqueryService implements AutoCloseable {
    */
   private static final String DELAY_VARIABLE = "DOCFED_SOURCE_DELAY_MS";
 
+  /** What precedes the subquery in a call's payload. */
+  private record RequestHeader(long snapshot, long lastCommit, boolean bulk) {
+    static RequestHeader read(ByteReader input) {
+      return new RequestHeader(input.readVarLong(), input.readVarLong(), input.readBoolean());
+    }
+  }
+
   private final Schema schema;
   private final Source source;
   private final NodeState state;
@@ -79,35 +86,33 @@ final class SubqueryService implements AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
-    submitSubquery(call, true);
+    ByteReader input = new ByteReader(call.getPayload());
+    RequestHeader header = RequestHeader.read(input);
+    Visibility visibility = state.getVisibility();
+    if (visibility.hidesRows(header.lastCommit())) {
+      call.respond(
+          SubqueryCodec.encodeResult(createEmptyResult(SubqueryCodec.read(schema, input))));
+      return;
+    }
+    state.checkReady();
+    visibility.checkReadable();
+    scheduleSubquery(call, header, SubqueryCodec.read(schema, input));
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */
   void submitInAnyState(ServerCall call) {
-    submitSubquery(call, false);
+    ByteReader input = new ByteReader(call.getPayload());
+    scheduleSubquery(call, RequestHeader.read(input), SubqueryCodec.read(schema, input));
   }
 
-  private void submitSubquery(ServerCall call, boolean isFromMediator) {
-    ByteReader input = new ByteReader(call.getPayload());
-    long snapshot = input.readVarLong();
-    long lastCommit = input.readVarLong();
-    boolean bulk = input.readBoolean();
-    Subquery<?> subquery = SubqueryCodec.read(schema, input);
-    if (isFromMediator) {
-      Visibility visibility = state.getVisibility();
-      if (visibility.hidesRows(lastCommit)) {
-        call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
-        return;
-      }
-      state.checkReady();
-      visibility.checkReadable();
-    }
+  private void scheduleSubquery(ServerCall call, RequestHeader header, Subquery<?> subquery) {
     capabilityCheck.checkSubquery(subquery);
-    Request request = new Request(call, subquery, snapshot, source.readOnly() ? 0 : lastCommit);
+    Request request =
+        new Request(call, subquery, header.snapshot(), source.readOnly() ? 0 : header.lastCommit());
     state.runAfterCommit(
         request.lastCommit,
         call.getDeadline(),
-        () -> scheduler.schedule(subquery, bulk, call.getDeadline(), request),
+        () -> scheduler.schedule(subquery, header.bulk(), call.getDeadline(), request),
         request::fail);
   }
 

@@ -13,6 +13,7 @@ import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.wire.SourceViews;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -68,14 +69,16 @@ final class ViewActivation implements Runnable, AutoCloseable {
 
   private boolean tryActivateViews() {
     Source source = shard.source();
-    if (!ViewRegistry.areViewsKnown(log, federation, source, lifetime)) {
+    Map<String, byte[]> metadata = log.readMetadata(lifetime);
+    if (!ViewRegistry.areViewsKnown(federation, source, metadata)) {
       state.reportActivation(
           State.RECOVERING, "its federation file is outdated: restart it with the current one");
       return false;
     }
-    List<String> initialNames = ViewRegistry.resolveInitialSources(log, federation, lifetime);
+    List<String> initialNames =
+        ViewRegistry.resolveInitialSources(log, federation, metadata, lifetime);
     SourceViews own = SourceViews.of(source);
-    SourceViews registered = ViewRegistry.findViews(log, federation.schema(), source, lifetime);
+    SourceViews registered = ViewRegistry.findViews(federation.schema(), source, metadata);
     boolean isWider = registered != null && !registered.coversViews(own);
     boolean needsAttachment = RowAttachment.isNeeded(source, initialNames);
     Snapshot snapshot = log.readSnapshot(lifetime);
