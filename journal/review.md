@@ -123,3 +123,25 @@ Found by reading.
 | Under an exclusion constraint, a chunked amendment conflicts with itself. Two conflicting amendments can each hold a reservation on one of two replicas | Left. Both are refusals, for 10 minutes or more. They need a call that releases an intent |
 | A role change that races with another administrator's change of the same user's policy writes the old policy back | Left. It needs a compare-and-set in the log's metadata |
 | `docfed verify` accepts an audit-log refusal on a healthy cluster | Left, like its other refusals |
+
+## Review of batched replay, read validation and the id check
+
+Also read: HTTP paging and the audit log. Each fault was found by reading, and its test failed before the change.
+
+| fault | options | choice | test |
+|---|---|---|---|
+| A round that an evicted view aborted dropped its id probes. The search went on at the sources with those ids recorded as checked, so an id in two partitions went unreported | Forget the checked ids on a retry. Keep the probes | Keep them until their round succeeds | `SharedIdCheckTest` |
+| With `override_constraints`, a trigger that refused one commit of a replay batch was skipped for all of them | Replay singly after a failure, which the follower would have to track. Override for each change | Override for each change, in one transaction | `ConstraintOverrideTest` |
+| A node that restarted daily never scrubbed | Scrub at every start, which reads all data in each rolling restart. Store the time | Store it in the manifest | `SilentDamageTest` |
+| Finished segments were writable | | Read-only. That does not stop `root`, and older files keep their mode, so the check of the modification time stays | `SilentDamageTest` |
+
+### Checked, with no fault
+
+- A replay batch writes its rows, before-images, intent deletions and log position in one transaction, so a crash leaves all or none. `VersionedStoreTest` now reads the snapshots inside batches, also after a reopen.
+- `ReadValidator`: no interleaving was found in which a read keeps a stale mark or runs three times.
+- `ScaleFailuresTest` kept every assertion. Only the case that needs a dead port to fail a query runs without the cache, so it no longer covers that failure with the cache on.
+- The 45 longest repeated runs of lines are nearly all option declarations and constructors.
+
+### Left as it is
+
+- Offset paging cannot overlap pages of one record. It then has the blind spot of page numbers, without asking for `monotonic`.
