@@ -6,8 +6,8 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
-import io.docfed.source.store.UniqueValue;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class Intents {
   private static final int MAX_COUNT = 200_000;
 
   /** A journal key, the snapshot that its change was computed from, and the values it reserves. */
-  record Intent(String key, DocumentId id, long snapshot, List<UniqueValue> uniqueValues) {}
+  record Intent(String key, DocumentId id, long snapshot, List<ConstraintValue> constraintValues) {}
 
   private final Store store;
   private final VersionedStore versions;
@@ -49,9 +49,9 @@ final class Intents {
         (key, value) -> {
           ByteReader input = new ByteReader(value);
           long snapshot = input.readVarLong();
-          List<UniqueValue> values = new ArrayList<>();
+          List<ConstraintValue> values = new ArrayList<>();
           for (int i = input.readVarInt(); i > 0; i--) {
-            values.add(UniqueValue.read(input));
+            values.add(ConstraintValue.read(input));
           }
           reservations.reserve(values);
           track(List.of(new Intent(key, DocumentId.read(input), snapshot, values)));
@@ -68,7 +68,7 @@ final class Intents {
       throw new DocfedException(
           ErrorCode.OVERLOADED, "the source holds " + count + " uncommitted intents");
     }
-    List<UniqueValue> values = checkAndReserve(change);
+    List<ConstraintValue> values = checkAndReserve(change);
     String key = PREFIX + snapshot + "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     ByteWriter output = new ByteWriter(512);
     output.writeVarLong(snapshot);
@@ -79,10 +79,10 @@ final class Intents {
     return new Intent(key, change.id(), snapshot, values);
   }
 
-  private List<UniqueValue> checkAndReserve(DocumentChange change) {
+  private List<ConstraintValue> checkAndReserve(DocumentChange change) {
     synchronized (checkLock) {
       long checkedPosition = versions.getPosition();
-      List<UniqueValue> values = store.checkChanges(List.of(change));
+      List<ConstraintValue> values = store.checkChanges(List.of(change));
       reservations.checkAvailable(values, checkedPosition);
       reservations.reserve(values);
       return values;
@@ -93,7 +93,7 @@ final class Intents {
    * Returns the reserved values of every change whose check has begun. A later check sees the loads
    * that have finished by now.
    */
-  List<UniqueValue> listReservedValues() {
+  List<ConstraintValue> listReservedValues() {
     synchronized (checkLock) {
       return reservations.listValues(versions.getPosition());
     }
@@ -125,7 +125,8 @@ final class Intents {
   }
 
   /**
-   * Frees the unique values of removed intents. Every commit that the log holds must be applied.
+   * Frees the constraint values of removed intents. Every commit that the log holds must be
+   * applied.
    */
   void releaseReservations() {
     reservations.releaseSettled(versions.getPosition());
@@ -149,7 +150,7 @@ final class Intents {
       Intent intent = iterator.next();
       if (intent.snapshot() < snapshot) {
         removedKeys.add(intent.key());
-        reservations.settle(intent.uniqueValues());
+        reservations.settle(intent.constraintValues());
         iterator.remove();
         count -= 1;
       }

@@ -104,7 +104,7 @@ final class PrepareService implements Runnable, AutoCloseable {
               checkChange(change);
               state.getVisibility().checkChange(change);
               intents.add(data.intents.checkAndEncode(snapshot, change, puts));
-              reservesValues |= !intents.getLast().uniqueValues().isEmpty();
+              reservesValues |= !intents.getLast().constraintValues().isEmpty();
             }
             accepted.put(call, WriteAcknowledgement.of(reservesValues));
           });

@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.source.store.UniqueValue;
+import io.docfed.source.store.ConstraintValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,61 +13,64 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * The unique values that intents hold. A store checks each change against committed rows only, so
- * two concurrent changes could otherwise both commit one value, and the second never be applied.
+ * The constraint values that intents hold. A store checks each change against committed rows only,
+ * so two concurrent changes could otherwise both commit one value, and the second never be applied.
  * Thread-safe.
  */
 final class Reservations {
-  private record Key(String indexName, long hash) {
-    Key(UniqueValue value) {
-      this(value.indexName(), value.hash());
+  private record Key(String constraintName, long hash) {
+    Key(ConstraintValue value) {
+      this(value.constraintName(), value.hash());
     }
   }
 
-  /** Values that the store's own index protects from a position on. */
-  private record Release(long position, List<UniqueValue> values) {}
+  /** Values that the store's own constraints protect from a position on. */
+  private record Release(long position, List<ConstraintValue> values) {}
 
-  private final Map<Key, Multiset<String>> rowsByKey = new HashMap<>();
+  private final Map<Key, Multiset<String>> holdersByKey = new HashMap<>();
   private final Queue<Release> releases = new ArrayDeque<>();
-  private final List<UniqueValue> settledValues = new ArrayList<>();
+  private final List<ConstraintValue> settledValues = new ArrayList<>();
 
   /**
-   * Throws INVALID_REQUEST if one of the values is reserved for another row.
+   * Throws INVALID_REQUEST if one of the values is reserved for another holder.
    *
    * @param checkedPosition the store's position before it checked the change that has the values
    */
-  synchronized void checkAvailable(List<UniqueValue> values, long checkedPosition) {
+  synchronized void checkAvailable(List<ConstraintValue> values, long checkedPosition) {
     removeReleased(checkedPosition);
-    for (UniqueValue value : values) {
-      Multiset<String> rows = rowsByKey.get(new Key(value));
-      if (rows != null && !rows.contains(value.row())) {
+    for (ConstraintValue value : values) {
+      Multiset<String> holders = holdersByKey.get(new Key(value));
+      if (holders != null && !holders.contains(value.holder())) {
         throw new DocfedException(
             ErrorCode.INVALID_REQUEST,
             "another amendment has reserved a conflicting value of the constraint "
-                + value.indexName());
+                + value.constraintName());
       }
     }
   }
 
   /** Returns the values that the store does not itself protect at checkedPosition. */
-  synchronized List<UniqueValue> listValues(long checkedPosition) {
+  synchronized List<ConstraintValue> listValues(long checkedPosition) {
     removeReleased(checkedPosition);
-    List<UniqueValue> values = new ArrayList<>();
-    rowsByKey.forEach(
-        (key, rows) ->
-            rows.elementSet()
-                .forEach(row -> values.add(new UniqueValue(key.indexName(), key.hash(), row))));
+    List<ConstraintValue> values = new ArrayList<>();
+    holdersByKey.forEach(
+        (key, holders) ->
+            holders
+                .elementSet()
+                .forEach(
+                    holder ->
+                        values.add(new ConstraintValue(key.constraintName(), key.hash(), holder))));
     return values;
   }
 
-  synchronized void reserve(List<UniqueValue> values) {
-    for (UniqueValue value : values) {
-      rowsByKey.computeIfAbsent(new Key(value), _ -> HashMultiset.create(1)).add(value.row());
+  synchronized void reserve(List<ConstraintValue> values) {
+    for (ConstraintValue value : values) {
+      holdersByKey.computeIfAbsent(new Key(value), _ -> HashMultiset.create(1)).add(value.holder());
     }
   }
 
   /** Marks the values of an intent that has committed, or never will. */
-  synchronized void settle(List<UniqueValue> values) {
+  synchronized void settle(List<ConstraintValue> values) {
     settledValues.addAll(values);
   }
 
@@ -88,12 +91,12 @@ final class Reservations {
     }
   }
 
-  private void removeValue(UniqueValue value) {
-    rowsByKey.computeIfPresent(
+  private void removeValue(ConstraintValue value) {
+    holdersByKey.computeIfPresent(
         new Key(value),
-        (_, rows) -> {
-          rows.remove(value.row());
-          return rows.isEmpty() ? null : rows;
+        (_, holders) -> {
+          holders.remove(value.holder());
+          return holders.isEmpty() ? null : holders;
         });
   }
 }

@@ -50,7 +50,7 @@ public interface Store extends AutoCloseable {
    *     refuses them to other rows until the changes have committed or expired
    */
   @CanIgnoreReturnValue
-  default List<UniqueValue> checkChanges(List<DocumentChange> changes) {
+  default List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     return List.of();
   }
 
@@ -63,7 +63,7 @@ public interface Store extends AutoCloseable {
    *     replicas must then check it
    */
   @CanIgnoreReturnValue
-  default boolean checkImport(String importId, List<UniqueValue> reservedValues) {
+  default boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
     return false;
   }
 

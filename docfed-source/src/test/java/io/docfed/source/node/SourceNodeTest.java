@@ -18,7 +18,7 @@ import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.store.BulkLoad;
-import io.docfed.source.store.UniqueValue;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;
@@ -121,7 +121,7 @@ class SourceNodeTest {
   void writeOfAUniqueValueNeedsBothOfTwoReplicas() throws Exception {
     startCluster(2);
     for (int i = 0; i < 2; i++) {
-      cluster.getStore(i).uniqueValues = List.of(new UniqueValue("index", 1, "row"));
+      cluster.getStore(i).constraintValues = List.of(new ConstraintValue("index", 1, "row"));
     }
     cluster.amend(1);
     importDocuments("second", 100, 1);

@@ -22,10 +22,10 @@ import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.source.store.UniqueValue;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,7 +55,7 @@ public final class MemoryStore implements Store {
   public volatile Runnable writeHook = () -> {};
 
   /** The values that every change and import needs. */
-  public volatile List<UniqueValue> uniqueValues = List.of();
+  public volatile List<ConstraintValue> constraintValues = List.of();
 
   public volatile List<String> unmappedNames = List.of();
 
@@ -108,13 +108,13 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
-    return uniqueValues;
+  public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    return constraintValues;
   }
 
   @Override
-  public boolean checkImport(String importId, List<UniqueValue> reservedValues) {
-    return !uniqueValues.isEmpty();
+  public boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
+    return !constraintValues.isEmpty();
   }
 
   @Override

@@ -10,10 +10,10 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.source.store.UniqueValue;
 import io.docfed.store.embedded.search.Fetcher;
 import io.docfed.store.embedded.search.ReadContext;
 import io.docfed.store.embedded.search.Sampler;
@@ -124,7 +124,7 @@ final class EmbeddedStore implements Store {
   }
 
   @Override
-  public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
+  public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     ChangeCheck.checkChanges(directory.schema(), changes);
     return List.of();
   }

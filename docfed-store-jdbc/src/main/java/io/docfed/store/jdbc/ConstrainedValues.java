@@ -6,7 +6,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.value.Row;
-import io.docfed.source.store.UniqueValue;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
@@ -37,18 +37,18 @@ final class ConstrainedValues {
   }
 
   /** Returns the referenced values that the change removes. Call it before applying the change. */
-  List<UniqueValue> listRemoved(DocumentChange change) throws SQLException {
+  List<ConstraintValue> listRemoved(DocumentChange change) throws SQLException {
     return listValues(change, true);
   }
 
   /** Returns the values that the change enters. Call it after applying the change. */
-  List<UniqueValue> listEntered(DocumentChange change) throws SQLException {
+  List<ConstraintValue> listEntered(DocumentChange change) throws SQLException {
     return listValues(change, false);
   }
 
-  private List<UniqueValue> listValues(DocumentChange change, boolean isRemoval)
+  private List<ConstraintValue> listValues(DocumentChange change, boolean isRemoval)
       throws SQLException {
-    List<UniqueValue> values = new ArrayList<>();
+    List<ConstraintValue> values = new ArrayList<>();
     for (MappedTable table : tables) {
       List<RowChange> rows =
           change.rows().stream()
@@ -92,7 +92,7 @@ final class ConstrainedValues {
         .anyMatch(i -> !Objects.equals(first.get(i), second.get(i)));
   }
 
-  private List<UniqueValue> readValues(
+  private List<ConstraintValue> readValues(
       MappedTable table, CrossRowConstraint constraint, List<List<@Nullable String>> rows)
       throws SQLException {
     List<MappedColumn> key = table.listKeyColumns();
@@ -106,18 +106,20 @@ final class ConstrainedValues {
             constraint.condition())
         .queryRows(
             connection,
-            row -> new UniqueValue(constraint.name(), row.getLong(1), row.getString(2)));
+            row -> new ConstraintValue(constraint.name(), row.getLong(1), row.getString(2)));
   }
 
   /**
    * Throws INVALID_REQUEST, which names otherWrite, if a row of the loads conflicts with a value.
    */
-  void checkStagedLoads(List<String> loadNames, List<UniqueValue> values, String otherWrite)
+  void checkStagedLoads(List<String> loadNames, List<ConstraintValue> values, String otherWrite)
       throws SQLException {
     for (MappedTable table : tables) {
       for (CrossRowConstraint constraint : listConstraints(table, false)) {
-        List<UniqueValue> candidates =
-            values.stream().filter(value -> value.indexName().equals(constraint.name())).toList();
+        List<ConstraintValue> candidates =
+            values.stream()
+                .filter(value -> value.constraintName().equals(constraint.name()))
+                .toList();
         for (String loadName : candidates.isEmpty() ? List.<String>of() : loadNames) {
           if (hasConflict(
               loads.getRowTable(loadName, table.getMapping()), constraint, candidates)) {
@@ -132,7 +134,7 @@ final class ConstrainedValues {
   }
 
   private boolean hasConflict(
-      String rowTable, CrossRowConstraint constraint, List<UniqueValue> values)
+      String rowTable, CrossRowConstraint constraint, List<ConstraintValue> values)
       throws SQLException {
     return Sql.of(
             "SELECT FROM (SELECT {}, {} FROM {} WHERE {}) t(hash, holder) JOIN unnest({}, {}) v(hash, holder)"
@@ -141,8 +143,8 @@ final class ConstrainedValues {
             constraint.holder(),
             rowTable,
             constraint.condition(),
-            Sql.bind(values.stream().mapToLong(UniqueValue::hash).toArray(), "bigint[]"),
-            Sql.bindArray(Lists.transform(values, UniqueValue::row), "text"))
+            Sql.bind(values.stream().mapToLong(ConstraintValue::hash).toArray(), "bigint[]"),
+            Sql.bindArray(Lists.transform(values, ConstraintValue::holder), "text"))
         .queryExists(connection);
   }
 

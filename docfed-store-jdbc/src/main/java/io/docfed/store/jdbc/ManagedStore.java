@@ -14,10 +14,10 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.source.store.UniqueValue;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import io.docfed.store.jdbc.table.SqlField;
@@ -348,8 +348,8 @@ final class ManagedStore extends PostgresStore {
    * Applies the changes and rolls them back, so that the owner's constraints and triggers decide.
    */
   @Override
-  public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
-    List<UniqueValue> values = new ArrayList<>();
+  public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    List<ConstraintValue> values = new ArrayList<>();
     writer.rollBack(
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, getTables());
@@ -370,7 +370,7 @@ final class ManagedStore extends PostgresStore {
   }
 
   @Override
-  public boolean checkImport(String importId, List<UniqueValue> reservedValues) {
+  public boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
     return database.call(
         Deadline.unlimited(),
         connection -> {
@@ -381,7 +381,8 @@ final class ManagedStore extends PostgresStore {
                     loads.listFinished(connection, importId),
                     reservedValues,
                     "a prepared amendment");
-            return loads.checkAttachable(connection, importId, getTables());
+            return new ImportCheck(settings, connection, loads, getTables())
+                .checkAttachable(importId);
           } catch (SQLException e) {
             throw Database.translateWriteError(settings, e);
           } finally {

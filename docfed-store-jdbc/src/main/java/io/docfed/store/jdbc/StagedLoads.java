@@ -10,7 +10,6 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The loads of imports that are not attached yet. A load has one table for each fragment, with the
@@ -110,7 +109,7 @@ final class StagedLoads {
     dropImport(connection, importId);
   }
 
-  private void dropLiveIds(Connection connection, String loadName, List<MappedTable> tables)
+  void dropLiveIds(Connection connection, String loadName, List<MappedTable> tables)
       throws SQLException {
     Sql.of("ANALYZE {}", getIdTable(loadName)).execute(connection);
     Sql.of(
@@ -118,76 +117,6 @@ final class StagedLoads {
             getIdTable(loadName),
             ChangeStatements.matchLive(tables, "v.id"))
         .execute(connection);
-  }
-
-  /**
-   * Inserts the finished loads and undoes that, if a table has rules that a load's own tables
-   * cannot check: a {@link CrossRowConstraint}, a foreign key, a trigger or partition bounds.
-   *
-   * @return whether a table has a {@link CrossRowConstraint}. The loads are then also tried after
-   *     each other staged import, which may commit first
-   */
-  boolean checkAttachable(Connection connection, String importId, List<MappedTable> tables)
-      throws SQLException {
-    boolean hasConstraints = new ConstrainedValues(connection, this, tables).hasConstraints();
-    if (hasConstraints) {
-      // Two checks that insert each other's rows would deadlock.
-      Sql.of("SELECT pg_advisory_xact_lock({}, 1)", loadTable.hashCode()).execute(connection);
-      for (String otherId :
-          Sql.of(
-                  "SELECT DISTINCT import_id FROM {} WHERE is_finished AND import_id <> {}",
-                  loadTable,
-                  Sql.bind(importId, "text"))
-              .queryStrings(connection)) {
-        // An import that fails alone, or has been attached meanwhile, cannot conflict here.
-        if (tryInsert(connection, List.of(otherId), tables) == null) {
-          checkInsertable(connection, List.of(otherId, importId), tables);
-        }
-      }
-    }
-    if (hasConstraints || hasRulesOrPartitions(connection, tables)) {
-      checkInsertable(connection, List.of(importId), tables);
-    }
-    return hasConstraints;
-  }
-
-  private static boolean hasRulesOrPartitions(Connection connection, List<MappedTable> tables)
-      throws SQLException {
-    return Sql.of(
-            "SELECT FROM pg_class c WHERE oid = ANY({}) AND (relkind = 'p' OR relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}')))",
-            Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"),
-            SideTables.GUARD_TRIGGER,
-            SideTables.ROW_TRIGGER)
-        .queryExists(connection);
-  }
-
-  private void checkInsertable(
-      Connection connection, List<String> importIds, List<MappedTable> tables) throws SQLException {
-    SQLException error = tryInsert(connection, importIds, tables);
-    if (error != null) {
-      throw error;
-    }
-  }
-
-  /** Inserts the imports in order and undoes that. Returns the error, or null if there is none. */
-  private @Nullable SQLException tryInsert(
-      Connection connection, List<String> importIds, List<MappedTable> tables) throws SQLException {
-    return Database.runAndUndo(
-        settings,
-        connection,
-        _ -> {
-          for (String importId : importIds) {
-            List<String> loadNames = listFinished(connection, importId);
-            for (String name : loadNames) {
-              dropLiveIds(connection, name, tables);
-            }
-            for (MappedTable table : tables) {
-              copyRows(connection, loadNames, table);
-            }
-          }
-          Sql.of("SET CONSTRAINTS ALL IMMEDIATE").execute(connection);
-          return true;
-        });
   }
 
   private void insertRows(Connection connection, List<String> loadNames, MappedTable table)
@@ -203,7 +132,7 @@ final class StagedLoads {
     Sql.of("ANALYZE {}", table.getSqlName()).execute(connection);
   }
 
-  private void copyRows(Connection connection, List<String> loadNames, MappedTable table)
+  void copyRows(Connection connection, List<String> loadNames, MappedTable table)
       throws SQLException {
     String columns = MappedTable.joinNames(table.listColumns());
     MappedColumn identity = table.getIdentity();
@@ -258,6 +187,15 @@ final class StagedLoads {
   /** Returns the names of all loads, finished or not. */
   List<String> listAll(Connection connection) throws SQLException {
     return Sql.of("SELECT name FROM {}", loadTable).queryStrings(connection);
+  }
+
+  /** Returns the ids of the imports that have a finished load, except importId. */
+  List<String> listOtherImports(Connection connection, String importId) throws SQLException {
+    return Sql.of(
+            "SELECT DISTINCT import_id FROM {} WHERE is_finished AND import_id <> {}",
+            loadTable,
+            Sql.bind(importId, "text"))
+        .queryStrings(connection);
   }
 
   List<String> listFinished(Connection connection, String importId) throws SQLException {

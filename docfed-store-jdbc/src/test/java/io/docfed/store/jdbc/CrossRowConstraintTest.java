@@ -12,8 +12,8 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
-import io.docfed.source.store.UniqueValue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,12 +55,12 @@ class CrossRowConstraintTest extends ManagedFixture {
         "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level1', deterministic = false); "
             + definition);
     try (Store store = source.openManaged("", directory)) {
-      UniqueValue first = getOnlyElement(store.checkChanges(List.of(createOrder(2, "NE", 10))));
-      UniqueValue colliding =
+      ConstraintValue first = getOnlyElement(store.checkChanges(List.of(createOrder(2, "NE", 10))));
+      ConstraintValue colliding =
           getOnlyElement(store.checkChanges(List.of(createOrder(3, collidingRegion, 10))));
-      UniqueValue other = getOnlyElement(store.checkChanges(List.of(createOrder(3, "NW", 10))));
+      ConstraintValue other = getOnlyElement(store.checkChanges(List.of(createOrder(3, "NW", 10))));
       assertThat(colliding.hash()).isEqualTo(first.hash());
-      assertThat(colliding.row()).isNotEqualTo(first.row());
+      assertThat(colliding.holder()).isNotEqualTo(first.holder());
       assertThat(other.hash() == first.hash()).isEqualTo(isExclusion);
       RowChange newVersion = new RowChange(0, Row.of(1L, "N", 150L), Row.of(2L, "N", 150L));
       assertThat(
@@ -86,7 +86,7 @@ class CrossRowConstraintTest extends ManagedFixture {
   void refusesImportOfValueThatAnotherWriteHolds(String constraint) {
     source.execute("ALTER TABLE orders ADD CONSTRAINT one_per_region " + constraint);
     try (Store store = source.openManaged("", directory)) {
-      List<UniqueValue> reserved = store.checkChanges(List.of(createOrder(2, "NE", 10)));
+      List<ConstraintValue> reserved = store.checkChanges(List.of(createOrder(2, "NE", 10)));
       stage(store, "first", createImport(3, "NE", 10));
       assertFails(
           () -> store.checkImport("first", reserved),
@@ -109,12 +109,13 @@ class CrossRowConstraintTest extends ManagedFixture {
     source.execute(
         "ALTER TABLE lines ALTER n TYPE smallint, ADD CONSTRAINT related_order FOREIGN KEY (n) REFERENCES orders");
     try (Store store = source.openManaged("", directory)) {
-      UniqueValue reference = getOnlyElement(store.checkChanges(List.of(createOrder(2, "N", 10))));
-      UniqueValue removal = getOnlyElement(store.checkChanges(List.of(dropFirstOrder())));
+      ConstraintValue reference =
+          getOnlyElement(store.checkChanges(List.of(createOrder(2, "N", 10))));
+      ConstraintValue removal = getOnlyElement(store.checkChanges(List.of(dropFirstOrder())));
       assertThat(store.checkChanges(List.of(createOrder(3, "N", 10)))).containsExactly(reference);
       assertThat(removal)
           .isNotEqualTo(reference)
-          .isEqualTo(new UniqueValue("related_order", reference.hash(), removal.row()));
+          .isEqualTo(new ConstraintValue("related_order", reference.hash(), removal.holder()));
 
       stageAndCheck(
           store,

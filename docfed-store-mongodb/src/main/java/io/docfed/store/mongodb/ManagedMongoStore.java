@@ -9,33 +9,23 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
-import com.mongodb.client.model.DeleteManyModel;
-import com.mongodb.client.model.DeleteOneModel;
-import com.mongodb.client.model.DeleteOptions;
 import com.mongodb.client.model.Filters;
-import com.mongodb.client.model.InsertOneModel;
 import com.mongodb.client.model.Sorts;
-import com.mongodb.client.model.UpdateOneModel;
-import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.WriteModel;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.value.Row;
 import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScannedRow;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.source.store.UniqueValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -46,8 +36,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.RawBsonDocument;
-import org.bson.codecs.BsonDocumentCodec;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +44,11 @@ import org.jspecify.annotations.Nullable;
  * collections and the side collections, and is durable when it returns.
  */
 final class ManagedMongoStore extends MongoStore {
-  /** MongoDB's limit is 16 MiB, and the owner may have further properties. */
-  private static final int MAX_ROW_BYTES = 8 << 20;
-
   private static final int VERSION_BATCH_SIZE = 500;
 
   private final SideCollections side;
   private final ImportStaging staging;
+  private final WriteModels writeModels;
   private final WriteMonitor monitor;
 
   private volatile long position;
@@ -77,6 +63,7 @@ final class ManagedMongoStore extends MongoStore {
     super(shard, database, fragments);
     side = new SideCollections(shard.source());
     staging = new ImportStaging(database, fragments, side);
+    writeModels = new WriteModels(fragments, side);
     BsonDocument state = ManagedSetup.prepare(database, fragments, side);
     RowCounts.checkCounts(database, fragments, state);
     position = SideCollections.readNumber(state, SideCollections.POSITION);
@@ -126,29 +113,15 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
-  public List<UniqueValue> checkChanges(List<DocumentChange> changes) {
-    for (DocumentChange change : changes) {
-      for (RowChange row : change.rows()) {
-        if (row.after() != null
-            && new RawBsonDocument(
-                        getFragment(row).createDocument(change.id(), row.after()),
-                        new BsonDocumentCodec())
-                    .getByteBuffer()
-                    .remaining()
-                > MAX_ROW_BYTES) {
-          throw new DocfedException(
-              ErrorCode.INVALID_REQUEST,
-              "source %s cannot hold a row of %s with more than %d bytes"
-                  .formatted(database.source(), getFragment(row).getFragment(), MAX_ROW_BYTES));
-        }
-      }
-    }
+  public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    writeModels.checkRowSizes(changes);
     return List.of();
   }
 
   @Override
   public synchronized void write(StoreWrite write) {
-    Map<String, List<WriteModel<BsonDocument>>> modelsByCollection = createModels(write);
+    Map<String, List<WriteModel<BsonDocument>>> modelsByCollection =
+        writeModels.createModels(write);
     String importId = write.attachedImportId();
     database.run(
         () -> {
@@ -308,89 +281,6 @@ final class ManagedMongoStore extends MongoStore {
           .getCollection(side.getStateName())
           .updateOne(session, Filters.empty(), Updates.combine(increments));
     }
-  }
-
-  private Map<String, List<WriteModel<BsonDocument>>> createModels(StoreWrite write) {
-    Map<String, List<WriteModel<BsonDocument>>> models = new HashMap<>();
-    BiConsumer<String, WriteModel<BsonDocument>> add =
-        (name, model) -> models.computeIfAbsent(name, _ -> new ArrayList<>()).add(model);
-    UpdateOptions upsert = new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION);
-    for (DocumentChange change : write.changes()) {
-      fragments.forEach(
-          fragment ->
-              listRowModels(fragment, change)
-                  .forEach(model -> add.accept(fragment.collectionName(), model)));
-      Bson versionKey = Filters.eq(SideCollections.toKey(change.id()));
-      for (RowChange row : change.rows()) {
-        MappedFragment fragment = getFragment(row);
-        Row after = row.after();
-        if (after != null
-            && fragment.getFragment().isHeader()
-            && after.get(Schema.VERSION_FIELD) instanceof Long version) {
-          add.accept(
-              side.getVersionsName(),
-              new UpdateOneModel<>(
-                  versionKey, Updates.set(SideCollections.VERSION, version), upsert));
-        } else if (after == null && fragment.getFragment().isHeader()) {
-          add.accept(side.getVersionsName(), new DeleteOneModel<>(versionKey));
-        }
-      }
-    }
-    write
-        .journalPuts()
-        .forEach(
-            (key, value) ->
-                add.accept(
-                    side.getJournalName(),
-                    new UpdateOneModel<>(
-                        Filters.eq(key), Updates.set(SideCollections.VALUE, value), upsert)));
-    write
-        .journalDeletes()
-        .forEach(key -> add.accept(side.getJournalName(), new DeleteOneModel<>(Filters.eq(key))));
-    return models;
-  }
-
-  /**
-   * The server plans each delete and update separately, which costs far more than the write. So
-   * items are deleted by one statement, and new ones inserted in place of any orphan with their
-   * key.
-   */
-  private static List<WriteModel<BsonDocument>> listRowModels(
-      MappedFragment fragment, DocumentChange change) {
-    List<WriteModel<BsonDocument>> models = new ArrayList<>();
-    List<Row> deletedRows = new ArrayList<>();
-    for (RowChange row : change.rows()) {
-      if (row.fragmentIndex() != fragment.getFragment().index()) {
-        continue;
-      }
-      Row after = row.after();
-      if (after == null) {
-        deletedRows.add(Objects.requireNonNull(row.before()));
-      } else if (row.before() == null) {
-        deletedRows.add(after);
-        models.add(new InsertOneModel<>(fragment.createDocument(change.id(), after)));
-      } else {
-        models.add(
-            new UpdateOneModel<>(
-                fragment.matchRows(change.id(), List.of(after)),
-                fragment.createUpdate(after),
-                new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION)));
-      }
-    }
-    if (!deletedRows.isEmpty()) {
-      models.addFirst(
-          new DeleteManyModel<>(
-              fragment.matchRows(change.id(), deletedRows),
-              new DeleteOptions().collation(Database.BINARY_COLLATION)));
-    }
-    return models;
-  }
-
-  private MappedFragment getFragment(RowChange row) {
-    return fragments.stream()
-        .filter(fragment -> fragment.getFragment().index() == row.fragmentIndex())
-        .findFirst()
-        .orElseThrow();
   }
 
   private void checkState(@Nullable BsonDocument state, long expectedWriteCount) {

@@ -1,0 +1,146 @@
+package io.docfed.store.mongodb;
+
+import com.mongodb.client.model.DeleteManyModel;
+import com.mongodb.client.model.DeleteOneModel;
+import com.mongodb.client.model.DeleteOptions;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.InsertOneModel;
+import com.mongodb.client.model.UpdateOneModel;
+import com.mongodb.client.model.UpdateOptions;
+import com.mongodb.client.model.Updates;
+import com.mongodb.client.model.WriteModel;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import io.docfed.source.store.StoreWrite;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
+import org.bson.conversions.Bson;
+
+/** Translates a store write into bulk operations on the owner's collections and the side ones. */
+final class WriteModels {
+  /** MongoDB's limit is 16 MiB, and the owner may have further properties. */
+  private static final int MAX_ROW_BYTES = 8 << 20;
+
+  private final List<MappedFragment> fragments;
+  private final SideCollections side;
+
+  WriteModels(List<MappedFragment> fragments, SideCollections side) {
+    this.fragments = fragments;
+    this.side = side;
+  }
+
+  /** Throws INVALID_REQUEST if the document of a written row would exceed MAX_ROW_BYTES. */
+  void checkRowSizes(List<DocumentChange> changes) {
+    for (DocumentChange change : changes) {
+      for (RowChange row : change.rows()) {
+        if (row.after() != null
+            && new RawBsonDocument(
+                        getFragment(row).createDocument(change.id(), row.after()),
+                        new BsonDocumentCodec())
+                    .getByteBuffer()
+                    .remaining()
+                > MAX_ROW_BYTES) {
+          throw new DocfedException(
+              ErrorCode.INVALID_REQUEST,
+              "source %s cannot hold a row of %s with more than %d bytes"
+                  .formatted(side.source(), getFragment(row).getFragment(), MAX_ROW_BYTES));
+        }
+      }
+    }
+  }
+
+  /** Returns the operations by collection name. Those of one collection must run in order. */
+  Map<String, List<WriteModel<BsonDocument>>> createModels(StoreWrite write) {
+    Map<String, List<WriteModel<BsonDocument>>> models = new HashMap<>();
+    BiConsumer<String, WriteModel<BsonDocument>> add =
+        (name, model) -> models.computeIfAbsent(name, _ -> new ArrayList<>()).add(model);
+    UpdateOptions upsert = new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION);
+    for (DocumentChange change : write.changes()) {
+      fragments.forEach(
+          fragment ->
+              listRowModels(fragment, change)
+                  .forEach(model -> add.accept(fragment.collectionName(), model)));
+      Bson versionKey = Filters.eq(SideCollections.toKey(change.id()));
+      for (RowChange row : change.rows()) {
+        MappedFragment fragment = getFragment(row);
+        Row after = row.after();
+        if (after != null
+            && fragment.getFragment().isHeader()
+            && after.get(Schema.VERSION_FIELD) instanceof Long version) {
+          add.accept(
+              side.getVersionsName(),
+              new UpdateOneModel<>(
+                  versionKey, Updates.set(SideCollections.VERSION, version), upsert));
+        } else if (after == null && fragment.getFragment().isHeader()) {
+          add.accept(side.getVersionsName(), new DeleteOneModel<>(versionKey));
+        }
+      }
+    }
+    write
+        .journalPuts()
+        .forEach(
+            (key, value) ->
+                add.accept(
+                    side.getJournalName(),
+                    new UpdateOneModel<>(
+                        Filters.eq(key), Updates.set(SideCollections.VALUE, value), upsert)));
+    write
+        .journalDeletes()
+        .forEach(key -> add.accept(side.getJournalName(), new DeleteOneModel<>(Filters.eq(key))));
+    return models;
+  }
+
+  /**
+   * The server plans each delete and update separately, which costs far more than the write. So
+   * items are deleted by one statement, and new ones inserted in place of any orphan with their
+   * key.
+   */
+  private static List<WriteModel<BsonDocument>> listRowModels(
+      MappedFragment fragment, DocumentChange change) {
+    List<WriteModel<BsonDocument>> models = new ArrayList<>();
+    List<Row> deletedRows = new ArrayList<>();
+    for (RowChange row : change.rows()) {
+      if (row.fragmentIndex() != fragment.getFragment().index()) {
+        continue;
+      }
+      Row after = row.after();
+      if (after == null) {
+        deletedRows.add(Objects.requireNonNull(row.before()));
+      } else if (row.before() == null) {
+        deletedRows.add(after);
+        models.add(new InsertOneModel<>(fragment.createDocument(change.id(), after)));
+      } else {
+        models.add(
+            new UpdateOneModel<>(
+                fragment.matchRows(change.id(), List.of(after)),
+                fragment.createUpdate(after),
+                new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION)));
+      }
+    }
+    if (!deletedRows.isEmpty()) {
+      models.addFirst(
+          new DeleteManyModel<>(
+              fragment.matchRows(change.id(), deletedRows),
+              new DeleteOptions().collation(Database.BINARY_COLLATION)));
+    }
+    return models;
+  }
+
+  private MappedFragment getFragment(RowChange row) {
+    return fragments.stream()
+        .filter(fragment -> fragment.getFragment().index() == row.fragmentIndex())
+        .findFirst()
+        .orElseThrow();
+  }
+}
