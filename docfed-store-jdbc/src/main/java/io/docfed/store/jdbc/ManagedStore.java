@@ -216,6 +216,9 @@ final class ManagedStore extends PostgresStore {
                   connection -> {
                     Sql.of("SELECT {}", sameTablesCondition).execute(connection);
                     SideTables.checkGuards(connection, settings);
+                    for (MappedTable table : getTables()) {
+                      SideTables.guardNewDescendants(connection, settings, table);
+                    }
                     return true;
                   }));
       checkNanos = System.nanoTime();

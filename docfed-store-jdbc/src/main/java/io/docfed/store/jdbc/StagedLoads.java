@@ -45,6 +45,7 @@ final class StagedLoads {
             getIdTable(loadName),
             settings.getSideTable(SideTables.DOCUMENTS))
         .execute(connection);
+    SideTables.guardNewTable(connection, settings, getIdTable(loadName));
     for (MappedTable table : tables) {
       Sql.of(
               "CREATE TABLE {} (LIKE {} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
@@ -52,6 +53,7 @@ final class StagedLoads {
               getRowTable(loadName, table.getMapping()),
               table.getSqlName())
           .execute(connection);
+      SideTables.guardNewTable(connection, settings, getRowTable(loadName, table.getMapping()));
     }
   }
 
