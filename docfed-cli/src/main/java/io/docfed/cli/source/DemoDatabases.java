@@ -76,14 +76,26 @@ public final class DemoDatabases implements AutoCloseable {
   }
 
   /**
-   * Starts the servers that {@link #create} left, and returns the file, which names their ports.
+   * Starts the servers that {@link #create} left, and returns the file, which names their ports and
+   * credentials.
    */
   public String restart(String federationText) throws IOException, InterruptedException {
     startServers(
         Stream.of(POSTGRESQL, MONGODB)
             .filter(type -> Files.exists(directory.resolve(type)))
             .toList());
-    return federationText;
+    // An earlier release ran MongoDB without authentication.
+    Map<String, CustomsStores.Assignment> assignments = new TreeMap<>();
+    for (Source source : FederationLoader.parse(federationText).sources()) {
+      Map<String, Object> options = new TreeMap<>(source.store().options());
+      if (mongo != null && mongo.getUrl(nameDatabase(source)).equals(options.get("url"))) {
+        options.putAll(mongo.getStoreOptions(nameDatabase(source)));
+        assignments.put(source.name(), new CustomsStores.Assignment(MONGODB, options));
+      }
+    }
+    return assignments.isEmpty()
+        ? federationText
+        : CustomsStores.assignStores(federationText, assignments::get);
   }
 
   private void startServers(Collection<String> types) throws IOException, InterruptedException {
@@ -136,9 +148,9 @@ public final class DemoDatabases implements AutoCloseable {
               .toList();
       types.put(view.fragment().name(), Maps.toMap(timestamps, _ -> "long"));
     }
-    return new CustomsStores.Assignment(
-        type,
-        new TreeMap<>(Map.of("url", getMongo().getUrl(nameDatabase(source)), "types", types)));
+    Map<String, Object> options = getMongo().getStoreOptions(nameDatabase(source));
+    options.put("types", types);
+    return new CustomsStores.Assignment(type, options);
   }
 
   private static String nameDatabase(Source source) {
