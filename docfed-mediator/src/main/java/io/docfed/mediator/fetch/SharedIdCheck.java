@@ -14,8 +14,10 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.PartitionProbe;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class SharedIdCheck {
   private final Federation federation;
   private final Map<Shard, IdList> checkedIds = new HashMap<>();
   private final List<PendingProbe> pendingProbes = new ArrayList<>(0);
+  private Map<Source, Set<Source>> unreachablePartitionsByOrigin = Map.of();
 
   /** A probe for ids that {@code origin} has returned. */
   record PendingProbe(Source origin, PartitionProbe probe) {
@@ -116,6 +119,22 @@ final class SharedIdCheck {
 
   boolean hasProbes() {
     return !pendingProbes.isEmpty();
+  }
+
+  void recordUnreachable(PendingProbe pending) {
+    if (unreachablePartitionsByOrigin.isEmpty()) {
+      unreachablePartitionsByOrigin = new HashMap<>();
+    }
+    unreachablePartitionsByOrigin
+        .computeIfAbsent(pending.origin(), _ -> new LinkedHashSet<>())
+        .add(pending.probe().shard().source());
+  }
+
+  /** Returns the partitions that did not answer a probe for the origin's ids. */
+  Set<Source> getUnreachablePartitions(Source origin) {
+    return unreachablePartitionsByOrigin.isEmpty()
+        ? Set.of()
+        : unreachablePartitionsByOrigin.getOrDefault(origin, Set.of());
   }
 
   /** The error omits the id, which the user's policy may hide. */

@@ -17,6 +17,7 @@ import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -169,6 +170,11 @@ public final class SubqueryRunner {
     }
   }
 
+  /** Returns the partitions against which some of the source's ids could not be verified. */
+  Set<Source> getUnreachablePartitions(Source source) {
+    return idCheck.getUnreachablePartitions(source);
+  }
+
   private List<@Nullable Object> runWithProbes(List<? extends Call<?>> calls) {
     List<SharedIdCheck.PendingProbe> probes = idCheck.listProbes();
     List<@Nullable Object> results;
@@ -185,6 +191,7 @@ public final class SubqueryRunner {
         if (results.removeLast() instanceof FindResult result) {
           idCheck.checkResult(pending, result);
         } else {
+          idCheck.recordUnreachable(pending);
           unreachable.add(pending.probe().shard().source());
         }
       }

@@ -76,7 +76,12 @@ final class FederatedReader implements DocumentReader {
 
       private @Nullable AssembledDocument advance(Supplier<CachedViewAccess> views) {
         if (documents == null) {
-          documents = open(scan, condition, after, createContext(views.get()));
+          documents =
+              open(
+                  scan,
+                  condition,
+                  after,
+                  createContext(views.get(), scan.filter(), scan.order().field()));
         }
         boolean hasNext = documents.hasNext();
         runner.finishIdCheck();
@@ -190,17 +195,14 @@ final class FederatedReader implements DocumentReader {
   public long count(Expression filter) {
     Condition condition = normalize(filter);
     try {
-      return count(condition, cachedViews.apply(condition));
+      return count(condition, createContext(cachedViews.apply(condition), filter, null));
     } catch (CachedViewAccess.ViewExpiredException e) {
-      return count(condition, CachedViewAccess.NONE);
+      return count(condition, createContext(CachedViewAccess.NONE, filter, null));
     }
   }
 
-  private long count(Condition condition, CachedViewAccess views) {
-    long count =
-        narrower
-            .narrow(Search.create(condition, true, createContext(views)), Long.MAX_VALUE)
-            .count();
+  private long count(Condition condition, SearchContext context) {
+    long count = narrower.narrow(Search.create(condition, true, context), Long.MAX_VALUE).count();
     runner.finishIdCheck();
     return count;
   }
@@ -210,9 +212,9 @@ final class FederatedReader implements DocumentReader {
     Condition condition = normalize(filter);
     GroupCounter counter = new GroupCounter(condition, fields, narrower, consumer);
     try {
-      counter.count(createContext(cachedViews.apply(condition)));
+      counter.count(createContext(cachedViews.apply(condition), filter, null));
     } catch (CachedViewAccess.ViewExpiredException e) {
-      counter.count(createContext(CachedViewAccess.NONE));
+      counter.count(createContext(CachedViewAccess.NONE, filter, null));
     }
     runner.finishIdCheck();
   }
@@ -242,7 +244,8 @@ final class FederatedReader implements DocumentReader {
   @Override
   public PlanStep explain(Scan scan) {
     Condition condition = normalize(scan.filter());
-    SearchContext context = createContext(cachedViews.apply(condition));
+    SearchContext context =
+        createContext(cachedViews.apply(condition), scan.filter(), scan.order().field());
     DocumentAssembler assembler =
         createAssembler(scan.projection(), condition.getHeaderFilters(), context);
     Search search = Search.create(condition, !assembler.provesExistence(), context);
@@ -271,7 +274,25 @@ final class FederatedReader implements DocumentReader {
   private SearchContext createContext(CachedViewAccess access) {
     ViewSelector views = new ViewSelector(runner.federation(), access);
     return new SearchContext(
-        new BindJoin(runner.withCachedViews(access), views), views, statistics);
+        new BindJoin(runner.withCachedViews(access), views), views, statistics, null);
+  }
+
+  /** Returns the context of a search whose answer may be partial. */
+  private SearchContext createContext(
+      CachedViewAccess access, Expression filter, @Nullable Field sortField) {
+    SearchContext context = createContext(access);
+    if (!UnverifiedIdOperator.isApplicable(runner)) {
+      return context;
+    }
+    return new SearchContext(
+        context.bindJoin(),
+        context.views(),
+        statistics,
+        UnverifiedIdOperator.tryCreate(
+            filter,
+            sortField,
+            normalize(filter).getHeaderFilters(),
+            createContext(CachedViewAccess.NONE)));
   }
 
   /** A few header columns can come from the views that the search uses. */

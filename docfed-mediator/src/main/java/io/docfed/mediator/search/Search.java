@@ -58,6 +58,9 @@ record Search(
     } else if (!hasRootGenerator) {
       fullScan = new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), context);
     }
+    if (context.unverifiedIdOperator() != null) {
+      operands.add(context.unverifiedIdOperator());
+    }
     IntersectOperator root = new IntersectOperator(operands, fullScan, context);
     if (root.asGenerator() == null) {
       throw new DocfedException(

@@ -8,9 +8,14 @@ import io.docfed.model.id.IdRange;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.planner.rewrite.ViewSelector;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators of one search share. */
-record SearchContext(BindJoin bindJoin, ViewSelector views, FederationStatistics statistics) {
+record SearchContext(
+    BindJoin bindJoin,
+    ViewSelector views,
+    FederationStatistics statistics,
+    @Nullable UnverifiedIdOperator unverifiedIdOperator) {
   SubqueryRunner runner() {
     return bindJoin.runner();
   }
