@@ -68,8 +68,8 @@ class HttpSourceTest {
       bodiesByPath.put(
           "/dossiers/3/licences", "{\"data\": [{\"no\": 1, \"state\": \"confidential\"}]}");
       assertThat(client.sendQuery(LICENSED.formatted("")).requireError(502, "SOURCE_ERROR"))
-          .contains("registry", "licences.status")
-          .doesNotContain("confidential");
+          .contains("registry", "licences.status", "node's log")
+          .doesNotContain("confidential", "--values");
 
       server.stop(0);
       assertThat(

@@ -26,8 +26,8 @@ public final class StoredValueException extends DocfedException {
     return new StoredValueException(getMessage() + suffix, redactedMessage);
   }
 
-  public DocfedException redact() {
-    return new DocfedException(
-        code(), redactedMessage + " (docfed config check --values shows the data)");
+  /** Returns this error without the data, and with the log or command that shows it. */
+  public DocfedException redact(String dataLocation) {
+    return new DocfedException(code(), redactedMessage + " (" + dataLocation + " shows the data)");
   }
 }

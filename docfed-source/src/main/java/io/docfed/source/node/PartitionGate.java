@@ -75,7 +75,9 @@ final class PartitionGate {
   /** Clients see a node's reason in SOURCE_UNREACHABLE. */
   static String describeFailure(DocfedException failure) {
     return "it is comparing its ids with the other partitions: "
-        + (failure instanceof StoredValueException invalid ? invalid.redact() : failure)
+        + (failure instanceof StoredValueException invalid
+                ? invalid.redact("docfed config check --values")
+                : failure)
             .getMessage();
   }
 

@@ -188,7 +188,7 @@ final class SubqueryService implements AutoCloseable {
       activeCount.decrementAndGet();
       if (failure instanceof StoredValueException invalid) {
         LOG.warn("Query {} fails: {}", QueryId.format(call.getQueryId()), invalid.getMessage());
-        call.fail(invalid.redact());
+        call.fail(invalid.redact("the source node's log"));
         return;
       }
       call.fail(
