@@ -51,7 +51,9 @@ record Databases(int port) {
         "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
             .formatted(port, source.replace("-", ""));
     return new CustomsStores.Assignment(
-        "postgresql", Map.of("url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE));
+        "postgresql",
+        Map.of(
+            "url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE, "time_zone", "UTC"));
   }
 
   Connection connect(String database) throws SQLException {

@@ -29,7 +29,7 @@ public final class ValueParser {
       Pattern.compile(
           "(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)"
               + "(?:[Tt ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0*)?)?"
-              + " ?(?:[Zz]|UTC|([+-]\\d\\d(?::?\\d\\d)?))?)?");
+              + " ?([Zz]|UTC|([+-]\\d\\d(?::?\\d\\d)?))?)?");
 
   private ValueParser() {}
 
@@ -41,6 +41,12 @@ public final class ValueParser {
       case INTEGER, BIGINT, DECIMAL -> parseNumber(name, type, text.strip());
       case DATE, TIMESTAMP -> parseDateTime(name, type, text.strip());
     };
+  }
+
+  /** Returns whether the text is a timestamp with a UTC offset, such as Z or +01:00. */
+  public static boolean hasUtcOffset(String text) {
+    Matcher matcher = DATE_TIME.matcher(text.strip());
+    return matcher.matches() && matcher.group(8) != null;
   }
 
   public static DocumentId parseId(Schema schema, String text) {
@@ -140,7 +146,7 @@ public final class ValueParser {
         return date.toEpochDay();
       }
       ZoneOffset offset =
-          matcher.group(8) == null ? ZoneOffset.UTC : ZoneOffset.of(matcher.group(8));
+          matcher.group(9) == null ? ZoneOffset.UTC : ZoneOffset.of(matcher.group(9));
       return date.toEpochSecond(time, offset) * DataType.MICROS_PER_SECOND + micros;
     } catch (DateTimeException e) {
       throw createError(name, text, "is not a valid " + type + ": " + e.getMessage());

@@ -17,10 +17,12 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FieldMapping {
   private static final int MAX_QUOTED_LENGTH = 60;
+  private static final String TIME_ZONE_HINT =
+      "set store.options.time_zone to its zone, such as UTC or Europe/Paris";
 
   private final Source source;
   private final String qualifiedName;
@@ -42,12 +46,14 @@ public final class FieldMapping {
   private final BiMap<String, Object> codes = HashBiMap.create();
   private final BigDecimal unit;
   private final boolean mayBeAbsent;
+  private final @Nullable ZoneId timeZone;
 
   /** Reads the entry of {@code fields} for the field: absent, a name, or a mapping. */
   FieldMapping(Source source, Fragment fragment, Field field, StoreOptions fields) {
     this.source = source;
     this.field = field;
     qualifiedName = qualifyName(fragment, field);
+    timeZone = StoreOptions.of(source).findTimeZone().orElse(null);
     if (!fields.isMap(field.name())) {
       name = fields.findString(field.name()).orElse(field.name());
       constant = null;
@@ -93,6 +99,7 @@ public final class FieldMapping {
     this.field = field;
     this.name = name;
     qualifiedName = qualifyName(fragment, field);
+    timeZone = StoreOptions.of(source).findTimeZone().orElse(null);
     constant = null;
     unit = BigDecimal.ONE;
     mayBeAbsent = false;
@@ -127,6 +134,19 @@ public final class FieldMapping {
    */
   public boolean needsPresenceCheck() {
     return field.nullable() && constant == null && !mayBeAbsent;
+  }
+
+  /** Returns the source's {@code time_zone}, or null if it has none. */
+  public @Nullable ZoneId timeZone() {
+    return timeZone;
+  }
+
+  /** Returns the zone of a column of local times. Throws SOURCE_ERROR if the source has none. */
+  public ZoneId requireTimeZone() {
+    if (timeZone == null) {
+      throw createError("column " + name + " has no time zone; " + TIME_ZONE_HINT);
+    }
+    return timeZone;
   }
 
   public boolean hasCodes() {
@@ -180,6 +200,8 @@ public final class FieldMapping {
     }
     try {
       return convertValue(externalValue);
+    } catch (StoredValueException e) {
+      throw e;
     } catch (ArithmeticException | IllegalArgumentException | DocfedException e) {
       throw createValueError(externalValue, "does not fit " + field.type());
     }
@@ -206,7 +228,29 @@ public final class FieldMapping {
         value instanceof Instant instant ? LocalDateTime.ofInstant(instant, ZoneOffset.UTC) : value;
     return isTemporal && (sqlValue instanceof LocalDate || sqlValue instanceof LocalDateTime)
         ? (Object) type.toStoredScale(sqlValue).longValueExact()
-        : ValueParser.parse(name, type, value.toString());
+        : parseText(value.toString());
+  }
+
+  private Object parseText(String text) {
+    DataType type = field.type();
+    Object value = ValueParser.parse(name, type, text);
+    if (!type.equals(DataType.TIMESTAMP) || ValueParser.hasUtcOffset(text)) {
+      return value;
+    }
+    if (timeZone == null) {
+      throw createValueError(text, "has no UTC offset; " + TIME_ZONE_HINT);
+    }
+    return convertValue(
+        toInstant((LocalDateTime) Objects.requireNonNull(type.toSqlValue(value)), timeZone));
+  }
+
+  /** Converts a local time. One that occurs twice is the later instant, as in PostgreSQL. */
+  public Instant toInstant(LocalDateTime time, ZoneId zone) {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
+    if (offsets.isEmpty()) {
+      throw createValueError(time, "does not exist in the time zone " + zone);
+    }
+    return time.toInstant(offsets.getLast());
   }
 
   /** Returns the external value, or null if the system has none that converts to storedValue. */

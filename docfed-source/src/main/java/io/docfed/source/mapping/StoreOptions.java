@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,10 +92,25 @@ public final class StoreOptions {
   /** Returns the stored value that the scalar under key spells. */
   public Optional<Object> findValue(String key, DataType type) {
     Optional<String> text = findString(key);
+    if (type.equals(DataType.TIMESTAMP)
+        && text.isPresent()
+        && !ValueParser.hasUtcOffset(text.get())) {
+      throw createError(key, "a TIMESTAMP needs a UTC offset, as in 2026-03-01T08:30:00Z");
+    }
     try {
       return text.map(value -> ValueParser.parse("invalid value", type, value));
     } catch (DocfedException e) {
       throw createError(key, e.getMessage());
+    }
+  }
+
+  /** Returns {@code time_zone}, the zone of the stored timestamps that have no UTC offset. */
+  public Optional<ZoneId> findTimeZone() {
+    try {
+      return findString("time_zone").map(ZoneId::of);
+    } catch (DateTimeException e) {
+      throw createError(
+          "time_zone", getString("time_zone") + " is not a time zone such as Europe/Paris");
     }
   }
 

@@ -5,6 +5,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FieldMapping;
@@ -30,6 +31,7 @@ final class HttpStore extends ScanningStore {
           "max_attempts",
           "timeout_ms",
           "max_rows",
+          "time_zone",
           "endpoints",
           "mapping");
 
@@ -82,6 +84,19 @@ final class HttpStore extends ScanningStore {
       }
     }
     return warnings;
+  }
+
+  /** Returns a warning for each TIMESTAMP field whose values must all have a UTC offset. */
+  List<String> listTimeZoneWarnings() {
+    return endpoints.stream()
+        .flatMap(endpoint -> endpoint.mapping().fields().stream())
+        .filter(field -> field.field().type().equals(DataType.TIMESTAMP))
+        .filter(field -> field.timeZone() == null && field.constant() == null && !field.hasCodes())
+        .map(
+            field ->
+                "field %s needs store.options.time_zone unless all its values have a UTC offset"
+                    .formatted(field.qualifiedName()))
+        .toList();
   }
 
   @Override

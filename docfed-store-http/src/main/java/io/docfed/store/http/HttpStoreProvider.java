@@ -49,6 +49,9 @@ public final class HttpStoreProvider implements StoreProvider {
                 ReadOptions.latest(Deadline.unlimited()));
       }
       warnings.addAll(store.listWarnings());
+      if (!scans) {
+        warnings.addAll(store.listTimeZoneWarnings());
+      }
     }
     if (scansValues && !scans) {
       warnings.add("its values were not scanned, because its service requires a binding");

@@ -16,8 +16,11 @@ import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScanningStore;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -216,7 +219,7 @@ final class RequestPlanner {
             filter instanceof FieldFilter.In in
                 ? in.values().stream()
                     .flatMap(value -> Stream.ofNullable(field.findExternalValue(value)))
-                    .map(RequestPlanner::format)
+                    .map(value -> formatValue(field, value))
                     .toList()
                 : field.listMatchingCodes(filter);
         if (isNeeded
@@ -262,17 +265,40 @@ final class RequestPlanner {
 
   private static String formatBound(FieldMapping field, long bound, RoundingMode rounding) {
     DataType type = field.field().type();
-    return format(
+    Object value =
         type.isNumeric()
             ? field.toExternalBound(bound, rounding)
-            : Objects.requireNonNull(type.toSqlValue(bound)));
+            : Objects.requireNonNull(type.toSqlValue(bound));
+    ZoneId zone = field.timeZone();
+    if (value instanceof LocalDateTime utcTime && zone != null) {
+      ZoneOffsetTransition overlap =
+          zone.getRules()
+              .getTransition(LocalDateTime.ofInstant(utcTime.toInstant(ZoneOffset.UTC), zone));
+      // Local times that occur twice are not in the order of their instants, so the range is
+      // widened.
+      if (overlap != null) {
+        value =
+            utcTime.plus(
+                overlap
+                    .getDuration()
+                    .abs()
+                    .multipliedBy(rounding == RoundingMode.CEILING ? -1 : 1));
+      }
+    }
+    return formatValue(field, value);
   }
 
-  private static String format(Object externalValue) {
+  private static String formatValue(FieldMapping field, Object externalValue) {
     return switch (externalValue) {
       case BigDecimal number -> number.toPlainString();
-      case LocalDateTime time -> time.toInstant(ZoneOffset.UTC).toString();
+      case LocalDateTime time -> formatInstant(time.toInstant(ZoneOffset.UTC), field.timeZone());
       default -> externalValue.toString();
     };
+  }
+
+  /** Uses the zone's offset, so that a service that ignores offsets reads its own local time. */
+  private static String formatInstant(Instant instant, @Nullable ZoneId zone) {
+    ZoneOffset offset = zone == null ? ZoneOffset.UTC : zone.getRules().getOffset(instant);
+    return instant.plusSeconds(offset.getTotalSeconds()).toString().replace("Z", offset.getId());
   }
 }

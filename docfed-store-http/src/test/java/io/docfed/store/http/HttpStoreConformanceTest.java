@@ -109,6 +109,8 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
                 service.getUrl(),
                 "requests_per_second",
                 1_000_000,
+                "time_zone",
+                "UTC",
                 "timeout_ms",
                 60_000,
                 "endpoints",

@@ -220,7 +220,9 @@ public final class DatabaseInspector {
       notes.add(
           "Check that every value of %s.%s fits %s.".formatted(tableName, column.name(), type));
     } else if (column.hasType("timestamp")) {
-      notes.add("Set time_zone unless %s.%s is in UTC.".formatted(tableName, column.name()));
+      notes.add(
+          "Set store.options.time_zone to the zone of %s.%s, such as UTC."
+              .formatted(tableName, column.name()));
     }
   }
 

@@ -12,8 +12,6 @@ import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +20,6 @@ import java.util.Optional;
  * A shard's {@code store.options}.
  *
  * @param sideSchema the quoted name of the schema that holds the side tables of managed mode
- * @param timeZone the zone of the values in columns of type timestamp without time zone
  * @param overridesConstraints whether a refused commit gets a {@link ConstraintOverride}, which
  *     keeps the source available. Off by default, because it skips the owner's triggers and leaves
  *     rows that violate the owner's constraints; turn it on if the owner agrees. See
@@ -34,7 +31,6 @@ record PostgresSettings(
     Endpoint endpoint,
     int poolSize,
     String sideSchema,
-    ZoneId timeZone,
     boolean createsTables,
     boolean overridesConstraints,
     List<FragmentMapping> mappings) {
@@ -79,19 +75,9 @@ record PostgresSettings(
         new Endpoint(url, options.findString("user").orElse(null), password.orElse(null)),
         options.getInt("pool_size", 8, 1, 256),
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
-        readTimeZone(options),
         createsTables,
         options.getBoolean("override_constraints", false),
         FragmentMapping.readAll(schema, source));
-  }
-
-  private static ZoneId readTimeZone(StoreOptions options) {
-    String name = options.findString("time_zone").orElse("UTC");
-    try {
-      return ZoneId.of(name);
-    } catch (DateTimeException e) {
-      throw options.createError("time_zone", name + " is not a time zone such as Europe/Paris");
-    }
   }
 
   Source source() {
@@ -128,7 +114,6 @@ record PostgresSettings(
           new MappedTable(
               mapping,
               table,
-              timeZone,
               source().readOnly() ? null : getSideTable(SideTables.DOCUMENTS),
               tables.stream().filter(MappedTable::isHeader).findFirst().orElse(null)));
     }

@@ -2,6 +2,7 @@ package io.docfed.store.jdbc;
 
 import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
 import static io.docfed.store.jdbc.TestSource.LATEST;
+import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
@@ -252,5 +253,27 @@ class ColumnTypeTest extends ReadOnlyFixture {
               DocumentId.of("x"), DocumentId.of(low.toUpperCase(Locale.ROOT)), DocumentId.of(high));
       assertThat(source.findIds(store, Selection.of().withIds(ids))).containsExactly(high);
     }
+  }
+
+  @Test
+  void requiresTimeZoneForTimestampColumn() {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            "CREATE TABLE orders (id bigint PRIMARY KEY, placed timestamp)",
+            "identity: {id: BIGINT}, fields: {placed_at: TIMESTAMP}",
+            "SELECT id, placed_at FROM orders");
+    String options = "mapping: {orders: {fields: {placed_at: placed}}}";
+    for (boolean readOnly : new boolean[] {true, false}) {
+      assertFails(
+          () ->
+              new PostgresStoreProvider()
+                  .checkSource(source.schema, source.configureShard(readOnly, options), false),
+          ErrorCode.SOURCE_ERROR,
+          "field placed_at",
+          "column placed",
+          "time_zone");
+    }
+    assertFails(() -> source.openReadOnly(options), ErrorCode.SOURCE_ERROR, "time_zone");
   }
 }

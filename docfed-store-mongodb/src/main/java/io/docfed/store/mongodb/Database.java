@@ -63,6 +63,7 @@ final class Database implements AutoCloseable {
           "password_env",
           "max_connections",
           "collection",
+          "time_zone",
           "mapping",
           "types");
   private static final int CONNECT_TIMEOUT_SECONDS = 2;

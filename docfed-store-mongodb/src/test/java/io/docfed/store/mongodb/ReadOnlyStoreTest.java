@@ -21,6 +21,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
 import io.docfed.source.store.Store;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -148,6 +149,26 @@ class ReadOnlyStoreTest extends PaymentsFixture {
             .as(bound)
             .isEqualTo(ids.stream().filter(id -> id.compareTo(bound) >= 0).count());
       }
+    }
+  }
+
+  @Test
+  void requiresTimeZoneForStringWithoutOffset() {
+    insert("{id: 1, number: 1, status: 'P', amount: 5, paid_at: '2026-07-01 10:30'}");
+    insert("{id: 2, number: 1, status: 'P', amount: 5, paid_at: '2026-07-01T08:30Z'}");
+    long time = (Long) ValueParser.parse("paid_at", DataType.TIMESTAMP, "2026-07-01T08:30Z");
+    Selection paid =
+        Selection.of(
+            Atom.of(fragment, new FieldFilter.Range(fragment.getField("paid_at"), time, time)));
+    Map<String, Object> options = new HashMap<>(createOptions(Map.of("paid_at", "string")));
+    try (Store store =
+        server.openStore(createSchema(DataType.BIGINT), createSource(true), database, options)) {
+      assertFails(() -> store.count(paid, LATEST), ErrorCode.SOURCE_ERROR, "time_zone");
+    }
+    options.put("time_zone", "Europe/Paris");
+    try (Store store =
+        server.openStore(createSchema(DataType.BIGINT), createSource(true), database, options)) {
+      assertThat(store.count(paid, LATEST)).isEqualTo(2);
     }
   }
 }

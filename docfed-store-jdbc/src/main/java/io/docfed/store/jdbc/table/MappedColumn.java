@@ -6,7 +6,6 @@ import io.docfed.source.mapping.FieldMapping;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -29,7 +28,7 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /** Throws SOURCE_ERROR if the column's type cannot hold the field. */
-  static MappedColumn create(FieldMapping mapping, CatalogColumn column, ZoneId timeZone) {
+  static MappedColumn create(FieldMapping mapping, CatalogColumn column) {
     DataType type = mapping.field().type();
     if (mapping.hasCodes()) {
       return new CodedColumn(mapping, column);
@@ -45,7 +44,7 @@ public abstract class MappedColumn implements SqlField {
     } else if (type.equals(DataType.DATE)
         ? column.hasType("date")
         : type.equals(DataType.TIMESTAMP) && column.hasType("timestamp", "timestamptz")) {
-      return new TemporalColumn(mapping, column, timeZone);
+      return new TemporalColumn(mapping, column);
     }
     throw mapping.createError(
         "column %s has the type %s, which does not hold %s"

@@ -17,7 +17,6 @@ import io.docfed.source.mapping.StoredValueException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -53,17 +52,16 @@ public final class MappedTable {
   public MappedTable(
       FragmentMapping mapping,
       CatalogTable catalog,
-      ZoneId timeZone,
       @Nullable String documentTable,
       @Nullable MappedTable header) {
     this.mapping = mapping;
     this.catalog = catalog;
     mapping.view().selection().forEach(filter -> restrictedFields.set(filter.field().index()));
-    identity = bindColumn(mapping.identity(), timeZone, documentTable != null);
+    identity = bindColumn(mapping.identity(), documentTable != null);
     for (FieldMapping field : mapping.fields()) {
       Object constant = field.constant();
       if (constant == null) {
-        columns.add(bindColumn(field, timeZone, documentTable != null));
+        columns.add(bindColumn(field, documentTable != null));
       }
       fields.put(
           field.field(),
@@ -96,7 +94,7 @@ public final class MappedTable {
                 header.identity.matchExpression("h", identity.getValue("t"))));
   }
 
-  private MappedColumn bindColumn(FieldMapping field, ZoneId timeZone, boolean isWritten) {
+  private MappedColumn bindColumn(FieldMapping field, boolean isWritten) {
     CatalogColumn column = catalog.columns().get(field.name());
     if (column == null) {
       throw field.createError(
@@ -106,7 +104,7 @@ public final class MappedTable {
                   field.name(),
                   Suggestions.forName(field.name(), catalog.columns().keySet())));
     }
-    MappedColumn mapped = MappedColumn.create(field, column, timeZone);
+    MappedColumn mapped = MappedColumn.create(field, column);
     if (isWritten && !mapped.isWritable()) {
       throw field.createError(
           "column %s has the type %s, which is text only in a read-only source"

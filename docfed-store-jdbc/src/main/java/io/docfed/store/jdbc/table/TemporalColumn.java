@@ -17,7 +17,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +40,10 @@ final class TemporalColumn extends MappedColumn {
   private final long minValue;
   private final long maxValue;
 
-  TemporalColumn(FieldMapping mapping, CatalogColumn column, ZoneId timeZone) {
+  TemporalColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
     type = mapping.field().type();
-    zone = column.hasType("timestamp") ? timeZone : ZoneOffset.UTC;
+    zone = column.hasType("timestamp") ? mapping.requireTimeZone() : ZoneOffset.UTC;
     minValue = type.toStoredScale(FIRST_DATE).longValueExact();
     maxValue = type.toStoredScale(LAST_DATE).longValueExact();
   }
@@ -141,11 +140,7 @@ final class TemporalColumn extends MappedColumn {
 
   private Instant toInstant(LocalDateTime time, ZoneId timeZone) {
     checkDate(time.toLocalDate());
-    List<ZoneOffset> offsets = timeZone.getRules().getValidOffsets(time);
-    if (offsets.isEmpty()) {
-      throw mapping.createValueError(time, "does not exist in the time zone " + timeZone);
-    }
-    return time.toInstant(offsets.getLast());
+    return mapping.toInstant(time, timeZone);
   }
 
   @CanIgnoreReturnValue
