@@ -133,7 +133,21 @@ Stack dumps showed the cause. Before each part, the node asked twice whether a r
 - A `SOURCE_ERROR` quoted the stored value to any client, whatever its policy hid.
 - A disabled guard on PostgreSQL was noticed only at the next start. The periodic check of the connection now tests it.
 
+## Timestamps without a zone
+
+They were taken as UTC, which shifts every value of an owner who stores local time. `time_zone` now has no default. PostgreSQL's catalog shows whether it is needed. MongoDB and HTTP show it only in each value; requiring it for every text timestamp would have made owners who store offsets state a zone that means nothing. An HTTP filter sends the local time with its offset, which is right whether the service applies or ignores the offset.
+
+## The PostgreSQL guard and other roles
+
+The guard tested only `docfed.writer`, which any session can set. It now also tests `SESSION_USER`; `CURRENT_USER` would admit a `SECURITY DEFINER` function. `GuardTest` has the further gaps that were closed: the guard's functions resolved operators through the caller's `search_path`, `GRANT ALL` includes `TRIGGER`, staged imports had no guard, a new partition could be truncated until the next start, and `ENABLE REPLICA TRIGGER` counted as enabled. Refusing a table with a `TRIGGER` grant would have stopped existing sources at the upgrade, so the node revokes it.
+
+## Partial answers with an unverified id
+
+With north unreachable and its id 3 also in read-only south, a partial answer joined south's header to the payments of north's document: 10 of the 14 cases in `UnverifiedIdTest` failed. Items without any reachable header were never returned.
+
+Leaving out all of south's documents is simplest, but omits rows that south alone establishes, and empties every partial answer if all partitions are read-only. So only other sources' rows of those documents are unknown. The fetch discards them, and a last operator evaluates the filter again for those documents. It exists only with `allow_partial` and a read-only partition, where it costs one more header lookup for each window; that was not timed.
+
 ## Still open
 
 - A unique index, exclusion constraint, column type or partition bound that appears between a change's check and its commit, and contradicts it, stops the source until the owner removes it.
-- A PostgreSQL user who sets `docfed.writer`, or disables and enables the guard between two checks, writes undetected.
+- A PostgreSQL superuser or table owner who disables and enables the guard between two checks, replaces its functions, drops a partition or rewrites a column changes the data undetected. Each was tried. The `xmin` of the catalog rows would reveal them, but `pg_restore` changes it too, and every such event would need an acknowledgement; that was not built.
