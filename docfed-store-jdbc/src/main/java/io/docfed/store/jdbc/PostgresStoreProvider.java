@@ -77,7 +77,7 @@ public final class PostgresStoreProvider implements StoreProvider {
       CatalogTable table = CatalogTable.find(connection, mapping.name());
       if (table != null) {
         String documentTable = settings.getSideTable(SideTables.DOCUMENTS);
-        tables.add(new MappedTable(mapping, table, settings.timeZone(), documentTable, null));
+        tables.add(new MappedTable(mapping, table, documentTable, null));
       }
     }
     return tables;
