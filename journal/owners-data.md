@@ -147,6 +147,10 @@ With north unreachable and its id 3 also in read-only south, a partial answer jo
 
 Leaving out all of south's documents is simplest, but omits rows that south alone establishes, and empties every partial answer if all partitions are read-only. So only other sources' rows of those documents are unknown. The fetch discards them, and a last operator evaluates the filter again for those documents. It exists only with `allow_partial` and a read-only partition, where it costs one more header lookup for each window; that was not timed.
 
+## Counts over partitions that share a key
+
+Sources computed `count` and `sum`, so a key that two partitions held was counted twice, although a fetch refused it. Pushing the aggregate and fetching the keys beside it would move nearly as many rows, and read the owner's data at two times. The pushdown is instead skipped if a read-only partition can share a key with another. Its cost was not measured.
+
 ## Still open
 
 - A unique index, exclusion constraint, column type or partition bound that appears between a change's check and its commit, and contradicts it, stops the source until the owner removes it.

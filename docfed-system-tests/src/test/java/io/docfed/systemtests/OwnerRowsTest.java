@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ids and the unique indexes that owners bring with their PostgreSQL tables. */
 class OwnerRowsTest {
@@ -65,30 +67,73 @@ class OwnerRowsTest {
     }
   }
 
-  @Test
-  void refusesItemsWithOneKeyInTwoPartitions() throws Exception {
-    server.execute(
-        "north", "ALTER TABLE lines ADD kind text NOT NULL; INSERT INTO lines VALUES (1, 7, 'a')");
-    server.execute(
-        "south", "ALTER TABLE lines ADD kind text NOT NULL; INSERT INTO lines VALUES (1, 7, 'b')");
+  /** Gives order 1 a line 7 of kind a at north, and a line of kind b at the read-only south. */
+  private void partitionLines(String northCondition, String southCondition, int southKey)
+      throws Exception {
+    String setup =
+        "ALTER TABLE lines ADD kind text NOT NULL; INSERT INTO lines VALUES (1, %d, '%s')";
+    server.execute("north", setup.formatted(7, "a"));
+    server.execute("south", setup.formatted(southKey, "b"));
     config.withObject("/collections/lines").put("kind", "VARCHAR");
-    ObjectNode north = config.withObject("/sources/north").put("read_only", true);
+    ObjectNode south = config.withObject("/sources/south").put("read_only", true);
+    server.execute("south", "INSERT INTO orders VALUES (1, 'S', '')");
     config
         .withObject("/sources")
-        .set("headers", north.deepCopy().put("view", "SELECT id, region, reference FROM orders"));
-    north.put("view", "SELECT id, lines FROM orders WHERE lines.kind = 'a'");
-    config
-        .withObject("/sources/south")
-        .put("read_only", true)
-        .put("view", "SELECT id, lines FROM orders WHERE lines.kind = 'b'");
+        .set("headers", south.deepCopy().put("view", "SELECT id, region, reference FROM orders"));
+    String view = "SELECT id, lines FROM orders WHERE ";
+    config.withObject("/sources/north").put("view", view + northCondition);
+    south.put("view", view + southCondition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesItemsWithOneKeyInTwoPartitions(boolean isNorthReadOnly) throws Exception {
+    partitionLines("lines.kind = 'a'", "lines.kind = 'b'", 7);
+    config.withObject("/sources/north").put("read_only", isNorthReadOnly);
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
       assertThat(
-              federation
-                  .getClient(0)
-                  .sendQuery("SELECT * FROM orders WHERE id = 1")
-                  .requireError(502, "SOURCE_ERROR"))
-          .contains("north", "south", "same n");
+              List.of(
+                  "SELECT * FROM orders WHERE id = 1",
+                  "SELECT count(*) FROM lines",
+                  "SELECT sum(n) FROM lines",
+                  "SELECT region, count(*) FROM orders o, o.lines GROUP BY region",
+                  "SELECT (SELECT count(*) FROM o.lines) FROM orders o",
+                  "SELECT id FROM orders o WHERE (SELECT count(*) FROM o.lines) = 2",
+                  "SELECT id FROM orders o WHERE (SELECT sum(n) FROM o.lines) = 14"))
+          .allSatisfy(
+              sql ->
+                  assertThat(client.sendQuery(sql).requireError(502, "SOURCE_ERROR"))
+                      .contains("north", "south", "same n"));
+      server.execute("south", "INSERT INTO lines VALUES (1, 1, 'b')");
+      client
+          .sendQuery(ApiClient.createQuery("SELECT * FROM orders").put("max_collection_size", 1))
+          .requireError(502, "SOURCE_ERROR");
+      assertPushedSum(client, "SELECT sum(n) FROM lines WHERE kind = 'b'", "8");
     }
+  }
+
+  @Test
+  void pushesSumsToReadOnlyPartitionsWithDisjointKeys() throws Exception {
+    partitionLines("lines.n < 8", "lines.n >= 8", 8);
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      assertPushedSum(federation.getClient(0), "SELECT sum(n) FROM lines", "15");
+    }
+  }
+
+  @Test
+  void pushesSumsToManagedPartitions() throws Exception {
+    partitionLines("lines.kind = 'a'", "lines.kind = 'b'", 8);
+    config.withObject("/sources/south").put("read_only", false);
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      assertPushedSum(federation.getClient(0), "SELECT sum(n) FROM lines", "15");
+    }
+  }
+
+  private static void assertPushedSum(ApiClient client, String sql, String expectedSum) {
+    assertThat(client.sendQuery(sql).getColumn("sum")).containsExactly(expectedSum);
+    assertThat(client.sendQuery("EXPLAIN ANALYZE " + sql).requireSuccess().toString())
+        .contains("with sum(");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
+import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,6 +96,13 @@ final class FetchedParts {
     long count = 0;
     for (RowBlock block : getBlocks(part)) {
       count += block.getTotalCount();
+    }
+    if (count > part.maxItems()
+        && ViewSelector.mayShareKeys(
+            getBlocks(part).stream().map(block -> block.shard().source()).toList(),
+            part.fragment())) {
+      // A duplicate key may lie beyond maxItems, where no other reader compares keys.
+      return Iterators.size(iterateRows(part, Integer.MAX_VALUE));
     }
     return count;
   }

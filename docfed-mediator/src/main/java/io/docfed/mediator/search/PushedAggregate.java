@@ -35,7 +35,8 @@ record PushedAggregate(
   static final int BATCH_SIZE = 32_768;
 
   /**
-   * Returns null unless every relevant source has the capability and accepts the whole condition.
+   * Returns null unless every relevant source has the capability and accepts the whole condition,
+   * and no two of them may hold the same item, which only a fetch of the keys detects.
    */
   static @Nullable PushedAggregate tryCreate(
       Expression.ItemAggregate aggregate, List<FieldFilter> headerFilters, SearchContext context) {
@@ -81,7 +82,9 @@ record PushedAggregate(
                 source ->
                     source.capabilities().aggregates()
                         && ViewSelector.split(atom, source).filters().isEmpty());
-    return isAccepted ? new PushedAggregate(aggregate, atom, summedField, sources) : null;
+    return (isAccepted && !ViewSelector.mayShareKeys(sources, atom.fragment()))
+        ? new PushedAggregate(aggregate, atom, summedField, sources)
+        : null;
   }
 
   BindJoin.Request<FindResult> createRequest(IdList ids) {

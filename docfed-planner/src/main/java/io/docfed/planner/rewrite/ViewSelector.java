@@ -74,6 +74,31 @@ public final class ViewSelector {
         || sources.stream().allMatch(source -> source.getView(fragment).selection().isEmpty());
   }
 
+  /**
+   * Returns whether two of the sources may hold items of one document with the same key. The owner
+   * of a read-only source writes without the checks that keep keys distinct.
+   */
+  public static boolean mayShareKeys(List<Source> sources, Fragment collection) {
+    for (Source source : sources) {
+      if (source.readOnly()
+          && sources.stream()
+              .anyMatch(
+                  other -> !other.equals(source) && !haveDisjointKeys(source, other, collection))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean haveDisjointKeys(Source first, Source second, Fragment collection) {
+    List<FieldFilter> keyFilters =
+        first.getView(collection).selection().stream()
+            .filter(filter -> filter.field().equals(collection.keyField()))
+            .toList();
+    return FieldFilters.areDisjoint(first.headerSelection(), second.headerSelection())
+        || FieldFilters.areDisjoint(keyFilters, second.getView(collection).selection());
+  }
+
   /** Splits an atom into the part that the source evaluates and the filters that remain. */
   public static SearchPlan.Recheck split(Atom atom, Source source) {
     Atom selection = new Atom(atom.fragment(), source.getView(atom.fragment()).selection());
