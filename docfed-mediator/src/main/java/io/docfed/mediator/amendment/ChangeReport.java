@@ -24,6 +24,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +41,8 @@ final class ChangeReport {
    * Rows that are joined at a time. In a larger amendment, a move shows as a delete and an insert.
    */
   private static final int WINDOW_SIZE = 10_000;
+
+  private static final int MIN_SCANNED_COMMITS = 100;
 
   private final CoordinatorContext context;
   private final Schema schema;
@@ -62,13 +65,13 @@ final class ChangeReport {
   void writePreview(AmendmentRequest request, OutputStream output) throws IOException {
     guard.checkOperation(request.operation());
     Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
-    DocumentDraft draft = context.readDraft(request.id(), snapshot);
+    DocumentDraft draft = readDraft(request.id(), snapshot);
     draft.checkPreconditions(request, guard);
-    Row header = draft.getHeader();
+    Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
     draft.readItems(List.of(request));
     ChangeList changes = new ChangeList(schema);
     AtomicBoolean truncated = new AtomicBoolean();
-    draft.apply(
+    draft.previewChanges(
         request,
         guard,
         (source, change) -> {
@@ -88,33 +91,112 @@ final class ChangeReport {
     json.flush();
   }
 
-  void writeHistory(DocumentId id, long beforeVersion, int limit, OutputStream output)
-      throws IOException {
-    List<Commit.Amendment> page =
-        context.log().readHistory(id, beforeVersion, limit, Deadline.unlimited());
-    Row currentHeader = null;
-    // The log alone answers an unrestricted user, so history stays readable when a source is down.
-    if (guard.hasRowFilter() || (page.isEmpty() && beforeVersion == Long.MAX_VALUE)) {
-      currentHeader =
-          context.reader().readHeader(id, context.log().readSnapshot(Deadline.unlimited()));
-      if (currentHeader == null || !guard.permits(id, currentHeader)) {
-        throw Refusals.notFound(schema, id);
+  /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
+  private DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
+    boolean isVisible = false;
+    try {
+      DocumentDraft draft = context.readDraft(id, snapshot);
+      isVisible = draft.isVisible(guard);
+      return draft;
+    } finally {
+      if (!isVisible && guard.hasRowFilter()) {
+        context.reader().checkHeaderSources(id, snapshot);
       }
     }
+  }
+
+  void writeHistory(DocumentId id, long beforeVersion, int limit, OutputStream output)
+      throws IOException {
+    PageReader reader =
+        guard.hasRowFilter()
+            ? new VisibleHistory(id)
+            : (before, count) -> context.log().readHistory(id, before, count, Deadline.unlimited());
+    List<Commit.Amendment> page = reader.readPage(beforeVersion, limit);
+    // The log alone answers an unrestricted user, so history stays readable when a source is down.
+    if (page.isEmpty()
+        && beforeVersion == Long.MAX_VALUE
+        && context.reader().readHeader(id, context.log().readSnapshot(Deadline.unlimited()))
+            == null) {
+      throw Refusals.notFound(schema, id);
+    }
     long oldestVersion = page.isEmpty() ? 0 : page.getLast().number();
-    boolean hasMore =
-        !page.isEmpty()
-            && !context.log().readHistory(id, oldestVersion, 1, Deadline.unlimited()).isEmpty();
+    boolean hasMore = !page.isEmpty() && !reader.readPage(oldestVersion, 1).isEmpty();
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
     json.writeArrayFieldStart("amendments");
     for (Commit.Amendment commit : page) {
-      writeAmendment(json, commit, currentHeader);
+      writeAmendment(json, commit);
     }
     json.writeEndArray();
     json.writeObjectField("next_before", hasMore ? oldestVersion : null);
     json.writeEndObject();
     json.flush();
+  }
+
+  private interface PageReader {
+    /** Returns at most limit amendments, newest first, and none only at the end of the history. */
+    List<Commit.Amendment> readPage(long beforeVersion, int limit);
+  }
+
+  /**
+   * The amendments before and after which the user could see the document. A commit holds only the
+   * header parts that it changed, so the others are restored by undoing all later commits. Pages
+   * must be read in descending order.
+   */
+  private final class VisibleHistory implements PageReader {
+    private final DocumentId id;
+    private Row header;
+
+    /** The commits from this number on have been undone in {@link #header}. */
+    private long undoneVersion;
+
+    VisibleHistory(DocumentId id) {
+      this.id = id;
+      Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
+      DocumentDraft draft = readDraft(id, snapshot);
+      if (!draft.isVisible(guard)) {
+        throw Refusals.notFound(schema, id);
+      }
+      header = draft.readFilterValues(guard).applyTo(requireNonNull(draft.getHeader()));
+      undoneVersion = snapshot.number() + 1;
+    }
+
+    @Override
+    public List<Commit.Amendment> readPage(long beforeVersion, int limit) {
+      if (context.router().getHeaderGroups().size() == 1) {
+        // Every commit holds the whole header.
+        undoneVersion = Math.min(undoneVersion, beforeVersion);
+      }
+      List<Commit.Amendment> page = new ArrayList<>();
+      List<Commit.Amendment> commits;
+      do {
+        commits =
+            context
+                .log()
+                .readHistory(
+                    id, undoneVersion, Math.max(limit, MIN_SCANNED_COMMITS), Deadline.unlimited());
+        for (Commit.Amendment commit : commits) {
+          if (page.size() < limit && undoCommit(commit) && commit.number() < beforeVersion) {
+            page.add(commit);
+          }
+        }
+      } while (page.isEmpty() && !commits.isEmpty());
+      return page;
+    }
+
+    /** Returns whether the commit is visible. */
+    private boolean undoCommit(Commit.Amendment commit) {
+      ChangeList changes = new ChangeList(schema);
+      fillWindow(changes, Iterators.peekingIterator(commit.changes().iterator()));
+      ChangeList.Entry change = requireNonNull(changes.findHeader());
+      boolean isVisible = true;
+      for (Row row : Stream.of(change.after, change.before).filter(Objects::nonNull).toList()) {
+        header = new AmendmentRequest.Patch(List.copyOf(change.knownFields), row).applyTo(header);
+        isVisible &= guard.permits(id, header);
+      }
+      undoneVersion = commit.number();
+      return isVisible;
+    }
   }
 
   private static JsonGenerator createGenerator(OutputStream output) throws IOException {
@@ -123,14 +205,10 @@ final class ChangeReport {
         .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
   }
 
-  private void writeAmendment(
-      JsonGenerator json, Commit.Amendment commit, @Nullable Row currentHeader) throws IOException {
+  private void writeAmendment(JsonGenerator json, Commit.Amendment commit) throws IOException {
     PeekingIterator<ShardChange> parts = Iterators.peekingIterator(commit.changes().iterator());
     ChangeList changes = new ChangeList(schema);
     fillWindow(changes, parts);
-    if (currentHeader != null && !isPermitted(commit.documentId(), changes, currentHeader)) {
-      return;
-    }
     AmendmentInfo info = commit.info();
     json.writeStartObject();
     json.writeNumberField("version", commit.number());
@@ -141,16 +219,6 @@ final class ChangeReport {
     json.writeStringField("operation", info.kind().name().toLowerCase(Locale.ROOT));
     writeChanges(json, changes, parts, false);
     json.writeEndObject();
-  }
-
-  /** An amendment is shown only if the user could see the document both before and after it. */
-  private boolean isPermitted(DocumentId id, ChangeList changes, Row currentHeader) {
-    ChangeList.Entry header = requireNonNull(changes.findHeader());
-    List<Field> fields = List.copyOf(header.knownFields);
-    return Stream.of(header.before, header.after)
-        .filter(Objects::nonNull)
-        .map(row -> new AmendmentRequest.Patch(fields, row).applyTo(currentHeader))
-        .allMatch(row -> guard.permits(id, row));
   }
 
   /** The parts with header rows come first in a commit, and always share the first window. */

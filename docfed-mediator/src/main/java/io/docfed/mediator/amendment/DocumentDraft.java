@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -35,6 +36,7 @@ final class DocumentDraft {
   private final SourceReader reader;
   private final DocumentId id;
   private final Snapshot snapshot;
+  private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
   private @Nullable Row header;
   private Map<Fragment, Map<Object, Row>> items = Map.of();
 
@@ -88,19 +90,31 @@ final class DocumentDraft {
     }
   }
 
-  /** Refuses the request for the reasons that the header alone gives. */
+  boolean isVisible(PolicyGuard guard) {
+    // Read for an absent document too, so that an outage does not tell it from a hidden one.
+    AmendmentRequest.Patch filterValues = readFilterValues(guard);
+    return header != null && guard.permits(id, filterValues.applyTo(header));
+  }
+
+  /** Returns the values that the row filter needs from read-only parts of the header. */
+  AmendmentRequest.Patch readFilterValues(PolicyGuard guard) {
+    return filterValuesByGuard.computeIfAbsent(
+        guard, _ -> reader.readOmittedFields(id, guard.getFilterFields(), snapshot));
+  }
+
+  /** Refuses the request for the reasons that the header gives. A hidden one counts as absent. */
   void checkPreconditions(AmendmentRequest request, PolicyGuard guard) {
-    if (request.operation() instanceof AmendmentRequest.Create) {
-      if (header != null) {
-        throw new DocfedException(
-            ErrorCode.ALREADY_EXISTS, Refusals.describeDocument(schema, id) + " already exists");
+    if (request.operation() instanceof AmendmentRequest.Create create) {
+      guard.checkResult(id, createHeader(create.header()));
+      if (isVisible(guard)) {
+        throw Refusals.alreadyExists(schema, id);
       }
       return;
     }
-    if (header == null || !guard.permits(id, header)) {
+    if (!isVisible(guard)) {
       throw Refusals.notFound(schema, id);
     }
-    Object version = header.get(Schema.VERSION_FIELD);
+    Object version = requireNonNull(header).get(Schema.VERSION_FIELD);
     if (request.expectedVersion() != null && !request.expectedVersion().equals(version)) {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
@@ -113,18 +127,39 @@ final class DocumentDraft {
    * Passes the request's changes to the sink, header first. A refusal leaves the draft as it was.
    */
   void apply(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
+    if (request.operation() instanceof AmendmentRequest.Create && guard.hasRowFilter()) {
+      // Only a create that would otherwise commit may reveal that its id is taken.
+      computeChanges(request, guard, (_, _) -> {});
+      // Read-only rows without a header are hidden, and the new header would expose them.
+      if (reader.hasReadOnlyRows(id, snapshot) || header != null) {
+        throw Refusals.alreadyExists(schema, id);
+      }
+    }
+    header = computeChanges(request, guard, sink);
+  }
+
+  /** Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these. */
+  void previewChanges(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
+    computeChanges(request, guard, sink);
+  }
+
+  /** Returns the header after the request. */
+  @CanIgnoreReturnValue
+  private @Nullable Row computeChanges(
+      AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     checkPreconditions(request, guard);
+    Row before = request.operation() instanceof AmendmentRequest.Create ? null : header;
     Row after =
         switch (request.operation()) {
           case AmendmentRequest.Update update -> patchHeader(update.header());
           case AmendmentRequest.Create create -> createHeader(create.header());
           case AmendmentRequest.Drop _ -> null;
         };
-    if (after != null) {
-      guard.checkResult(id, after);
+    if (before != null && after != null) {
+      guard.checkResult(id, readFilterValues(guard).applyTo(after));
     }
-    router.routeHeader(header, after, sink);
-    RowChange headerChange = new RowChange(Schema.HEADER_INDEX, header, after);
+    router.routeHeader(before, after, sink);
+    RowChange headerChange = new RowChange(Schema.HEADER_INDEX, before, after);
     switch (request.operation()) {
       case AmendmentRequest.Update update -> applyEdits(update, headerChange, sink);
       case AmendmentRequest.Create create ->
@@ -136,7 +171,7 @@ final class DocumentDraft {
                           headerChange, new RowChange(collection.index(), null, item), sink));
       case AmendmentRequest.Drop _ -> evictItems(headerChange, Map.of(), sink);
     }
-    header = after;
+    return after;
   }
 
   private Row patchHeader(AmendmentRequest.Patch patch) {

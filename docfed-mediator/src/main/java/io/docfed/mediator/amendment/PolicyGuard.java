@@ -1,6 +1,7 @@
 package io.docfed.mediator.amendment;
 
 import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.read.Projection;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
@@ -17,11 +18,18 @@ final class PolicyGuard {
   private final Schema schema;
   private final AccessPolicy policy;
   private final DocumentAccess access;
+  private final List<Field> filterFields;
 
   PolicyGuard(Schema schema, AccessPolicy policy) {
     this.schema = schema;
     this.policy = policy;
     access = policy.compile(schema);
+    filterFields = Projection.readBy(schema, List.of(access.rowFilter())).headerFields();
+  }
+
+  /** Returns the header fields that the row filter reads. */
+  List<Field> getFilterFields() {
+    return filterFields;
   }
 
   boolean hasRowFilter() {

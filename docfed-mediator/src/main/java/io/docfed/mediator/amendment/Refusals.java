@@ -21,6 +21,11 @@ final class Refusals {
         ErrorCode.NOT_FOUND, describeDocument(schema, id) + " does not exist");
   }
 
+  static DocfedException alreadyExists(Schema schema, DocumentId id) {
+    return new DocfedException(
+        ErrorCode.ALREADY_EXISTS, describeDocument(schema, id) + " already exists");
+  }
+
   static DocfedException readOnly(Source source) {
     return invalid("source " + source + " is read-only, and its data cannot be amended");
   }

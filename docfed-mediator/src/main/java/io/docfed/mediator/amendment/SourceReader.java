@@ -12,6 +12,7 @@ import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one document that an amendment needs, with fetches that any source accepts. */
@@ -85,6 +87,47 @@ final class SourceReader {
       }
     }
     return header;
+  }
+
+  /** Returns those of the header fields that {@link #readHeader} omits, with their values. */
+  AmendmentRequest.Patch readOmittedFields(DocumentId id, List<Field> fields, Snapshot snapshot) {
+    List<Field> omittedFields = new ArrayList<>();
+    Row values = Row.of();
+    for (Field field : fields) {
+      ViewGroup group = federation.getGroup(field);
+      if (!router.getHeaderGroups().contains(group) && !omittedFields.contains(field)) {
+        omittedFields.addAll(group.fields());
+        for (Page page : fetchFirstRows(List.of(group), _ -> true, id, snapshot).awaitAll()) {
+          for (Row row : page.rows()) {
+            values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
+          }
+        }
+      }
+    }
+    return new AmendmentRequest.Patch(omittedFields, values);
+  }
+
+  /** Returns whether any read-only source holds a row with the id, with or without a header. */
+  boolean hasReadOnlyRows(DocumentId id, Snapshot snapshot) {
+    return fetchFirstRows(federation.groups(), Source::readOnly, id, snapshot).awaitAll().stream()
+        .anyMatch(page -> !page.rows().isEmpty());
+  }
+
+  /** Fails unless every source that {@link #readHeader} may call answers. */
+  void checkHeaderSources(DocumentId id, Snapshot snapshot) {
+    fetchFirstRows(router.getHeaderGroups(), _ -> true, id, snapshot).awaitAll();
+  }
+
+  private SourceCalls<Page> fetchFirstRows(
+      List<ViewGroup> groups, Predicate<Source> isSelected, DocumentId id, Snapshot snapshot) {
+    SourceCalls<Page> calls = new SourceCalls<>();
+    for (ViewGroup group : groups) {
+      RowProjection projection = new RowProjection(Atom.of(group.fragment()), group.fields(), 1);
+      group.sources().stream()
+          .filter(isSelected)
+          .forEach(source -> calls.add(source, fetchPage(source, id, projection, null, snapshot)));
+    }
+    return calls;
   }
 
   /** Notes where a header is after a commit, so that its next amendment asks one source. */

@@ -116,6 +116,27 @@ class HistoryTest extends AmendmentFixture {
     assertThat(page.toString()).doesNotContain("total", "items", "secret").contains("tags");
   }
 
+  @Test
+  void createOfADroppedIdDoesNotRevealItsHistory() throws IOException {
+    Principal officer =
+        new Principal("sam", Role.OFFICER, new AccessPolicy("note = 'sam'", Set.of()));
+    commit("'set': {'total': 77}");
+    commit("'drop': true");
+    String create = createBody("id", "'create': {'region': 'S', 'total': 1, 'note': 'sam'}");
+    assertThat(send(coordinator, create, officer)).isEqualTo(new AmendmentOutcome.Committed(4));
+    commit("'set': {'total': 2}");
+
+    assertThat(
+            readHistory(Long.MAX_VALUE, 10, ChangeFormat.DEFAULT, officer)
+                .findValuesAsText("version"))
+        .containsExactly("5", "4");
+    assertThat(readHistory(3, 10, ChangeFormat.DEFAULT, officer).get("amendments")).isEmpty();
+    assertThat(readHistory(6, 1, ChangeFormat.DEFAULT, officer).get("next_before").asLong())
+        .isEqualTo(5);
+    assertThat(readHistory(5, 1, ChangeFormat.DEFAULT, officer).get("next_before").isNull())
+        .isTrue();
+  }
+
   private JsonNode readHistory(long before, int limit, ChangeFormat format, Principal principal)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();

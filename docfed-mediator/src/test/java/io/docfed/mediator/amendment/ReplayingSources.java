@@ -99,6 +99,12 @@ final class ReplayingSources implements SourceClient, ShardWriter {
                 .iterator();
   }
 
+  /** Adds a row to a read-only source, as its owner would. */
+  synchronized void publishRow(Shard shard, DocumentId id, Fragment fragment, Row row) {
+    getRows(new RowId(shard.name(), id, fragment.index()))
+        .put(fragment.isHeader() ? "" : row.key(), List.of(new Version(0, row)));
+  }
+
   private void applyCommit(Commit.Amendment commit) {
     for (ShardChange change : commit.changes()) {
       assertThat(prepared).contains(change.shardName() + "/" + commit.documentId());
