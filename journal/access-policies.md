@@ -20,3 +20,19 @@ The reader orders conjuncts by cost, so `1 / (declared_value - 5) > 0` can run o
 The first version left constants unguarded, so that sources could filter by `$1 - INTERVAL '7 days'`. Review showed that `CASE WHEN secret > 5 THEN 1 / 0 END = 1` then fails exactly if a hidden document matches, and that a `LIKE` pattern ending in a backslash failed only after matching a prefix. Constants still stay bare, but for a user with a row filter they are all evaluated before any document is read.
 
 Estimates, subquery traces and byte counts also depend on hidden documents, and are withheld. Response time is not disguised.
+
+The same counts were still in `/v1/queries`, `/v1/metrics` and `/v1/cluster`. On an idle cluster, the difference between two readings of a global counter is one query's count, so they are withheld too. Nearly every metric moves with a query's work, so that endpoint is refused instead of filtered.
+
+## Creating an id
+
+A `create` made the rows that read-only sources held for its id visible, whoever they had belonged to.
+
+| Option | Outcome |
+|---|---|
+| Never reuse a dropped id | Misses ids that never had a header. |
+| Refuse such an id for everyone | Prevents adding a header to rows that an owner has already published. |
+| Refuse it for a user with a row filter | Chosen. The error is that of any collision, so it does not tell rows from a document. |
+
+The collision is checked last. Otherwise a deliberately invalid `create` would test ids without ever committing. A preview skips the check. It still differed during an outage, because an absent id needs every partition and a hidden one needs the header's other parts, so both now ask all of them.
+
+Testing this showed two more leaks. The history completed an old commit's header with the current one, so creating a dropped id exposed its amendments if the filter read another part of the header; it now undoes the later commits. And amendments evaluated a filter with NULL for the fields of read-only sources.

@@ -225,6 +225,7 @@ paths:
     get:
       operationId: getMetrics
       summary: Get Prometheus metrics
+      description: A user with a row filter gets 403.
       x-role: analyst
       responses:
         "200":
@@ -521,12 +522,14 @@ components:
           items:
             type: object
             required: [name, source, shard, state, reason, lag, active_request_count, served_request_count]
+            description: The lag and both counts are null for a user with a row filter.
             properties:
               state: {enum: [ready, recovering, draining, failed, down]}
               lag: {type: [integer, "null"], description: Commit numbers behind the shard's last commit.}
     RunningQuery:
       type: object
-      required: [query_id, user, address, protocol, operation, text, lane, state, elapsed_ms]
+      required: [query_id, user, address, protocol, operation, text, state, elapsed_ms]
+      description: A user with a row filter gets no lane, subquery_count or bytes_from_sources.
       properties:
         lane: {enum: [interactive, bulk]}
         state: {enum: [queued, running]}

@@ -35,6 +35,9 @@ public final class CatalogEndpoints {
 
   private void describeCluster(Exchange exchange) {
     ClusterMonitor.State state = clusterState.get();
+    if (exchange.principal().hasRowFilter()) {
+      state = state.withoutCounters();
+    }
     exchange.writeJson(
         exchange.principal().role().includes(Role.ADMINISTRATOR) ? state : state.withoutReasons());
   }

@@ -34,6 +34,12 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
     State withoutReasons() {
       return new State(snapshot, sourceNodes.stream().map(SourceNodeState::withoutReason).toList());
     }
+
+    /** Request counts and lag depend on the documents that a row filter hides. */
+    State withoutCounters() {
+      return new State(
+          snapshot, sourceNodes.stream().map(SourceNodeState::withoutCounters).toList());
+    }
   }
 
   /**
@@ -48,8 +54,12 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
       String state,
       String reason,
       @Nullable Long lag,
-      long activeRequestCount,
-      long servedRequestCount) {
+      @Nullable Long activeRequestCount,
+      @Nullable Long servedRequestCount) {
+    SourceNodeState withoutCounters() {
+      return new SourceNodeState(name, source, shard, state, reason, null, null, null);
+    }
+
     SourceNodeState withoutReason() {
       return new SourceNodeState(
           name, source, shard, state, "", lag, activeRequestCount, servedRequestCount);
@@ -125,7 +135,7 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
           status.servedRequestCount());
     } catch (DocfedException e) {
       return new SourceNodeState(
-          node.name(), source.name(), node.shardIndex(), "down", "no answer", null, 0, 0);
+          node.name(), source.name(), node.shardIndex(), "down", "no answer", null, 0L, 0L);
     }
   }
 }

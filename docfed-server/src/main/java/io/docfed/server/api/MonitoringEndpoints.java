@@ -39,6 +39,10 @@ public final class MonitoringEndpoints {
   private static final int MAX_LISTED_QUERIES = 1000;
   private static final int MAX_LISTED_TEXT_LENGTH = 4096;
 
+  /** The fields of a listed query that depend on the documents that a row filter hides. */
+  private static final List<String> DATA_DEPENDENT_FIELDS =
+      List.of("lane", "subquery_count", "bytes_from_sources");
+
   /** Lets all callers share one probe, because the health endpoint needs no token. */
   private final Supplier<String> logStatus;
 
@@ -108,6 +112,11 @@ public final class MonitoringEndpoints {
   }
 
   private void writeMetrics(Exchange exchange) {
+    if (exchange.principal().hasRowFilter()) {
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN,
+          "a user with a row filter cannot read metrics, because they depend on hidden documents");
+    }
     exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
     exchange.buffer().writeBytes(metrics.scrape().getBytes(UTF_8));
   }
@@ -124,6 +133,9 @@ public final class MonitoringEndpoints {
             .limit(MAX_LISTED_QUERIES)
             .map(MonitoringEndpoints::describeQuery)
             .toList();
+    if (exchange.principal().hasRowFilter()) {
+      queries.forEach(query -> query.remove(DATA_DEPENDENT_FIELDS));
+    }
     exchange.writeJson(Map.of("queries", queries));
   }
 

@@ -30,16 +30,14 @@ export function createSourcesPage(schema, signal) {
       earlierCount > 0
         ? (Math.max(0, node.served_request_count - earlierCount) * 1000) / (performance.now() - previous.millis)
         : 0;
+    const hasRate = node.state === "ready" && node.served_request_count !== null;
     return createElement(
       `div.tile.${node.state}`,
       { title: node.reason },
       createElement("strong", node.name),
       node.state,
       node.lag !== null && ` · lag ${formatCount(node.lag)}`,
-      createElement(
-        "div.muted",
-        node.state === "ready" ? `${formatCount(Math.round(rate))} subqueries/s` : node.reason,
-      ),
+      createElement("div.muted", hasRate ? `${formatCount(Math.round(rate))} subqueries/s` : node.reason),
     );
   }
 
@@ -50,9 +48,9 @@ export function createSourcesPage(schema, signal) {
       );
     return [
       query.user,
-      `${query.state}, ${query.lane}`,
+      query.lane ? `${query.state}, ${query.lane}` : query.state,
       `${formatCount(query.elapsed_ms)} ms`,
-      query.subquery_count,
+      query.subquery_count ?? "",
       query.text,
       createButton("Cancel", cancel, ".link"),
     ];
