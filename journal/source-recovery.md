@@ -50,3 +50,7 @@ failed and no document was torn.
 
 The JVMs were still warming up, which is why the first phase is the slowest. Hedging hides a pause
 long before the heartbeat notices it.
+
+## The quorum of an import
+
+Imports shared the amendments' quorum, one of two replicas. That is safe only for data that the log can reproduce: a file import on one disk was lost with that disk. Putting the documents in the log would send every bulk load through its three nodes. A file import instead needs a majority, and fails while one of two replicas is down. Generated imports keep the smaller quorum.

@@ -25,8 +25,12 @@ final class QuorumWrite {
   private @Nullable DocfedException lastFailure;
 
   QuorumWrite(ReplicaSet replicaSet) {
+    this(replicaSet, replicaSet.getWriteQuorum());
+  }
+
+  QuorumWrite(ReplicaSet replicaSet, int requiredCount) {
     this.replicaSet = replicaSet;
-    requiredCount = replicaSet.getWriteQuorum();
+    this.requiredCount = requiredCount;
   }
 
   void send(List<Replica> targets, Lane lane, int method, byte[] request, Deadline deadline) {
@@ -53,7 +57,7 @@ final class QuorumWrite {
   private synchronized void recordResponse(Replica replica, WriteAcknowledgement acknowledgement) {
     acknowledged.add(replica);
     if (acknowledgement == WriteAcknowledgement.NEEDS_MAJORITY) {
-      requiredCount = replicaSet.replicas.size() / 2 + 1;
+      requiredCount = replicaSet.getMajority();
     }
     countOutcome();
   }

@@ -79,7 +79,7 @@ final class RemoteImport implements ShardImport {
       }
     } catch (DocfedException failure) {
       liveReplicas.remove(replica);
-      if (liveReplicas.size() < replicaSet.getWriteQuorum()) {
+      if (liveReplicas.size() < getQuorum()) {
         throw replicaSet.toShardFailure(failure);
       }
     }
@@ -111,7 +111,7 @@ final class RemoteImport implements ShardImport {
   private QuorumWrite startWrite(int method, byte[] request) {
     List<Replica> targets = List.copyOf(liveReplicas);
     checkQuorum(targets);
-    QuorumWrite write = new QuorumWrite(replicaSet);
+    QuorumWrite write = new QuorumWrite(replicaSet, getQuorum());
     write.send(targets, Lane.BULK, method, request, deadline);
     return write;
   }
@@ -122,8 +122,16 @@ final class RemoteImport implements ShardImport {
     checkQuorum(liveReplicas);
   }
 
+  /**
+   * The commit log holds a generated import's manifest, but no loaded document. Those therefore
+   * need both of two replicas.
+   */
+  private int getQuorum() {
+    return manifest.length > 0 ? replicaSet.getWriteQuorum() : replicaSet.getMajority();
+  }
+
   private void checkQuorum(List<Replica> replicas) {
-    if (replicas.size() < replicaSet.getWriteQuorum()) {
+    if (replicas.size() < getQuorum()) {
       throw DocfedException.sourceUnreachable(
           List.of(replicaSet.shard.source().name()), "too few replicas received all of the import");
     }

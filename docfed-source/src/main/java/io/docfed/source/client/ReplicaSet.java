@@ -43,9 +43,13 @@ final class ReplicaSet {
     firstIndex = ThreadLocalRandom.current().nextInt(replicas.size());
   }
 
-  /** Returns how many replicas must hold a write: a majority, but one of two. */
+  /** Returns how many replicas must hold a write that the commit log can reproduce. */
   int getWriteQuorum() {
-    return replicas.size() == 2 ? 1 : replicas.size() / 2 + 1;
+    return replicas.size() == 2 ? 1 : getMajority();
+  }
+
+  int getMajority() {
+    return replicas.size() / 2 + 1;
   }
 
   /** Returns the index of the best replica whose bit is not in {@code triedMask}, or -1. */

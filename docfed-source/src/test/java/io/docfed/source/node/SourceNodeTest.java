@@ -127,7 +127,7 @@ class SourceNodeTest {
     importDocuments("second", 100, 1);
     cluster.nodes[0].close();
     assertUnreachable(() -> cluster.amend(1), "is unreachable");
-    assertUnreachable(() -> importDocuments("third", 101, 1), "needs 2 replicas");
+    assertUnreachable(() -> importDocuments("third", 101, 1), "shop-0 is unreachable");
     cluster.assertServesExpectedData();
   }
 
@@ -182,11 +182,27 @@ class SourceNodeTest {
 
   @Test
   void replicaThatMissedAnImportCopiesItsPeer() throws Exception {
-    startCluster(2);
+    startCluster(3);
     cluster.nodes[0].close();
     importDocuments("missed", 100, 10);
+    cluster.emptyDisk(2);
     restartAndAwait(0);
     cluster.nodes[1].close();
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void importNeedsBothOfTwoReplicasAndAnAmendmentNeedsOne() throws Exception {
+    startCluster(2);
+    ShardImport staging =
+        cluster.sources.beginImport(cluster.shard, "interrupted", Deadline.unlimited());
+    BulkLoad load = staging.beginLoad();
+    load.add(cluster.orders.drawDocument(100, 1));
+    load.finish();
+    cluster.nodes[0].close();
+    assertUnreachable(staging::finish, "shop");
+    assertUnreachable(() -> importDocuments("single-copy", 100, 10), "shop");
+    cluster.amend(1);
     cluster.assertServesExpectedData();
   }
 
