@@ -33,3 +33,12 @@ other tables would still be missing, and the database's own dump has all of thes
 cannot tell `restore` what it once had. A replica copy has no operator to ask, so it is refused. `backup` and `restore` with the option give the same copy on request.
 
 Opening a managed store adopts its tables, so `restore` tests that a database is empty through the store's provider, which only reads.
+
+## Databases that a restore leaves out
+
+Testing `--except` led to two states that a node took for current.
+
+- **An empty database and an empty directory.** Adoption left no trace in the log, so the node adopted the empty tables and answered without the rows.
+  A node that adopts documents now sets a write-once key in the log's metadata before it is ready, and an empty store then needs a replica or a backup.
+  Shards that an earlier build adopted and has amended have no key, and two replicas' adopted rows are not compared.
+- **A part of a lost commit.** A large amendment or a MongoDB import takes several transactions, and only the last moves the position. The node now asks the log for that commit too.

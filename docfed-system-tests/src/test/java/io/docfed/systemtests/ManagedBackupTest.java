@@ -89,6 +89,30 @@ class ManagedBackupTest {
   }
 
   @Test
+  void nodeThatLostItsAdoptedRowsAnswersNothingUntilItIsRestored() throws Exception {
+    JsonNode expected = readOrders();
+    runBackup().requireSuccess();
+    cluster.runCommand("cluster", "stop", "shop").requireSuccess();
+    MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
+    createEmptyDatabase();
+
+    cluster.runCommand("cluster", "start", "shop").requireSuccess();
+    Polling.waitUntil(
+        "shop is ready or asks for a backup",
+        () ->
+            cluster.fetchStatus().get("shop").toString().matches(".*(\"ready\"|from a backup).*"));
+    assertThat(cluster.fetchStatus().get("shop").toString())
+        .contains("lacks the documents adopted");
+    queryOrders().requireError(503, "SOURCE_UNREACHABLE");
+
+    cluster.runCommand("cluster", "stop", "shop").requireSuccess();
+    cluster.runCommand("restore", "--from", backup.toString(), "shop").requireSuccess();
+    cluster.startNode("shop");
+    client.waitUntilSourcesAreReachable();
+    assertThat(readOrders()).isEqualTo(expected);
+  }
+
+  @Test
   void omitsUnmappedDataOnlyOnRequest() throws Exception {
     writeMemo();
     JsonNode expected = readOrders();

@@ -30,13 +30,19 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node cannot know that its disk is current, so it is recovering until it has applied the
  * shard's last commit as of a quorum read after its start. The log holds every amendment. It holds
- * no imported documents: a node that lacks them generates them again or copies a replica.
+ * no imported or adopted documents: a node that lacks them generates them again or copies a
+ * replica.
  */
 final class LogFollower implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
   private static final int RETRY_MILLIS = 200;
   private static final int COPY_RETRY_MILLIS = 1000;
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Followed by a shard's name: the metadata key that says that the shard has adopted documents.
+   */
+  private static final String ADOPTED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adopted/";
 
   private final Shard shard;
   private final CommitLog log;
@@ -136,6 +142,16 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (head.position().number() < position.number()) {
         throw new LogDivergedException(position, head.position().number());
       }
+      LogPosition partial =
+          LogPosition.unverified(storage.call(data -> data.versions.getPartialCommit()));
+      if (partial.number() != 0 && !log.containsPosition(partial, lifetime)) {
+        throw new LogDivergedException(partial, head.position().number());
+      }
+      long lastCommit = head.snapshot().getLastCommit(shard);
+      if (lacksAdoptedDocuments(lastCommit)) {
+        copyReplica(lastCommit, "adopted from its database");
+        return;
+      }
       readySnapshot = head.snapshot();
     }
     // An empty store has no position for the log to verify.
@@ -147,7 +163,8 @@ final class LogFollower implements Runnable, AutoCloseable {
       // No query waits for a recovering node, so its commits can share a transaction.
       int appliedCount = applyPrefix(state.isReady() ? pending.subList(0, 1) : pending);
       if (appliedCount == 0) {
-        copyReplica(pending.getFirst());
+        long importNumber = pending.getFirst().number();
+        copyReplica(importNumber, "imported by commit " + importNumber);
         return;
       }
       position = pending.get(appliedCount - 1).position();
@@ -162,6 +179,14 @@ final class LogFollower implements Runnable, AutoCloseable {
     expireOldData(page);
   }
 
+  private boolean lacksAdoptedDocuments(long lastCommit) {
+    return state.getAppliedCommit() == 0
+        && !state.hidesRows(lastCommit)
+        && log.readMetadata(lifetime).containsKey(ADOPTED_PREFIX + shard.name())
+        && !storage.call(
+            data -> data.hasDocuments(lifetime) || data.versions.getPartialCommit() != 0);
+  }
+
   private void enterReadyIfCurrent() throws IOException {
     if (state.isReady()) {
       return;
@@ -173,8 +198,11 @@ final class LogFollower implements Runnable, AutoCloseable {
         pause(RETRY_MILLIS);
         return;
       }
-      if (readySnapshot.number() == 0 && storage.call(data -> data.hasDocuments(lifetime))) {
-        reserveFirstCommit();
+      if (state.getAppliedCommit() == 0 && storage.call(data -> data.hasDocuments(lifetime))) {
+        log.putMetadata(ADOPTED_PREFIX + shard.name(), new byte[1], lifetime);
+        if (readySnapshot.number() == 0) {
+          reserveFirstCommit();
+        }
       }
       storage.deletePreviousStore();
       state.enter(State.READY, "");
@@ -238,10 +266,10 @@ final class LogFollower implements Runnable, AutoCloseable {
     return data.imports.tryAttach(importId, committed.position());
   }
 
-  private void copyReplica(Commit missing) throws IOException {
+  private void copyReplica(long minCommit, String documentOrigin) throws IOException {
     List<String> failures = new ArrayList<>();
     for (Peer replica : replicas) {
-      try (ShardExport export = ShardExport.openLatest(replica, missing.number())) {
+      try (ShardExport export = ShardExport.openLatest(replica, minCommit)) {
         enterRecovery("it is copying node " + replica.getNode().name());
         needsReopen = true;
         Runnable canceller = export::close;
@@ -257,9 +285,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       }
     }
     enterRecovery(
-        "it lacks the documents imported by commit %d, and %s; restore it from a backup"
+        "it lacks the documents %s, and %s; restore it from a backup"
             .formatted(
-                missing.number(),
+                documentOrigin,
                 failures.isEmpty()
                     ? "has no replica to copy"
                     : "cannot copy them from " + String.join(", ", failures)));

@@ -64,6 +64,12 @@ final class NodeState {
     return observed;
   }
 
+  /** Like {@link Visibility#hidesRows}, but false until the node has read the registered views. */
+  boolean hidesRows(long lastCommit) {
+    Visibility observed = visibility;
+    return observed != null && observed.hidesRows(lastCommit);
+  }
+
   boolean isReady() {
     return current.state() == State.READY;
   }

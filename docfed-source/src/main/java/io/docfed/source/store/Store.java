@@ -37,6 +37,11 @@ public interface Store extends AutoCloseable {
   /** Returns the position of the last write, or 0 for a new store. */
   long getPosition();
 
+  /** Returns the position of an import that a failed {@link #write} left partly attached, or 0. */
+  default long getPendingImportPosition() {
+    return 0;
+  }
+
   /** Applies the whole write in one local transaction. */
   void write(StoreWrite write);
 

@@ -69,6 +69,14 @@ public final class VersionedStore {
     return position;
   }
 
+  /** Returns the commit above the position that the store holds a part of, or 0. */
+  public long getPartialCommit() {
+    Revision newest = history.getNewest();
+    return newest != null && newest.position > position
+        ? newest.position
+        : store.getPendingImportPosition();
+  }
+
   public long getOldestSnapshot() {
     return history.getOldestSnapshot();
   }

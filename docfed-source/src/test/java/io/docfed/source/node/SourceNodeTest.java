@@ -4,12 +4,15 @@ import static io.docfed.source.node.ShardCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Peer;
@@ -19,9 +22,11 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ConstraintValue;
+import io.docfed.source.store.StoreWrite;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;
+import io.docfed.source.version.VersionedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +34,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -178,6 +186,44 @@ class SourceNodeTest {
 
     cluster.getStore(1).unmappedNames = List.of();
     waitUntil(node::isReady);
+  }
+
+  @Test
+  void emptyReplicaCopiesTheDocumentsThatItsPeerAdopted() throws Exception {
+    cluster = new ShardCluster(directory, 2);
+    cluster.nodes[0].close();
+    cluster.nodes[1].close();
+    MemoryStore ownerStore = cluster.getStore(1);
+    try (BulkLoad load = ownerStore.beginLoad("owner")) {
+      load.add(cluster.orders.drawDocument(7, 4));
+      load.finish();
+    }
+    ownerStore.write(new StoreWrite(0, List.of(), "owner", Map.of(), List.of(), false));
+    restartAndAwait(1);
+
+    restartAndAwait(0);
+
+    assertThat(cluster.getStore(0).findDocument(DocumentId.of(7))).isNotNull();
+  }
+
+  @Test
+  void nodeRefusesALogThatLacksItsPartlyAppliedCommit() throws Exception {
+    startCluster(1);
+    cluster.assertServesExpectedData();
+    cluster.nodes[0].close();
+    DocumentChange part = cluster.orders.drawChange(DocumentId.of(1000), null);
+    Iterable<DocumentChange> failingParts =
+        Iterables.transform(
+            List.of(Optional.of(part), Optional.<DocumentChange>empty()), Optional::orElseThrow);
+    VersionedStore versions = new VersionedStore(cluster.shard.source(), cluster.getStore(0), true);
+    assertThatThrownBy(() -> versions.apply(7, failingParts))
+        .isInstanceOf(NoSuchElementException.class);
+
+    cluster.startNode(0);
+
+    SourceNode node = cluster.nodes[0];
+    waitUntil(() -> node.isReady() || node.getStatus().reason().contains("has seen commit 7"));
+    assertThat(node.isReady()).isFalse();
   }
 
   @Test

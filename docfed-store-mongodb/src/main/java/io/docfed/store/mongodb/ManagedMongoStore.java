@@ -96,6 +96,11 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
+  public long getPendingImportPosition() {
+    return lastImportPosition > position ? lastImportPosition : 0;
+  }
+
+  @Override
   public void checkConnection() {
     database.run(
         () ->

@@ -146,7 +146,10 @@ class ManagedWriteTest extends PaymentsFixture {
     }
     try (Store store = openStore(false)) {
       assertThat(store.count(large, LATEST)).isZero();
+      assertThat(new VersionedStore(createSource(false), store, true).getPartialCommit())
+          .isEqualTo(1);
       store.write(createAttach(1, "import"));
+      assertThat(store.getPendingImportPosition()).isZero();
       assertThat(store.count(large, LATEST)).isEqualTo(1);
       assertThat(payments.countDocuments()).isEqualTo(1);
     }
