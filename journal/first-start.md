@@ -35,6 +35,10 @@ filter that they accept. It replaces the search view (2.0 GB) and the row view w
   at three calls. Half a call was too little: the total then lay just at the threshold for a build, and two of three cold starts on a quiet machine never built the view.
   Those runs had a p99 of 38 and 45 ms instead of 18, and saturated near 4,200/s.
 - **Unrestricted sample statements.** Random filters over 30 million dossiers are mostly slow ones, and they used the time that should have compiled the common path.
+- **Compiling without speculation.** The warm-up sends no amendments, so the first ones invalidate optimized code in the mediator and the large sources.
+  `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles unreached branches too. It cut the mediator's optimizing compiler from 8 and 17 s to 5 s in the first 20 s of traffic.
+  But two pairs of clusters that ran at the same time (1 million dossiers, 800/s, 12 shared cores) gave 4.82 and 4.69 ms of CPU a search when warm, against 4.43 and 4.40,
+  and 6.6 and 5.5 in the first 25 s, against 6.5 and 5.9, with a worse p99 in both.
 
 ## What is left
 
