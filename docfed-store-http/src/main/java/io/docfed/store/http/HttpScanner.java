@@ -78,7 +78,7 @@ final class HttpScanner implements RowScanner {
       }
     }
     throw client.createError(
-        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total; check the paging options, and that the service's order is stable"
+        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total; check the paging options, and that the service's order is stable. Pages of one record need paging.monotonic"
             .formatted(MAX_READ_COUNT, fragment));
   }
 

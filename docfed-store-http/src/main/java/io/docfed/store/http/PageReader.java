@@ -108,6 +108,9 @@ final class PageReader {
       boolean isAdjacent;
       if (overlap > 0) {
         isAdjacent = !keys.isEmpty() && keys.getFirst().equals(previousKeys.getLast());
+      } else if (!paging.isMonotonic() && !keys.isEmpty()) {
+        // A second read would not reveal an insertion that undoes a deletion.
+        isAdjacent = false;
       } else {
         // A page with nothing but the overlap, and then an empty one, both mark the same end.
         isAdjacent =

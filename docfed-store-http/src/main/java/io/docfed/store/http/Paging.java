@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the cursor or URL in a response; null for the Link header, or if the type needs none
  * @param total the number of records in all pages, in a response
  * @param pageSize the number of records in every page but the last, or 0 if unknown
+ * @param isMonotonic whether the service adds records only at the end, or never removes one
  */
 record Paging(
     Type type,
@@ -28,7 +29,8 @@ record Paging(
     int first,
     @Nullable JsonPointer next,
     @Nullable JsonPointer total,
-    int pageSize) {
+    int pageSize,
+    boolean isMonotonic) {
   private static final Pattern LINK = Pattern.compile("<([^>]*)>([^<]*)");
   private static final Pattern NEXT_RELATION =
       Pattern.compile(
@@ -57,8 +59,7 @@ record Paging(
     options.checkKeys(
         switch (type) {
           case NONE -> List.of("type", "total", "page_size");
-          case OFFSET -> List.of("type", "parameter", "first", "total");
-          case PAGE -> List.of("type", "parameter", "first", "total", "monotonic");
+          case OFFSET, PAGE -> List.of("type", "parameter", "first", "total", "monotonic");
           case CURSOR -> List.of("type", "parameter", "next", "total", "page_size");
           case LINK -> List.of("type", "next", "total", "page_size");
         });
@@ -66,7 +67,8 @@ record Paging(
       throw options.createError(
           "first", "is required: 0 or 1. A wrong default would skip the service's first page");
     }
-    if (type == Type.PAGE && !options.getBoolean("monotonic", false)) {
+    boolean isMonotonic = options.getBoolean("monotonic", false);
+    if (type == Type.PAGE && !isMonotonic) {
       throw options.createError(
           "monotonic",
           "must be true. It asserts that the service adds records only at the end of its order, or never removes one; otherwise page numbers can skip a row undetected");
@@ -80,7 +82,7 @@ record Paging(
             options.getInt("first", 0, 0, 1),
             next.map(Endpoint::toPointer).orElse(null),
             options.findString("total").map(Endpoint::toPointer).orElse(null),
-            options.getInt("page_size", 0, 0, Integer.MAX_VALUE));
+            options.getInt("page_size", 0, 0, Integer.MAX_VALUE), isMonotonic);
     if (type == Type.LINK && next.isEmpty() && paging.total == null && paging.pageSize == 0) {
       throw options.createError(
           "page_size",

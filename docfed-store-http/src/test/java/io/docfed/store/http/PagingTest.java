@@ -51,7 +51,7 @@ class PagingTest extends LicencesFixture {
         "paging",
         type.equals("page")
             ? Map.of("type", type, "parameter", "at", "first", 0, "monotonic", true)
-            : Map.of("type", type, "parameter", "at"));
+            : Map.of("type", type, "parameter", "at", "monotonic", pageSize == 1));
     options.putAll(Map.of("requests_per_second", 10_000, "max_rows", 10));
     for (int deletingCall = 2; deletingCall <= 4; deletingCall++) {
       List<Integer> ids = new ArrayList<>(IntStream.range(0, 10).boxed().toList());
@@ -72,6 +72,16 @@ class PagingTest extends LicencesFixture {
             .containsAll(ids);
       }
     }
+  }
+
+  @Test
+  void refusesSingleRecordPagesOfAServiceThatIsNotMonotonic() {
+    endpoint.put("paging", Map.of("type", "offset", "parameter", "at"));
+    // Record 0 is absent only while offset 2 is read, so no response has record 2.
+    List<List<Integer>> pages = List.of(List.of(0), List.of(1), List.of(3), List.of());
+    service.setHandler(
+        call -> Reply.of(formatRecords(pages.get(Integer.parseInt(call.get("at", ""))).stream())));
+    assertCountFails(ErrorCode.SOURCE_ERROR, "need paging.monotonic");
   }
 
   @Test
