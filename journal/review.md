@@ -142,6 +142,7 @@ Also read: HTTP paging and the audit log. Each fault was found by reading, and i
 - `ScaleFailuresTest` kept every assertion. Only the case that needs a dead port to fail a query runs without the cache, so it no longer covers that failure with the cache on.
 - The 45 longest repeated runs of lines are nearly all option declarations and constructors.
 
-### Left as it is
+### Paging and the audit files
 
-- Offset paging cannot overlap pages of one record. It then has the blind spot of page numbers, without asking for `monotonic`.
+- Offset paging cannot overlap pages of one record. It then has the blind spot of page numbers, so it now needs `monotonic` too.
+- A rotated audit file had its final name while it was compressed, and records went to an unlinked file after `audit.jsonl` was moved away. `AuditFileTest` covers both fixes.

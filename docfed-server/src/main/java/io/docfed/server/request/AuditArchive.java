@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -65,12 +66,15 @@ final class AuditArchive implements AutoCloseable {
 
   /** Replaces the output of an interrupted attempt. */
   private void compressFile(Path file) throws IOException {
-    try (FileOutputStream output = new FileOutputStream(file + ".gz");
+    // An operator may move a file away as soon as it has its final name.
+    Path temporary = directory.resolve(".compression.tmp");
+    try (FileOutputStream output = new FileOutputStream(temporary.toFile());
         GZIPOutputStream gzip = new GZIPOutputStream(output, 1 << 16)) {
       Files.copy(file, gzip);
       gzip.finish();
       output.getFD().sync();
     }
+    Files.move(temporary, Path.of(file + ".gz"), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncFile(directory);
     Files.delete(file);
   }

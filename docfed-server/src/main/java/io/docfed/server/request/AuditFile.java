@@ -174,7 +174,8 @@ final class AuditFile implements AutoCloseable {
   }
 
   private void writeDurably(byte[] group) throws IOException {
-    if (failed) {
+    // The length at the path is smaller if another program has moved or truncated the file.
+    if (failed || syncedBytes == 0 || path.toFile().length() < syncedBytes) {
       reopenFile();
     }
     LocalDate today = toDate(Instant.now());

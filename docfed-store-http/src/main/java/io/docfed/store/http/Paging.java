@@ -82,7 +82,8 @@ record Paging(
             options.getInt("first", 0, 0, 1),
             next.map(Endpoint::toPointer).orElse(null),
             options.findString("total").map(Endpoint::toPointer).orElse(null),
-            options.getInt("page_size", 0, 0, Integer.MAX_VALUE), isMonotonic);
+            options.getInt("page_size", 0, 0, Integer.MAX_VALUE),
+            isMonotonic);
     if (type == Type.LINK && next.isEmpty() && paging.total == null && paging.pageSize == 0) {
       throw options.createError(
           "page_size",
