@@ -166,8 +166,10 @@ The audit probe was not run under power loss on a build without the sync, so it 
   Those reads had about half of the time in MongoDB's slow-command log. 7dae452 remembers the result for each document until the next import.
   **That did not fix the test.** The same seed on the same cores failed at the same fault, with replays of 213 and 218 s. By MongoDB's transaction numbers, the rate rose from 5 and 6 to 9 and 17 commits/s,
   but the run had also committed 14,657 amendments instead of 6,630. Each figure is one run on a shared machine. The writes now have most of the slow commands' time.
-- **Seed 4213 of `MixedDifferentialTest` failed**, and the cause is open. Five queries, at which the test stops, got an unexpected `SOURCE_UNREACHABLE` from two MongoDB sources; none got wrong rows.
-  The load average was above 100, and the output has no log line of those sources. It was not run again.
+- **Seed 4213 of `MixedDifferentialTest` failed**, because its MongoDB server was terminated. Five queries, at which the test stops, got an unexpected `SOURCE_UNREACHABLE` from two MongoDB sources; none got wrong rows.
+  The load average was above 100, so the first guess was the driver's 2 s heartbeat timeout. That was wrong: the server's log shows `SIGTERM` from pid 14740, 3.7 s after its start, and a clean shutdown 6 s before the test ended.
+  The fixture only sends `SIGKILL`, and the log ends with that attempt's "No such process". The sender is unknown; another program bound the test's PostgreSQL port in the same second. The refusals were correct.
+  The seed passes undisturbed, and a deliberate `SIGTERM` gives the same errors.
 
 ### Still slow
 
