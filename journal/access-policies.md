@@ -21,7 +21,7 @@ The first version left constants unguarded, so that sources could filter by `$1 
 
 Estimates, subquery traces and byte counts also depend on hidden documents, and are withheld. Response time is not disguised.
 
-The same counts were still in `/v1/queries`, `/v1/metrics` and `/v1/cluster`. On an idle cluster, the difference between two readings of a global counter is one query's count, so they are withheld too. Nearly every metric moves with a query's work, so that endpoint is refused instead of filtered.
+The same counts were still in `/v1/queries`, `/v1/metrics` and `/v1/cluster`. On an idle cluster, the difference between two readings of a global counter is one query's count, so they are withheld too. Nearly every metric moves with a query's work, so that endpoint is refused instead of filtered. `unversioned_sources` told whether a hidden candidate had reached a read-only source; it now follows from the statement alone.
 
 ## Creating an id
 

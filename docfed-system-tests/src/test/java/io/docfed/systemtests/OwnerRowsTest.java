@@ -11,6 +11,7 @@ import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
+import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -127,6 +128,49 @@ class OwnerRowsTest {
     config.withObject("/sources/south").put("read_only", false);
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
       assertPushedSum(federation.getClient(0), "SELECT sum(n) FROM lines", "15");
+    }
+  }
+
+  @Test
+  void unversionedSourcesDoNotDependOnHiddenDocuments() throws Exception {
+    config.withObject("/sources/north").put("view", "SELECT id, region, reference FROM orders");
+    config
+        .withObject("/sources/south")
+        .put("read_only", true)
+        .put("view", "SELECT id, lines FROM orders")
+        .putObject("capabilities")
+        .putArray("required_binding")
+        .add("id");
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient admin = federation.getClient(0);
+      String user = "{\"role\": \"analyst\", \"row_filter\": \"lower(region) = 's'\"}";
+      admin
+          .sendRequest(
+              admin
+                  .createRequest("/v1/users/sam")
+                  .PUT(HttpRequest.BodyPublishers.ofString(user))
+                  .build())
+          .requireSuccess();
+      ApiClient analyst =
+          new ApiClient(
+              admin.address(),
+              admin
+                  .sendPost("/v1/tokens", "{\"user\": \"sam\"}")
+                  .requireSuccess()
+                  .get("token")
+                  .asText());
+      String sql =
+          "SELECT id FROM orders o WHERE reference = $1 AND EXISTS (SELECT 1 FROM o.lines)";
+      assertThat(List.of("1", "absent"))
+          .extracting(
+              reference ->
+                  analyst
+                      .sendQuery(sql, reference)
+                      .requireSuccess()
+                      .path("unversioned_sources")
+                      .toString())
+          .containsOnly("[\"south\"]");
+      assertThat(analyst.sendQuery(SEARCH).requireSuccess().has("unversioned_sources")).isFalse();
     }
   }
 

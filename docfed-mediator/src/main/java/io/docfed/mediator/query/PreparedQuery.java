@@ -131,6 +131,14 @@ final class PreparedQuery {
     return fallibleConstants;
   }
 
+  /** Returns everything that the statement may read. */
+  List<Projection> listProjections() {
+    return List.of(
+        Projection.readBy(access.schema(), Stream.ofNullable(plan().filter()).toList()),
+        rowProjection,
+        outputProjection);
+  }
+
   /** Returns what the joins, keys and scalar columns read. */
   Projection rowProjection() {
     return rowProjection;

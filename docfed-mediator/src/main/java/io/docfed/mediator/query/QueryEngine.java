@@ -152,6 +152,10 @@ public final class QueryEngine implements QueryService {
     DocumentReader reader =
         readers.open(
             context, snapshot, new ReaderOptions(slots.clone(), request.allowPartial(), isTraced));
+    if (query.access().restrictsRows() && query.plan().filter() != null) {
+      // Which sources the search reaches depends on hidden documents.
+      query.listProjections().forEach(reader::recordUnversionedSources);
+    }
     OperatorContext operators = new OperatorContext(context, spillSettings, request.allowPartial());
     Pipeline pipeline =
         new Pipeline(

@@ -45,6 +45,9 @@ public interface DocumentReader {
   /** Describes how a scan would start, without running it. */
   PlanStep explain(Scan scan);
 
+  /** Records in the query's context each read-only source that reading the projection may call. */
+  void recordUnversionedSources(Projection projection);
+
   /** Returns the subqueries that have run, if the options asked for a trace. */
   List<SubqueryTrace> getTrace();
 }

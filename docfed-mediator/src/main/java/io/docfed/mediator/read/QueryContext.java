@@ -60,6 +60,10 @@ public final class QueryContext {
     subqueryCount++;
     bytesFromSources += byteCount;
     sourcesContacted.add(source.name());
+    recordIfUnversioned(source);
+  }
+
+  public synchronized void recordIfUnversioned(Source source) {
     if (source.readOnly()) {
       unversionedSources.add(source.name());
     }

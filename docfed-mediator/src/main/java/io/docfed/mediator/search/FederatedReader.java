@@ -15,7 +15,9 @@ import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.read.SubqueryTrace;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
@@ -31,6 +33,7 @@ import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ViewRewriter;
 import io.docfed.planner.rewrite.ViewSelector;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -259,6 +262,15 @@ final class FederatedReader implements DocumentReader {
         assembler.getSources().stream().map(Source::name).toList(),
         Math.min(scan.expectedCount(), Math.round(search.estimateMatchCount())),
         List.of(search.root().describe()));
+  }
+
+  @Override
+  public void recordUnversionedSources(Projection projection) {
+    Federation federation = runner.federation();
+    List<ViewGroup> groups = new ArrayList<>(List.of(federation.rootGroup()));
+    projection.headerFields().forEach(field -> groups.add(federation.getGroup(field)));
+    projection.collections().forEach(items -> groups.add(federation.getGroup(items.collection())));
+    groups.forEach(group -> group.sources().forEach(runner.context()::recordIfUnversioned));
   }
 
   @Override

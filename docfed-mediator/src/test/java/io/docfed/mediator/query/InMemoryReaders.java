@@ -155,6 +155,9 @@ final class InMemoryReaders implements DocumentReaderFactory {
     }
 
     @Override
+    public void recordUnversionedSources(Projection projection) {}
+
+    @Override
     public List<SubqueryTrace> getTrace() {
       return List.of(new SubqueryTrace(1, "memory", "all", 0, scannedDocumentCount, 7, 0));
     }
