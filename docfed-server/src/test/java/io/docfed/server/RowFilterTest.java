@@ -67,6 +67,7 @@ class RowFilterTest extends ClusterTestBase {
                     .anySatisfy(
                         line ->
                             assertThat(line)
-                                .contains("northern", "ALREADY_EXISTS", "order_id 77")));
+                                .contains("northern", "STARTED", "[\"collision\",\"77\"]"))
+                    .anySatisfy(line -> assertThat(line).contains("northern", "ALREADY_EXISTS")));
   }
 }

@@ -94,20 +94,12 @@ public final class AmendmentEndpoints {
       }
       case AmendmentOutcome.Aborted aborted -> {
         if (aborted.error() != null) {
-          auditCollision(exchange, aborted.error());
           throw aborted.error();
         }
         body.put("status", "aborted");
       }
     }
     exchange.writeJson(body);
-  }
-
-  /** A collision can reveal a hidden id, and the commit log has no record of that id. */
-  private static void auditCollision(Exchange exchange, DocfedException error) {
-    if (error.code() == ErrorCode.ALREADY_EXISTS) {
-      exchange.request().describe(exchange.request().getText(), List.of(error.getMessage()));
-    }
   }
 
   private void preview(Exchange exchange) throws IOException {
