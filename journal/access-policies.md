@@ -36,3 +36,26 @@ A `create` made the rows that read-only sources held for its id visible, whoever
 The collision is checked last. Otherwise a deliberately invalid `create` would test ids without ever committing. A preview skips the check. It still differed during an outage, because an absent id needs every partition and a hidden one needs the header's other parts, so both now ask all of them.
 
 Testing this showed two more leaks. The history completed an old commit's header with the current one, so creating a dropped id exposed its amendments if the filter read another part of the header; it now undoes the later commits. And amendments evaluated a filter with NULL for the fields of read-only sources.
+
+## Latency and outages are channels too
+
+`experiments/hidden-documents/measure.py` alternates two requests with equal answers. The cluster had 300,000 dossiers, the ports in three sources, and no warm-up. The hidden dossier has 500,000 line items, and the row filter is `port = 'P07'`. These are medians in ms of 14 to 231 samples, from one run of each build on a machine busy with other work, so only the two figures of a pair compare.
+
+| Pair | Before | After |
+|---|---|---|
+| GET, hidden / absent | 20.6 / 15.9 | 7.5 / 8.1 |
+| id and a predicate on items | 10.1 / 7.7 | 4.6 / 5.3 |
+| the same under an `OR` | 104.5 / 11.7 | 4.9 / 5.1 |
+| right / wrong guess of the status | 9.1 / 7.0 | 4.0 / 3.7 |
+| right / wrong guess of an item | 10.9 / 7.5 | 3.3 / 3.5 |
+| right / wrong guess of the `mrn`, without an id | 9.6 / 7.8 | 4.2 / 3.8 |
+| history, preview and amendment with a partition down | 404 / 503 | 503 / 503 |
+| GET with a partition down, row filter on `carrier` | 404 / 503 | 503 / 503 |
+
+| Option | Outcome |
+|---|---|
+| Pad response times | Rejected: the padding would have to cover the largest document, and does nothing for outages. |
+| Always let the row filter list the candidates | Rejected without measuring: a search for one rare item would bind every visible id, 100 million for one port at 3 billion dossiers. |
+| **Let it list them up to a bound, and otherwise apply it right after the driver** | Chosen. The bound of 16,384 is one subquery's ids, and was not tuned. Above it the driver still reads hidden documents, which the manual states. |
+
+`HiddenDocumentTest` compares subqueries and statuses instead of times. Users without a row filter take the same path as before. The throughput of users with one was not measured.

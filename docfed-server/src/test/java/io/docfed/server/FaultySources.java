@@ -5,14 +5,17 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceClient;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Makes the subqueries of one source fail or hang. */
 final class FaultySources implements SourceClient {
   private final SourceClient delegate;
   private final Set<CompletableFuture<?>> hanging = ConcurrentHashMap.newKeySet();
+  private final Queue<String> calledSources = new ConcurrentLinkedQueue<>();
   private volatile String failingSource = "";
   private volatile String hangingSource = "";
 
@@ -38,6 +41,13 @@ final class FaultySources implements SourceClient {
                     DocfedException.sourceUnreachable(List.of("hung"), "test")));
   }
 
+  /** Returns the source of each subquery that the action sends, sorted. */
+  List<String> recordCalls(Runnable action) {
+    calledSources.clear();
+    action.run();
+    return calledSources.stream().sorted().toList();
+  }
+
   /** Returns the number of hanging subqueries that have not been cancelled. */
   int getHangingCount() {
     hanging.removeIf(CompletableFuture::isDone);
@@ -48,6 +58,9 @@ final class FaultySources implements SourceClient {
   public <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {
     String source = shard.source().name();
+    if (!(subquery instanceof Subquery.Statistics)) {
+      calledSources.add(source);
+    }
     if (source.equals(failingSource)) {
       return CompletableFuture.failedFuture(
           DocfedException.sourceUnreachable(List.of(source), "test"));

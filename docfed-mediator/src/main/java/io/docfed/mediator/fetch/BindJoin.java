@@ -27,6 +27,16 @@ public final class BindJoin {
 
   private final SubqueryRunner runner;
   private final DocumentLocator locator;
+  private final LocationEvidence evidence;
+
+  /** What may show that a partition does not hold a document, besides an earlier reply. */
+  public enum LocationEvidence {
+    /** Cached views, and a further subquery for the bare ids. */
+    ALL,
+    /** Only that another partition returns the id to the same request. */
+    MATCHES,
+    NONE
+  }
 
   /**
    * A subquery for each shard of the sources that may hold some of the ids.
@@ -51,8 +61,18 @@ public final class BindJoin {
   private record Assignment(Shard shard, IdList ids) {}
 
   public BindJoin(SubqueryRunner runner, ViewSelector views) {
+    this(runner, new DocumentLocator(runner, views), LocationEvidence.ALL);
+  }
+
+  private BindJoin(SubqueryRunner runner, DocumentLocator locator, LocationEvidence evidence) {
     this.runner = runner;
-    locator = new DocumentLocator(runner, views);
+    this.locator = locator;
+    this.evidence = evidence;
+  }
+
+  /** Returns a join that shares this one's locator. */
+  public BindJoin withEvidence(LocationEvidence allowed) {
+    return new BindJoin(runner, locator, allowed);
   }
 
   public SubqueryRunner runner() {
@@ -119,6 +139,22 @@ public final class BindJoin {
 
   /** A document that a reachable partition holds is not at the unreachable one. */
   private void excludeDocumentsHeldElsewhere(Answer<?> answer, List<Assignment> assignments) {
+    List<? extends @Nullable Object> results =
+        switch (evidence) {
+          case ALL -> findUnknownIds(answer, assignments);
+          case MATCHES -> answer.replies().stream().<Object>map(Reply::result).toList();
+          case NONE -> List.of();
+        };
+    for (Object result : results) {
+      if (result instanceof FindResult found) {
+        answer.unknownIdsBySource().replaceAll((_, ids) -> ids.subtract(found.ids()));
+      }
+    }
+    answer.unknownIdsBySource().values().removeIf(IdList::isEmpty);
+  }
+
+  private List<@Nullable FindResult> findUnknownIds(
+      Answer<?> answer, List<Assignment> assignments) {
     IdList unknownIds = answer.getUnknownIds();
     Set<Shard> repliedShards =
         answer.replies().stream().map(Reply::shard).collect(Collectors.toSet());
@@ -133,12 +169,7 @@ public final class BindJoin {
                     Selection.of().withIds(ids), Order.IDENTITY_ASCENDING, ids.size(), List.of())));
       }
     }
-    for (FindResult result : runner.attempt(calls)) {
-      if (result != null) {
-        answer.unknownIdsBySource().replaceAll((_, ids) -> ids.subtract(result.ids()));
-      }
-    }
-    answer.unknownIdsBySource().values().removeIf(IdList::isEmpty);
+    return runner.attempt(calls);
   }
 
   private List<Assignment> route(Request<?> request) {
@@ -147,6 +178,7 @@ public final class BindJoin {
         isPartitioned ? locator.findUnlocated(request.ids(), request.sources()) : request.ids();
     if (isPartitioned
         && !unlocated.isEmpty()
+        && evidence == LocationEvidence.ALL
         && locator.locateInCache(unlocated, request.sources())) {
       unlocated = IdList.EMPTY;
     }

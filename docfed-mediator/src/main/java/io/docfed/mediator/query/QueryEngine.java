@@ -97,7 +97,7 @@ public final class QueryEngine implements QueryService {
         readers.open(
             context,
             readSnapshot(snapshot, context),
-            new ReaderOptions(new Object[] {id.storedValue()}, false, false));
+            new ReaderOptions(new Object[] {id.storedValue()}, false, false, access.rowFilter()));
     Projection projection = PreparedQuery.projectWholeDocument(access);
     Iterator<AssembledDocument> documents;
     if (access.restrictsRows()) {
@@ -151,7 +151,7 @@ public final class QueryEngine implements QueryService {
     Snapshot snapshot = readSnapshot(request.snapshot(), context);
     DocumentReader reader =
         readers.open(
-            context, snapshot, new ReaderOptions(slots.clone(), request.allowPartial(), isTraced));
+            context, snapshot, new ReaderOptions(slots.clone(), request.allowPartial(), isTraced, query.access().rowFilter()));
     if (query.access().restrictsRows() && query.plan().filter() != null) {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);

@@ -1,5 +1,6 @@
 package io.docfed.mediator.read;
 
+import io.docfed.model.expression.Expression;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,5 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the SQL values of the statement's parameters
  * @param allowPartial whether an unreachable source is recorded in the context instead of thrown
  * @param trace whether every subquery is kept for {@link DocumentReader#getTrace}
+ * @param rowFilter the user's row filter, or TRUE. Every filter that is searched must imply it
  */
-public record ReaderOptions(@Nullable Object[] parameters, boolean allowPartial, boolean trace) {}
+public record ReaderOptions(
+    @Nullable Object[] parameters, boolean allowPartial, boolean trace, Expression rowFilter) {}

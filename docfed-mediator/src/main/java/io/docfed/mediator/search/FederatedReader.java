@@ -286,7 +286,7 @@ final class FederatedReader implements DocumentReader {
   private SearchContext createContext(CachedViewAccess access) {
     ViewSelector views = new ViewSelector(runner.federation(), access);
     return new SearchContext(
-        new BindJoin(runner.withCachedViews(access), views), views, statistics, null);
+        new BindJoin(runner.withCachedViews(access), views), views, statistics, false, null);
   }
 
   /** Returns the context of a search whose answer may be partial. */
@@ -300,6 +300,7 @@ final class FederatedReader implements DocumentReader {
         context.bindJoin(),
         context.views(),
         statistics,
+        false,
         UnverifiedIdOperator.tryCreate(
             filter,
             sortField,

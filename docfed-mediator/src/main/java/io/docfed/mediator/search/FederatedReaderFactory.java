@@ -14,6 +14,7 @@ import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.warmup.WarmUp;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
@@ -71,7 +72,8 @@ public final class FederatedReaderFactory implements DocumentReaderFactory, Auto
 
   private Iterator<AssembledDocument> load(
       Condition condition, Projection projection, Snapshot snapshot, QueryContext context) {
-    return createReader(context, snapshot, new ReaderOptions(new Object[0], false, false))
+    return createReader(
+            context, snapshot, new ReaderOptions(new Object[0], false, false, Expression.TRUE))
         .load(condition, projection);
   }
 

@@ -27,6 +27,7 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
   private final List<SearchOperator> operands;
   private final List<SearchOperator> driverChoices = new ArrayList<>();
   private final SearchContext context;
+  private List<SearchOperator> leadingOperands = List.of();
   private int maxWindowSize = FIRST_WINDOW_SIZE;
   private double surplusFactor = 1.5;
 
@@ -51,6 +52,21 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
 
   List<SearchOperator> operands() {
     return operands;
+  }
+
+  /** Makes some of the operands filter before all others, whatever they cost. */
+  void setLeadingOperands(List<SearchOperator> leading) {
+    leadingOperands = leading;
+  }
+
+  boolean isLeading(SearchOperator operand) {
+    return leadingOperands.contains(operand);
+  }
+
+  /** Sets the only driver: an operand, or a generator of all documents. */
+  void setDriver(SearchOperator driver) {
+    driverChoices.clear();
+    driverChoices.add(driver);
   }
 
   @Override
@@ -134,6 +150,9 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
     operands.sort(
         Comparator.comparingDouble(
             operand -> operand.getFilterCost() / Math.max(1e-3, 1 - operand.getSelectivity())));
+    if (!leadingOperands.isEmpty()) {
+      operands.sort(Comparator.comparing(operand -> !isLeading(operand)));
+    }
   }
 
   private static Generator getGenerator(SearchOperator operator) {

@@ -4,6 +4,7 @@ import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -31,9 +33,26 @@ record Search(
    * @param checkExistence false if a later step drops the ids that have no header
    */
   static Search create(Condition condition, boolean checkExistence, SearchContext context) {
+    if (!context.runner().options().rowFilter().equals(Expression.TRUE)
+        && !condition.equals(Condition.Any.FALSE)) {
+      return new RestrictedSearchPlanner(condition, checkExistence, context).createSearch();
+    }
+    return fromPlans(
+        new ViewRewriter(context.views()).rewrite(condition),
+        plan -> createOperator(plan, context),
+        condition.getHeaderFilters(),
+        checkExistence,
+        context);
+  }
+
+  /** Returns the search for the intersection of the plans. */
+  static Search fromPlans(
+      List<SearchPlan> plans,
+      Function<SearchPlan, SearchOperator> operatorFactory,
+      List<FieldFilter> headerFilters,
+      boolean checkExistence,
+      SearchContext context) {
     ViewRewriter rewriter = new ViewRewriter(context.views());
-    List<FieldFilter> headerFilters = condition.getHeaderFilters();
-    List<SearchPlan> plans = rewriter.rewrite(condition);
     List<SearchOperator> operands = new ArrayList<>();
     IdRange range = IdRange.ALL;
     boolean hasRootGenerator = false;
@@ -42,7 +61,7 @@ record Search(
         range = range.intersect(within.range());
         continue;
       }
-      SearchOperator operand = createOperator(plan, context);
+      SearchOperator operand = operatorFactory.apply(plan);
       operands.add(operand);
       hasRootGenerator |=
           operand.asGenerator() != null
@@ -70,7 +89,7 @@ record Search(
     return new Search(root, range, headerFilters, context);
   }
 
-  private static SearchOperator createOperator(SearchPlan plan, SearchContext context) {
+  static SearchOperator createOperator(SearchPlan plan, SearchContext context) {
     return switch (plan) {
       case SearchPlan.Intersect intersect ->
           new IntersectOperator(createOperators(intersect.operands(), context), null, context);
@@ -94,11 +113,12 @@ record Search(
     return new Search(root, range.intersect(limit), headerFilters, context);
   }
 
-  /** Returns the operands that are lookups. */
+  /** Returns the operands that are lookups, and may run without bound ids. */
   List<LookupOperator> getLookups() {
     List<LookupOperator> lookups = new ArrayList<>();
     for (SearchOperator operand : root.operands()) {
-      if (operand instanceof LookupOperator lookup) {
+      if (operand instanceof LookupOperator lookup
+          && (!context.alwaysBindsIds() || root.isLeading(operand))) {
         lookups.add(lookup);
       }
     }

@@ -10,11 +10,16 @@ import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.planner.rewrite.ViewSelector;
 import org.jspecify.annotations.Nullable;
 
-/** What the operators of one search share. */
+/**
+ * What the operators of one search share.
+ *
+ * @param alwaysBindsIds whether a filter must read no documents but its candidates
+ */
 record SearchContext(
     BindJoin bindJoin,
     ViewSelector views,
     FederationStatistics statistics,
+    boolean alwaysBindsIds,
     @Nullable UnverifiedIdOperator unverifiedIdOperator) {
   SubqueryRunner runner() {
     return bindJoin.runner();

@@ -11,6 +11,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FindResult;
@@ -57,7 +58,7 @@ class SharedIdCheckTest {
             new FakeSources(),
             QueryContext.ungoverned(Deadline.unlimited()),
             new Snapshot(0, new long[FEDERATION.shards().size()]),
-            new ReaderOptions(new Object[0], false, false));
+            new ReaderOptions(new Object[0], false, false, Expression.TRUE));
     var _ = runner.run(createFind("north"));
     assertThatThrownBy(() -> runner.run(createFind("notes")))
         .isInstanceOf(ViewExpiredException.class);

@@ -40,7 +40,8 @@ public final class ViewRewriter {
     return createLookup(views.select(root, atom, fields, headerFilters), List.of(atom));
   }
 
-  private List<SearchPlan> rewriteConjuncts(
+  /** Rewrites a part of a conjunction, whose other parts have outerHeaderFilters. */
+  public List<SearchPlan> rewriteConjuncts(
       Condition condition, List<FieldFilter> outerHeaderFilters) {
     List<FieldFilter> headerFilters = new ArrayList<>(outerHeaderFilters);
     headerFilters.addAll(condition.getHeaderFilters());
