@@ -215,13 +215,14 @@ public final class ActiveRequest {
 
   /** Frees the request's resources, and audits and measures it. Idempotent. */
   public void finish() {
+    // On every call: a refusal that is sent after a disconnect reserves memory again.
+    ticket.close();
     synchronized (this) {
       if (finished) {
         return;
       }
       finished = true;
     }
-    ticket.close();
     tracker.recordFinished(this);
   }
 
