@@ -49,7 +49,6 @@ Testing this showed two more leaks. The history completed an old commit's header
 | right / wrong guess of the status | 9.1 / 7.0 | 4.0 / 3.7 |
 | right / wrong guess of an item | 10.9 / 7.5 | 3.3 / 3.5 |
 | right / wrong guess of the `mrn`, without an id | 9.6 / 7.8 | 4.2 / 3.8 |
-| history, preview and amendment with a partition down | 404 / 503 | 503 / 503 |
 | GET with a partition down, row filter on `carrier` | 404 / 503 | 503 / 503 |
 
 | Option | Outcome |

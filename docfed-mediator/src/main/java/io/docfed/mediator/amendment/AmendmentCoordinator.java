@@ -177,6 +177,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       guard = getGuard(principal);
       guard.checkOperation(request.operation());
       head = log.readHead(Deadline.unlimited());
+      checkVisible(request, guard, head);
     } catch (DocfedException e) {
       return refuseRequest(request, e);
     }
@@ -191,6 +192,16 @@ public final class AmendmentCoordinator implements AmendmentService {
     PendingAmendment amendment = new PendingAmendment(request, guard, head, head.epoch());
     amendment.runsAlone = smallBody == null;
     return runAmendment(amendment);
+  }
+
+  /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
+  private void checkVisible(AmendmentRequest request, PolicyGuard guard, LogHead head) {
+    if (guard.hasRowFilter() && !(request.operation() instanceof AmendmentRequest.Create)) {
+      ChangeReport report = new ChangeReport(context, guard, ChangeFormat.DEFAULT);
+      if (!report.readDraft(request.id(), head.snapshot()).isVisible(guard)) {
+        throw Refusals.notFound(schema, request.id());
+      }
+    }
   }
 
   private AmendmentOutcome runAmendment(PendingAmendment amendment) {

@@ -92,7 +92,7 @@ final class ChangeReport {
   }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
-  private DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
+  DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
     boolean isVisible = false;
     try {
       DocumentDraft draft = context.readDraft(id, snapshot);
