@@ -151,7 +151,10 @@ public final class QueryEngine implements QueryService {
     Snapshot snapshot = readSnapshot(request.snapshot(), context);
     DocumentReader reader =
         readers.open(
-            context, snapshot, new ReaderOptions(slots.clone(), request.allowPartial(), isTraced, query.access().rowFilter()));
+            context,
+            snapshot,
+            new ReaderOptions(
+                slots.clone(), request.allowPartial(), isTraced, query.access().rowFilter()));
     if (query.access().restrictsRows() && query.plan().filter() != null) {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);
