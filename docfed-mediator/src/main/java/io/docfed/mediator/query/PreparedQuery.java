@@ -133,8 +133,9 @@ final class PreparedQuery {
 
   /** Returns everything that the statement may read. */
   List<Projection> listProjections() {
+    Expression filter = plan().filter();
     return List.of(
-        Projection.readBy(access.schema(), Stream.ofNullable(plan().filter()).toList()),
+        Projection.readBy(access.schema(), filter == null ? List.of() : List.of(filter)),
         rowProjection,
         outputProjection);
   }
