@@ -10,7 +10,7 @@ docfed_port=$((port + 10))
 docfed_directory=$work_directory/docfed
 background_pids=()
 
-# The superuser's password for this invocation. The driver, postgres_fdw, Trino and docfed inherit it.
+# The password for this invocation. The driver, postgres_fdw, Trino and docfed inherit it.
 PGPASSWORD=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
 export PGPASSWORD
 
@@ -54,9 +54,13 @@ initialize_postgresql() {
 
 # A random password needs no key stretching, whose CPU time would count against peers that open many connections.
 set_postgresql_password() {
-  echo "host all postgres 127.0.0.1/32 password" >"$database_directory/pg_hba.conf"
+  echo "host all postgres,trino 127.0.0.1/32 password" >"$database_directory/pg_hba.conf"
   run_postgresql_tool postgres --single -D "$database_directory" -c exit_on_error=on -c log_checkpoints=off \
-    -c scram_iterations=1 postgres <<<"ALTER ROLE postgres PASSWORD '$PGPASSWORD'"
+    -c scram_iterations=1 postgres <<SQL
+ALTER ROLE postgres PASSWORD '$PGPASSWORD'
+DROP ROLE IF EXISTS trino
+CREATE ROLE trino LOGIN PASSWORD '$PGPASSWORD' IN ROLE pg_read_all_data
+SQL
 }
 
 start_postgresql() {
@@ -70,7 +74,7 @@ start_postgresql() {
 start_pgbouncer() {
   local directory=$work_directory/pgbouncer
   install -m 600 /dev/null "$directory/users.txt"
-  echo "\"postgres\" \"$PGPASSWORD\"" >"$directory/users.txt"
+  echo "\"trino\" \"$PGPASSWORD\"" >"$directory/users.txt"
   [[ $(id -u) != 0 ]] || chown nobody "$directory/users.txt"
   cat >"$directory/pgbouncer.ini" <<CONFIG
 [databases]
