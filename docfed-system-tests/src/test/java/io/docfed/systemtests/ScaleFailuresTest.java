@@ -1,7 +1,6 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -30,13 +29,16 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,12 +62,16 @@ class ScaleFailuresTest {
 
   private static final String RARE = "i.result = 'FAILED' AND i.test_type = 'RADIOLOGICAL'";
 
+  private static final String ALL_MRNS = "SELECT mrn FROM dossiers";
+
   private static ProcessCluster cluster;
   private static ApiClient client;
 
   /** What a streamed dossier held. */
   private record Totals(
       BigDecimal declaredValue, int itemCount, BigDecimal itemValue, BigDecimal payment) {}
+
+  private record InterruptedRead(int missingRowCount, @Nullable Exception failure) {}
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -222,32 +228,77 @@ class ScaleFailuresTest {
     String defaultConfig = Files.readString(clusterFile);
     Files.writeString(clusterFile, defaultConfig + "\nmediator: {cache_mib: 0}\n");
     restartMediator();
-    try (Connection connection = cluster.openConnection();
-        Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(false);
-      statement.setFetchSize(100);
-      ResultSet rows = statement.executeQuery("SELECT mrn FROM dossiers");
-      cluster.killNodes(List.of("port-02"));
-      try {
-        assertThatThrownBy(
-                () -> {
-                  while (rows.next()) {
-                    assertThat(rows.getString(1)).startsWith("MRN");
-                  }
-                })
-            .isInstanceOf(SQLException.class)
-            .hasMessageContaining("port-02");
-      } finally {
-        cluster.startNode("port-02");
-      }
+    try {
+      assertThat(readMrnsWhilePortDies().failure()).hasMessageContaining("port-02");
     } finally {
       Files.writeString(clusterFile, defaultConfig);
       restartMediator();
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void portThatDiesWithTheCacheOnGivesACompleteAnswerOrAnErrorByName(boolean warmsUp)
+      throws Exception {
+    try {
+      if (warmsUp) {
+        cluster.runCommand("cluster", "warm-up").requireSuccess();
+        Polling.waitUntil(
+            "a cached view replaces the ports",
+            () ->
+                !client
+                    .sendQuery(ALL_MRNS)
+                    .requireSuccess()
+                    .at("/stats/sources_contacted")
+                    .toString()
+                    .contains("port-02"));
+      }
+      InterruptedRead read = readMrnsWhilePortDies();
+      if (read.failure() == null) {
+        assertThat(read.missingRowCount()).isZero();
+      } else {
+        assertThat(read.failure()).hasMessageContaining("port-02");
+      }
+    } finally {
+      restartMediator();
+    }
+  }
+
+  /**
+   * Kills port-02 after the first fetch. Checks that each row is an imported MRN, and is distinct.
+   */
+  private static InterruptedRead readMrnsWhilePortDies() throws Exception {
+    Set<String> unreadMrns =
+        LongStream.concat(
+                LongStream.of(HUGE_ID),
+                LongStream.rangeClosed(1, DOSSIER_COUNT).map(number -> number * ID_STEP))
+            .mapToObj(id -> "MRN" + id)
+            .collect(Collectors.toCollection(HashSet::new));
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(100);
+      ResultSet rows = statement.executeQuery(ALL_MRNS);
+      cluster.killNodes(List.of("port-02"));
+      try {
+        while (rows.next()) {
+          String mrn = rows.getString(1);
+          assertThat(unreadMrns.remove(mrn)).as(mrn).isTrue();
+        }
+        return new InterruptedRead(unreadMrns.size(), null);
+      } catch (SQLException failure) {
+        return new InterruptedRead(unreadMrns.size(), failure);
+      } finally {
+        cluster.startNode("port-02");
+      }
+    }
+  }
+
+  /** Also deletes the workload profile, from which the mediator would rebuild its cached views. */
   private static void restartMediator() throws IOException, InterruptedException {
     cluster.killNodes(List.of("mediator-1"));
+    Files.deleteIfExists(
+        cluster.getDataDirectory().resolve("nodes/mediator-1/data/workload-profile"));
     cluster.startNode("mediator-1");
   }
 

@@ -25,6 +25,7 @@ import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.StoreWrite;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
+import io.docfed.source.testing.OrderGenerator;
 import io.docfed.source.testing.Orders;
 import io.docfed.source.version.VersionedStore;
 import java.io.IOException;
@@ -67,6 +68,22 @@ class SourceNodeTest {
         LongStream.range(firstId, firstId + count)
             .mapToObj(id -> cluster.orders.drawDocument(id, 4))
             .toList());
+  }
+
+  private ShardImport stageLoadedImport(String importId) {
+    ShardImport staging =
+        cluster.sources.beginImport(cluster.shard, importId, Deadline.unlimited());
+    BulkLoad load = staging.beginLoad();
+    load.add(cluster.orders.drawDocument(100, 1));
+    load.finish();
+    return staging;
+  }
+
+  private ShardImport stageGeneratedImport(String importId) {
+    ShardImport staging =
+        cluster.sources.beginImport(cluster.shard, importId, Deadline.unlimited());
+    staging.generate(OrderGenerator.NAME, Map.of(), _ -> {});
+    return staging;
   }
 
   @AfterEach
@@ -137,6 +154,27 @@ class SourceNodeTest {
     assertUnreachable(() -> cluster.amend(1), "is unreachable");
     assertUnreachable(() -> importDocuments("third", 101, 1), "shop-0 is unreachable");
     cluster.assertServesExpectedData();
+  }
+
+  /** Unlike a loaded import, a generated one needs both replicas only for its unique values. */
+  @Test
+  void generatedImportOfAUniqueValueNeedsBothOfTwoReplicas() throws Exception {
+    cluster = new ShardCluster(directory, 2);
+    cluster.getStore(1).constraintValues = List.of(new ConstraintValue("index", 1, "row"));
+    cluster.nodes[0].close();
+    assertUnreachable(stageGeneratedImport("generated")::finish, "needs 2 replicas");
+  }
+
+  @Test
+  void oneOfTwoReplicasRegeneratesAnImportThatItMissed() throws Exception {
+    cluster = new ShardCluster(directory, 2);
+    cluster.nodes[0].close();
+    Map<String, byte[]> manifests =
+        Map.of(cluster.shard.name(), stageGeneratedImport("missed").finish());
+    cluster.log.commitImport("missed", 0, manifests, _ -> false, Deadline.unlimited());
+    cluster.nodes[1].close();
+    restartAndAwait(0);
+    assertThat(cluster.execute(COUNT)).isEqualTo(Orders.ID_COUNT);
   }
 
   @Test
@@ -240,11 +278,7 @@ class SourceNodeTest {
   @Test
   void importNeedsBothOfTwoReplicasAndAnAmendmentNeedsOne() throws Exception {
     startCluster(2);
-    ShardImport staging =
-        cluster.sources.beginImport(cluster.shard, "interrupted", Deadline.unlimited());
-    BulkLoad load = staging.beginLoad();
-    load.add(cluster.orders.drawDocument(100, 1));
-    load.finish();
+    ShardImport staging = stageLoadedImport("interrupted");
     cluster.nodes[0].close();
     assertUnreachable(staging::finish, "shop");
     assertUnreachable(() -> importDocuments("single-copy", 100, 10), "shop");
@@ -346,11 +380,7 @@ class SourceNodeTest {
   @Test
   void importThatARestartInterruptedCannotFinishAndIsDeleted() throws Exception {
     startCluster(1);
-    ShardImport staging =
-        cluster.sources.beginImport(cluster.shard, "interrupted", Deadline.unlimited());
-    BulkLoad load = staging.beginLoad();
-    load.add(cluster.orders.drawDocument(100, 1));
-    load.finish();
+    ShardImport staging = stageLoadedImport("interrupted");
     cluster.nodes[0].close();
     restartAndAwait(0);
     assertThat(cluster.getStore(0).getStagedImports()).isEmpty();
