@@ -16,6 +16,7 @@ import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScanningStore;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -270,22 +271,27 @@ final class RequestPlanner {
             ? field.toExternalBound(bound, rounding)
             : Objects.requireNonNull(type.toSqlValue(bound));
     ZoneId zone = field.timeZone();
-    if (value instanceof LocalDateTime utcTime && zone != null) {
-      ZoneOffsetTransition overlap =
-          zone.getRules()
-              .getTransition(LocalDateTime.ofInstant(utcTime.toInstant(ZoneOffset.UTC), zone));
-      // Local times that occur twice are not in the order of their instants, so the range is
-      // widened.
-      if (overlap != null) {
-        value =
-            utcTime.plus(
-                overlap
-                    .getDuration()
-                    .abs()
-                    .multipliedBy(rounding == RoundingMode.CEILING ? -1 : 1));
-      }
+    return formatValue(
+        field,
+        value instanceof LocalDateTime utcTime && zone != null
+            ? widenBound(utcTime, zone, rounding)
+            : value);
+  }
+
+  /**
+   * Widens a bound among local times that occur twice, which are not in the order of their
+   * instants.
+   */
+  private static LocalDateTime widenBound(
+      LocalDateTime utcTime, ZoneId zone, RoundingMode rounding) {
+    ZoneOffsetTransition overlap =
+        zone.getRules()
+            .getTransition(LocalDateTime.ofInstant(utcTime.toInstant(ZoneOffset.UTC), zone));
+    if (overlap == null) {
+      return utcTime;
     }
-    return formatValue(field, value);
+    Duration margin = overlap.getDuration().abs();
+    return rounding == RoundingMode.CEILING ? utcTime.minus(margin) : utcTime.plus(margin);
   }
 
   private static String formatValue(FieldMapping field, Object externalValue) {

@@ -169,7 +169,7 @@ final class ConstraintOverride {
             " UNION ",
             Lists.transform(
                 tables, table -> Sql.of("SELECT id FROM {}", SideTables.selectDescendants(table))));
-    return Sql.of(OBJECT_QUERY, tableIds, SideTables.GUARD_TRIGGER, SideTables.ROW_TRIGGER)
+    return Sql.of(OBJECT_QUERY, tableIds, WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER)
         .queryRows(
             connection,
             row ->

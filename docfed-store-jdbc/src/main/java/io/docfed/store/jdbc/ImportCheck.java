@@ -58,8 +58,8 @@ final class ImportCheck {
     return Sql.of(
             "SELECT FROM pg_class c WHERE oid = ANY({}) AND (relkind = 'p' OR relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}')))",
             Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"),
-            SideTables.GUARD_TRIGGER,
-            SideTables.ROW_TRIGGER)
+            WriteGuard.GUARD_TRIGGER,
+            WriteGuard.ROW_TRIGGER)
         .queryExists(connection);
   }
 

@@ -215,9 +215,9 @@ final class ManagedStore extends PostgresStore {
               writer.commit(
                   connection -> {
                     Sql.of("SELECT {}", sameTablesCondition).execute(connection);
-                    SideTables.checkGuards(connection, settings);
+                    WriteGuard.checkGuards(connection, settings);
                     for (MappedTable table : getTables()) {
-                      SideTables.guardNewDescendants(connection, settings, table);
+                      WriteGuard.guardNewDescendants(connection, settings, table);
                     }
                     return true;
                   }));

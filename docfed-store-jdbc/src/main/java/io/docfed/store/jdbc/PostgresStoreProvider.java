@@ -52,7 +52,7 @@ public final class PostgresStoreProvider implements StoreProvider {
           if (!SideTables.checkState(connection, settings)) {
             return true;
           }
-          SideTables.checkGuards(connection, settings);
+          WriteGuard.checkGuards(connection, settings);
           return Sql.of(
                   "SELECT FROM {} WHERE position = 0", settings.getSideTable(SideTables.STATE))
               .queryExists(connection);

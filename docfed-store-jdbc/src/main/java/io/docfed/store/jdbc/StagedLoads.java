@@ -45,7 +45,7 @@ final class StagedLoads {
             getIdTable(loadName),
             settings.getSideTable(SideTables.DOCUMENTS))
         .execute(connection);
-    SideTables.guardNewTable(connection, settings, getIdTable(loadName));
+    WriteGuard.guardNewTable(connection, settings, getIdTable(loadName));
     for (MappedTable table : tables) {
       Sql.of(
               "CREATE TABLE {} (LIKE {} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
@@ -53,7 +53,7 @@ final class StagedLoads {
               getRowTable(loadName, table.getMapping()),
               table.getSqlName())
           .execute(connection);
-      SideTables.guardNewTable(connection, settings, getRowTable(loadName, table.getMapping()));
+      WriteGuard.guardNewTable(connection, settings, getRowTable(loadName, table.getMapping()));
     }
   }
 

@@ -38,7 +38,7 @@ final class WriterSession implements AutoCloseable {
             DO $$ BEGIN IF pg_try_advisory_xact_lock_shared(%d) THEN
               RAISE EXCEPTION 'it has restarted, and the node has not caught up yet';
             END IF; END $$"""
-                .formatted(SideTables.MANAGED_SETTINGS, sessionKey));
+                .formatted(WriteGuard.MANAGED_SETTINGS, sessionKey));
   }
 
   /** Connects, and locks out any other node. */
@@ -64,7 +64,7 @@ final class WriterSession implements AutoCloseable {
             "{}; {}; {}; SET LOCAL lock_timeout = '3s'",
             Database.SESSION_SETTINGS,
             SETTINGS,
-            SideTables.MANAGED_SETTINGS)
+            WriteGuard.MANAGED_SETTINGS)
         .execute(connection);
     try {
       Sql.of(
