@@ -16,6 +16,7 @@ final class FaultySources implements SourceClient {
   private final SourceClient delegate;
   private final Set<CompletableFuture<?>> hanging = ConcurrentHashMap.newKeySet();
   private final Queue<String> calledSources = new ConcurrentLinkedQueue<>();
+  private final Set<String> scannedSources = ConcurrentHashMap.newKeySet();
   private volatile String failingSource = "";
   private volatile String hangingSource = "";
 
@@ -48,6 +49,13 @@ final class FaultySources implements SourceClient {
     return calledSources.stream().sorted().toList();
   }
 
+  /** Returns the sources to which the action sends a find without bound ids. */
+  Set<String> recordScans(Runnable action) {
+    scannedSources.clear();
+    action.run();
+    return Set.copyOf(scannedSources);
+  }
+
   /** Returns the number of hanging subqueries that have not been cancelled. */
   int getHangingCount() {
     hanging.removeIf(CompletableFuture::isDone);
@@ -60,6 +68,9 @@ final class FaultySources implements SourceClient {
     String source = shard.source().name();
     if (!(subquery instanceof Subquery.Statistics)) {
       calledSources.add(source);
+    }
+    if (subquery instanceof Subquery.Find find && find.selection().ids() == null) {
+      scannedSources.add(source);
     }
     if (source.equals(failingSource)) {
       return CompletableFuture.failedFuture(

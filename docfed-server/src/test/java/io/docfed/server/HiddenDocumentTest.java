@@ -55,6 +55,16 @@ class HiddenDocumentTest extends ClusterTestBase {
     }
   }
 
+  /** With 100 candidates, a scan of their id range for the rare lines would be cheaper. */
+  @Test
+  void selectivePredicateReadsOnlyVisibleDocuments() {
+    ApiClient client = createClient("region = 'S'");
+    String sql =
+        "SELECT count(*) FROM orders o WHERE EXISTS (SELECT 1 FROM o.lines l WHERE l.line_number > 149999)";
+    assertThat(cluster.faults.recordScans(() -> client.query(sql).getOk()))
+        .containsExactly("south");
+  }
+
   @Test
   void visibleDocumentIsReadableWhileAnotherPartitionIsDown() {
     ApiClient client = createClient("customer = 'c3'");

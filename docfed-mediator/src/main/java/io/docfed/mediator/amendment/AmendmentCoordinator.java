@@ -197,8 +197,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
   private void checkVisible(AmendmentRequest request, PolicyGuard guard, LogHead head) {
     if (guard.hasRowFilter() && !(request.operation() instanceof AmendmentRequest.Create)) {
-      ChangeReport report = new ChangeReport(context, guard, ChangeFormat.DEFAULT);
-      if (!report.readDraft(request.id(), head.snapshot()).isVisible(guard)) {
+      if (!context.readDraft(request.id(), head.snapshot(), guard).isVisible(guard)) {
         throw Refusals.notFound(schema, request.id());
       }
     }

@@ -65,7 +65,7 @@ final class ChangeReport {
   void writePreview(AmendmentRequest request, OutputStream output) throws IOException {
     guard.checkOperation(request.operation());
     Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
-    DocumentDraft draft = readDraft(request.id(), snapshot);
+    DocumentDraft draft = context.readDraft(request.id(), snapshot, guard);
     draft.checkPreconditions(request, guard);
     Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
     draft.readItems(List.of(request));
@@ -89,20 +89,6 @@ final class ChangeReport {
         json, changes, Iterators.peekingIterator(Collections.emptyIterator()), truncated.get());
     json.writeEndObject();
     json.flush();
-  }
-
-  /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
-  DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
-    boolean isVisible = false;
-    try {
-      DocumentDraft draft = context.readDraft(id, snapshot);
-      isVisible = draft.isVisible(guard);
-      return draft;
-    } finally {
-      if (!isVisible && guard.hasRowFilter()) {
-        context.reader().checkHeaderSources(id, snapshot);
-      }
-    }
   }
 
   void writeHistory(DocumentId id, long beforeVersion, int limit, OutputStream output)
@@ -153,7 +139,7 @@ final class ChangeReport {
     VisibleHistory(DocumentId id) {
       this.id = id;
       Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
-      DocumentDraft draft = readDraft(id, snapshot);
+      DocumentDraft draft = context.readDraft(id, snapshot, guard);
       if (!draft.isVisible(guard)) {
         throw Refusals.notFound(schema, id);
       }

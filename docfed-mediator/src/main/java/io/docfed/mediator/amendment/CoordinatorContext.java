@@ -17,4 +17,18 @@ record CoordinatorContext(
   DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
     return new DocumentDraft(federation.schema(), router, reader, id, snapshot);
   }
+
+  /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
+  DocumentDraft readDraft(DocumentId id, Snapshot snapshot, PolicyGuard guard) {
+    boolean isVisible = false;
+    try {
+      DocumentDraft draft = readDraft(id, snapshot);
+      isVisible = draft.isVisible(guard);
+      return draft;
+    } finally {
+      if (!isVisible && guard.hasRowFilter()) {
+        reader.checkHeaderSources(id, snapshot);
+      }
+    }
+  }
 }

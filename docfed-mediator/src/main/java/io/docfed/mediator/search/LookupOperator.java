@@ -164,6 +164,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
     if (!isBound
         || ids.size() < MIN_SHARD_LIMIT
         || sources.isEmpty()
+        || context.alwaysBindsIds()
         || context.runner().options().allowPartial()) {
       return false;
     }
