@@ -39,6 +39,20 @@ Opening a managed store adopts its tables, so `restore` tests that a database is
 Testing `--except` led to two states that a node took for current.
 
 - **An empty database and an empty directory.** Adoption left no trace in the log, so the node adopted the empty tables and answered without the rows.
-  A node that adopts documents now sets a write-once key in the log's metadata before it is ready, and an empty store then needs a replica or a backup.
-  Shards that an earlier build adopted and has amended have no key, and two replicas' adopted rows are not compared.
+  A write-once flag in the log's metadata fixed that, but not two databases with different rows. See the next section.
 - **A part of a lost commit.** A large amendment or a MongoDB import takes several transactions, and only the last moves the position. The node now asks the log for that commit too.
+
+## Comparing adopted databases
+
+Replicas on databases with different rows both became ready, and so did a MongoDB node on another copy. `AdoptionTest` reproduces both.
+The log's metadata now holds a checksum of the initial rows. An empty database has one too: with a flag for "has rows", an empty replica that started first stayed ready.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When to compute it | On request, before the first commit, at the cost of one more scan at adoption (not timed) | Reusing the PostgreSQL store's file. It describes the directory's first database, and an emptied directory has none. |
+| Where a node keeps it | In the store's journal, so a dump carries it past later commits, and a restart reads one record | The node's directory, for the same reason |
+| When to record it | After the id check, so that the owner can still correct a conflict. An added source checks its ids later, so its only replica may replace the record until it is attached. | At open |
+| When to compare it | At each recovery, and again before the first commit is applied | Only before `ready`: the replay has changed the rows by then. |
+| How to replace it | A file that the node consumes, which adds a write-once generation. Replicas look for a new generation every second. | A mutable key, which a delayed write could revert; a setting, which would stay on |
+
+A replica's copy or a backup takes the recorded checksum without a scan, because it may include commits. So does a database to which an earlier build has applied commits: its initial rows are gone.

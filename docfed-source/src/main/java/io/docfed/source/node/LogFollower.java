@@ -18,7 +18,6 @@ import io.docfed.source.wire.GeneratedImport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +38,12 @@ final class LogFollower implements Runnable, AutoCloseable {
   private static final int COPY_RETRY_MILLIS = 1000;
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * Followed by a shard's name: the metadata key that says that the shard has adopted documents.
-   */
-  private static final String ADOPTED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adopted/";
-
   private final Shard shard;
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
   private final PartitionGate partitionGate;
+  private final Adoption adoption;
   private final List<Peer> replicas;
   private final Deadline lifetime = Deadline.unlimited();
   private LogPosition position = LogPosition.START;
@@ -72,6 +67,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     this.storage = storage;
     this.partitionGate = partitionGate;
     this.replicas = replicas;
+    adoption = new Adoption(shard, log, state, storage, lifetime);
   }
 
   /** Opens the store. If its database is unreachable, {@link #run} keeps trying. */
@@ -147,9 +143,7 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (partial.number() != 0 && !log.containsPosition(partial, lifetime)) {
         throw new LogDivergedException(partial, head.position().number());
       }
-      long lastCommit = head.snapshot().getLastCommit(shard);
-      if (lacksAdoptedDocuments(lastCommit)) {
-        copyReplica(lastCommit, "adopted from its database");
+      if (!checkAdoption(head.snapshot().getLastCommit(shard), false)) {
         return;
       }
       readySnapshot = head.snapshot();
@@ -158,7 +152,17 @@ final class LogFollower implements Runnable, AutoCloseable {
     if (position.number() == 0) {
       enterReadyIfCurrent();
     }
+    if (needsReopen) {
+      return;
+    }
     CommitPage page = log.readCommits(shard.name(), position, lifetime);
+    // Another replica may have adopted its rows and committed since the last comparison.
+    if (!state.isReady()
+        && state.getAppliedCommit() == 0
+        && !page.commits().isEmpty()
+        && !checkAdoption(page.commits().getLast().number(), false)) {
+      return;
+    }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
       // No query waits for a recovering node, so its commits can share a transaction.
       int appliedCount = applyPrefix(state.isReady() ? pending.subList(0, 1) : pending);
@@ -176,15 +180,31 @@ final class LogFollower implements Runnable, AutoCloseable {
       storage.run(data -> data.intents.releaseReservations());
     }
     enterReadyIfCurrent();
-    expireOldData(page);
+    if (System.nanoTime() - expiryNanos >= EXPIRY_INTERVAL_NANOS) {
+      expiryNanos = System.nanoTime();
+      expireOldData(page);
+      if (state.isReady() && adoption.isSuperseded()) {
+        enterRecovery("another replica has adopted its database");
+      }
+    }
   }
 
-  private boolean lacksAdoptedDocuments(long lastCommit) {
-    return state.getAppliedCommit() == 0
-        && !state.hidesRows(lastCommit)
-        && log.readMetadata(lifetime).containsKey(ADOPTED_PREFIX + shard.name())
-        && !storage.call(
-            data -> data.hasDocuments(lifetime) || data.versions.getPartialCommit() != 0);
+  /** Returns whether the log may continue from the store. Otherwise the node is recovering. */
+  private boolean checkAdoption(long lastCommit, boolean recordsIfAbsent) throws IOException {
+    switch (adoption.compareRows(lastCommit, recordsIfAbsent)) {
+      case ACCEPTED -> {
+        return true;
+      }
+      case NEEDS_COPY -> {
+        copyReplica(lastCommit, "adopted from its database");
+        return false;
+      }
+      case AWAITS_ATTACHMENT ->
+          enterRecovery("its database is empty, and it waits until the adopted rows are attached");
+      case DIFFERENT -> enterRecovery(adoption.describeDifference());
+    }
+    pause(RETRY_MILLIS);
+    return false;
   }
 
   private void enterReadyIfCurrent() throws IOException {
@@ -198,28 +218,15 @@ final class LogFollower implements Runnable, AutoCloseable {
         pause(RETRY_MILLIS);
         return;
       }
-      if (state.getAppliedCommit() == 0 && storage.call(data -> data.hasDocuments(lifetime))) {
-        log.putMetadata(ADOPTED_PREFIX + shard.name(), new byte[1], lifetime);
-        if (readySnapshot.number() == 0) {
-          reserveFirstCommit();
-        }
+      Snapshot head = readySnapshot;
+      if (!checkAdoption(head.getLastCommit(shard), true)) {
+        return;
       }
+      adoption.reserveFirstCommit(head);
       storage.deletePreviousStore();
       state.enter(State.READY, "");
     } else if (position.number() > 0) {
       state.enter(State.RECOVERING, "it is catching up with the commit log");
-    }
-  }
-
-  /**
-   * Makes commit 1 an empty import, unless it exists. Adopted documents may have {@code _version}
-   * 1, so an amendment with that number would leave its document's version unchanged.
-   */
-  private void reserveFirstCommit() {
-    try {
-      var _ = log.commitImport("adoption", 0, Map.of(), _ -> true, lifetime);
-    } catch (DocfedException e) {
-      RowAttachment.throwUnlessRejection(e);
     }
   }
 
@@ -305,10 +312,6 @@ final class LogFollower implements Runnable, AutoCloseable {
   }
 
   private void expireOldData(CommitPage page) {
-    if (System.nanoTime() - expiryNanos < EXPIRY_INTERVAL_NANOS) {
-      return;
-    }
-    expiryNanos = System.nanoTime();
     storage.run(
         data -> {
           data.versions.expire(page.horizon());

@@ -70,6 +70,11 @@ final class NodeState {
     return observed != null && observed.hidesRows(lastCommit);
   }
 
+  /** The opposite of {@link #hidesRows}, but also false until the node has read the views. */
+  boolean showsRows(long lastCommit) {
+    return visibility != null && !hidesRows(lastCommit);
+  }
+
   boolean isReady() {
     return current.state() == State.READY;
   }

@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import com.google.common.base.Suppliers;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
@@ -14,11 +15,14 @@ import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An open store and the wrapper's state that is kept in its journal. */
 final class ShardData implements AutoCloseable {
@@ -29,8 +33,12 @@ final class ShardData implements AutoCloseable {
   final Intents intents;
   final ImportStaging imports;
 
+  /** Scans the store at most once. Valid only before the store's first commit. */
+  final Supplier<String> initialChecksum;
+
   private ShardData(Schema schema, Shard shard, Store store) {
     this.store = store;
+    initialChecksum = Suppliers.memoize(store::computeChecksum);
     versions = new VersionedStore(shard.source(), store, !shard.source().readOnly());
     intents = new Intents(store, versions);
     imports = new ImportStaging(schema, shard, store, versions);
@@ -55,6 +63,12 @@ final class ShardData implements AutoCloseable {
     Subquery.Find findAny =
         new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 1, List.of());
     return !store.find(findAny, ReadOptions.latest(deadline)).ids().isEmpty();
+  }
+
+  @Nullable String readJournalText(String key) {
+    AtomicReference<String> text = new AtomicReference<>();
+    store.scanJournal(key, (_, value) -> text.set(new String(value, StandardCharsets.UTF_8)));
+    return text.get();
   }
 
   LogPosition readLogPosition() {

@@ -144,7 +144,9 @@ public final class ShardStorage implements AutoCloseable {
       decoder.finish();
     }
     current.versions.attachCopy(
-        position.number(), importId, ShardData.advanceTo(position, List.of()));
+        position.number(),
+        importId,
+        Adoption.addCopyMarker(ShardData.advanceTo(position, List.of())));
   }
 
   /** Throws unless the shard's external database, if any, can take a copy. Changes nothing. */

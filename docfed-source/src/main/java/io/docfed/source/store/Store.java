@@ -42,6 +42,14 @@ public interface Store extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * Returns a checksum of all mapped values, independent of the rows' physical order. The wrapper
+   * compares adopted databases by it. With the default, it only distinguishes an empty one.
+   */
+  default String computeChecksum() {
+    return "unknown";
+  }
+
   /** Applies the whole write in one local transaction. */
   void write(StoreWrite write);
 

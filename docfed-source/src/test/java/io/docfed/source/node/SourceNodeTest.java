@@ -231,6 +231,7 @@ class SourceNodeTest {
     cluster = new ShardCluster(directory, 2);
     cluster.nodes[0].close();
     cluster.nodes[1].close();
+    cluster.log = CommitLogs.createInMemory(cluster.federation, cluster.clockMillis::get);
     MemoryStore ownerStore = cluster.getStore(1);
     try (BulkLoad load = ownerStore.beginLoad("owner")) {
       load.add(cluster.orders.drawDocument(7, 4));

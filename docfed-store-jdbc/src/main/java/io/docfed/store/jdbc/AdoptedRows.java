@@ -26,8 +26,8 @@ final class AdoptedRows {
     file = directory.resolve("adopted-rows");
   }
 
-  /** Returns the tables' checksum, or throws SOURCE_UNREACHABLE if another one is saved. */
-  String verifyChecksum(Connection connection, List<MappedTable> tables) throws SQLException {
+  static String computeChecksum(Connection connection, List<MappedTable> tables)
+      throws SQLException {
     List<String> parts = new ArrayList<>();
     for (MappedTable table : tables) {
       parts.addAll(
@@ -37,12 +37,17 @@ final class AdoptedRows {
                   table.getSqlName())
               .queryStrings(connection));
     }
-    String checksum = String.join("\n", parts);
+    return String.join("\n", parts);
+  }
+
+  /** Returns the tables' checksum, or throws SOURCE_UNREACHABLE if another one is saved. */
+  String verifyChecksum(Connection connection, List<MappedTable> tables) throws SQLException {
+    String checksum = computeChecksum(connection, tables);
     try {
       if (Files.exists(file) && !Files.readString(file).equals(checksum)) {
         throw Database.createUnreachable(
             settings,
-            "it has no side tables, and its rows differ from those that were adopted; restore it, or delete %s to adopt them as they are"
+            "it has no side tables, and its rows differ from those that were adopted; restore it, or delete %s to compare them with the commit log instead"
                 .formatted(file));
       }
     } catch (IOException e) {

@@ -395,6 +395,12 @@ final class ManagedStore extends PostgresStore {
   }
 
   @Override
+  public String computeChecksum() {
+    return detectRestore(
+        () -> writer.commit(connection -> AdoptedRows.computeChecksum(connection, getTables())));
+  }
+
+  @Override
   public List<String> listUnmappedData(Deadline deadline) {
     return database.call(
         deadline,

@@ -2,6 +2,7 @@ package io.docfed.store.mongodb;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.bulk.BulkWriteResult;
@@ -18,7 +19,9 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Values;
 import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScannedRow;
@@ -32,6 +35,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -188,6 +192,29 @@ final class ManagedMongoStore extends MongoStore {
       monitor.saveCheckpoint();
       checkpointedImportPosition = lastImportPosition;
     }
+  }
+
+  @Override
+  public String computeChecksum() {
+    LongAdder sum = new LongAdder();
+    for (MappedFragment fragment : fragments) {
+      database.run(
+          () ->
+              database
+                  .getCollectionWithoutTimeout(fragment.collectionName())
+                  .find()
+                  .forEach(document -> sum.add(hashRow(fragment, document))));
+    }
+    return Long.toHexString(sum.sum());
+  }
+
+  private static long hashRow(MappedFragment fragment, BsonDocument document) {
+    ScannedRow row = fragment.readRows(document, fragment.fields()).getFirst();
+    ByteWriter output = new ByteWriter(64);
+    output.writeVarLong(fragment.getFragment().index());
+    Values.write(output, row.id().storedValue());
+    fragment.fields().forEach(field -> Values.write(output, row.row().get(field.getField())));
+    return Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
   }
 
   @Override

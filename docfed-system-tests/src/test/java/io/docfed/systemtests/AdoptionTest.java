@@ -1,0 +1,222 @@
+package io.docfed.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.MongoDatabases;
+import io.docfed.systemtests.fixture.Polling;
+import io.docfed.systemtests.fixture.PortRange;
+import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.RegionDatabases;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.Document;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All databases of a managed shard must begin with the same rows. */
+class AdoptionTest {
+  private static final String FIRST = "north-s0-r0";
+  private static final String SECOND = "north-s0-r1";
+  private static final String DIFFERENCE = "did not begin with the rows";
+  private static final String STALE_UPDATE = "UPDATE orders SET reference = 'old' WHERE id = 2";
+  private static final String TRUNCATION = "TRUNCATE orders";
+
+  @AutoClose private final PostgresServer fixture = PostgresServer.start();
+  private final LocalPostgres server = fixture.getServer();
+  private final ObjectNode config = RegionDatabases.createDatabases(server);
+  private int databaseCount;
+
+  AdoptionTest() throws Exception {
+    config.withObject("/sources").remove("south");
+    config.withObject("/sources/north").put("replicas", 2);
+    // An amendment of a unique value would need both replicas.
+    server.execute("north", "ALTER TABLE orders DROP CONSTRAINT orders_reference_key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesStaleDatabaseAndAcceptsEqualOrEmptyOne(boolean isAmended) throws Exception {
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      startOnCopy(federation, FIRST, "SELECT");
+      assertAccepted(federation, FIRST);
+      if (isAmended) {
+        federation
+            .getClient(0)
+            .sendAmendment("orders", 1, Json.parse("{\"set\": {\"reference\": \"new\"}}"))
+            .requireSuccess();
+      }
+      List<String> expected = queryOrders(federation).getColumn("reference");
+
+      startOnCopy(federation, SECOND, STALE_UPDATE);
+      assertRefused(federation, SECOND);
+      startOnCopy(federation, SECOND, "UPDATE orders SET reference = reference WHERE id = 2");
+      assertAccepted(federation, SECOND);
+      startOnCopy(federation, FIRST, TRUNCATION);
+      assertAccepted(federation, FIRST);
+
+      eraseNode(federation, SECOND);
+      assertThat(queryOrders(federation).getColumn("reference")).hasSize(4).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STALE_UPDATE, TRUNCATION})
+  void overrideReplacesTheRowsOfTheFirstReplica(String change) throws Exception {
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      startOnCopy(federation, FIRST, change);
+      assertAccepted(federation, FIRST);
+      startOnCopy(federation, SECOND, "SELECT");
+      assertRefused(federation, SECOND);
+
+      String reason = getStatus(federation, SECOND).get("reason").asText();
+      Path overrideFile = Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+      waitForState(federation, SECOND, "ready");
+      if (change.equals(STALE_UPDATE)) {
+        waitForState(federation, FIRST, "recovering");
+      }
+      assertThat(overrideFile).doesNotExist();
+
+      startOnCopy(federation, FIRST, TRUNCATION);
+      assertAccepted(federation, FIRST);
+      eraseNode(federation, SECOND);
+      assertThat(queryOrders(federation).getColumn("reference"))
+          .containsExactly("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void addedSourceAdoptsRowsThatWereCorrectedAfterAnIdConflict() throws Exception {
+    ObjectNode north = config.withObject("/sources/north").put("replicas", 1);
+    config
+        .withObject("/sources/south")
+        .put("view", north.get("view").asText().replace("'N'", "'S'"));
+    ObjectNode original = config.deepCopy();
+    original.withObject("/sources").remove("north");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, config, 1)) {
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      federation
+          .getClient(0)
+          .sendPost("/v1/imports", "{\"id\": 4, \"region\": \"S\", \"reference\": \"south\"}")
+          .requireSuccess();
+      federation.restartNode("south-s0-r0");
+      federation.restartNode("mediator-1");
+      federation
+          .getClusterFile()
+          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
+      startOnCopy(federation, FIRST, "SELECT");
+      Polling.waitUntil(
+          "the node reports id 4", () -> getStatus(federation, FIRST).toString().contains("id 4"));
+
+      startOnCopy(federation, FIRST, "UPDATE orders SET id = 5 WHERE id = 4");
+      waitForState(federation, FIRST, "ready");
+      assertThat(queryOrders(federation).getColumn("reference"))
+          .containsExactly("1", "2", "3", "south", "4");
+    }
+  }
+
+  @Test
+  void refusesDifferentCopyOfMongoDatabase(@TempDir Path directory) throws Exception {
+    assumeTrue(MongoDatabases.isInstalled(), "MongoDB is not installed");
+    try (PortRange ports = PortRange.reserve();
+        MongoDatabases mongo = new MongoDatabases(directory, "127.0.0.1", ports.firstPort())) {
+      mongo.attachSource(config, "north");
+      String first = "{id: 1, region: 'N', reference: 'a'}";
+      String second = "{id: 2, region: 'N', reference: 'b'}";
+      try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+        startOnMongo(federation, first, second);
+        assertAccepted(federation, FIRST);
+
+        startOnMongo(federation, first, second.replace("'b'", "'old'"));
+        assertRefused(federation, FIRST);
+        queryOrders(federation).requireError(503, "SOURCE_UNREACHABLE");
+
+        startOnMongo(federation, second, first);
+        assertAccepted(federation, FIRST);
+        assertThat(queryOrders(federation).getColumn("reference")).containsExactly("a", "b");
+      }
+    }
+  }
+
+  private void startOnMongo(LocalFederation federation, String... documents) throws Exception {
+    eraseNode(federation, FIRST);
+    try (MongoClient client =
+        MongoClients.create(config.at("/sources/north/store/options/url").asText())) {
+      client.getDatabase("north").drop();
+      client
+          .getDatabase("north")
+          .getCollection("orders")
+          .insertMany(Stream.of(documents).map(Document::parse).toList());
+    }
+    federation.startNode(FIRST, config);
+  }
+
+  /** Starts a node with an empty directory, on a changed copy of the database north. */
+  private void startOnCopy(LocalFederation federation, String node, String change)
+      throws Exception {
+    eraseNode(federation, node);
+    String database = "copy" + databaseCount++;
+    server.execute("postgres", "CREATE DATABASE " + database + " TEMPLATE north");
+    server.execute(database, change);
+    ObjectNode nodeConfig = config.deepCopy();
+    nodeConfig
+        .withObject("/sources/north/store")
+        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(database)));
+    federation.startNode(node, nodeConfig);
+  }
+
+  private static void eraseNode(LocalFederation federation, String node) throws Exception {
+    federation.eraseNode(node);
+    waitForState(federation, node, "down");
+  }
+
+  private static void assertAccepted(LocalFederation federation, String node) {
+    assertThat(awaitComparison(federation, node)).isEqualTo("ready");
+  }
+
+  private static void assertRefused(LocalFederation federation, String node) {
+    assertThat(awaitComparison(federation, node)).isEqualTo("recovering");
+  }
+
+  private static String awaitComparison(LocalFederation federation, String node) {
+    Polling.waitUntil(
+        node + " is ready or reports different rows",
+        () -> getStatus(federation, node).toString().matches(".*(\"ready\"|" + DIFFERENCE + ").*"));
+    return getStatus(federation, node).get("state").asText();
+  }
+
+  private static void waitForState(LocalFederation federation, String node, String state) {
+    Polling.waitUntil(
+        node + " is " + state,
+        () -> getStatus(federation, node).get("state").asText().equals(state));
+  }
+
+  private static JsonNode getStatus(LocalFederation federation, String node) {
+    return federation
+        .getClient(0)
+        .sendGet("/v1/cluster")
+        .requireSuccess()
+        .get("source_nodes")
+        .valueStream()
+        .filter(status -> status.get("name").asText().equals(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static ApiResponse queryOrders(LocalFederation federation) {
+    return federation.getClient(0).sendQuery("SELECT reference FROM orders ORDER BY id");
+  }
+}
