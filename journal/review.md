@@ -154,6 +154,7 @@ Also read: HTTP paging and the audit log. Each fault was found by reading, and i
 | Under a row filter with 64 candidates or more, a selective predicate scanned their id range instead of binding them, and so read hidden documents. The lookup never tested `alwaysBindsIds` | It always binds | `HiddenDocumentTest`, which failed before the change |
 | A loaded import now always needs a majority. So the unique-value test no longer reached the node's request for one, and no case imported on one of two replicas | Both are tested with a generated import. With three replicas, the missed-import test still leaves a single peer to copy | `SourceNodeTest` |
 | The dead-port case ran only without the cache | It also runs with the cache on: cold, where the query failed by name, and warmed up, where a view completed it | `ScaleFailuresTest` |
+| No random test reached the planner for row filters | Each differential seed now ends with queries under random row filters | `DifferentialTest` |
 | `SideTables` also held the triggers | Moved to `WriteGuard` | |
 
 The other changed tests kept their assertions.

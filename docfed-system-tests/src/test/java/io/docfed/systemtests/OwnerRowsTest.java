@@ -11,7 +11,6 @@ import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
-import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -142,23 +141,7 @@ class OwnerRowsTest {
         .putArray("required_binding")
         .add("id");
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
-      ApiClient admin = federation.getClient(0);
-      String user = "{\"role\": \"analyst\", \"row_filter\": \"lower(region) = 's'\"}";
-      admin
-          .sendRequest(
-              admin
-                  .createRequest("/v1/users/sam")
-                  .PUT(HttpRequest.BodyPublishers.ofString(user))
-                  .build())
-          .requireSuccess();
-      ApiClient analyst =
-          new ApiClient(
-              admin.address(),
-              admin
-                  .sendPost("/v1/tokens", "{\"user\": \"sam\"}")
-                  .requireSuccess()
-                  .get("token")
-                  .asText());
+      ApiClient analyst = federation.getClient(0).createAnalyst("sam", "lower(region) = 's'");
       String sql =
           "SELECT id FROM orders o WHERE reference = $1 AND EXISTS (SELECT 1 FROM o.lines)";
       assertThat(List.of("1", "absent"))

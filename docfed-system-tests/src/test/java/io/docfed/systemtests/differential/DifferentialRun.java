@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One random federation, and the documents that it should hold at each snapshot. */
@@ -115,7 +117,37 @@ final class DifferentialRun implements AutoCloseable {
       } else if (draws.drawChance(25)) {
         amendDocument();
       } else {
-        checkQuery(QueryGenerator.drawQuery(schema, commonFilter, draws));
+        checkQuery(
+            QueryGenerator.drawQuery(schema, commonFilter, draws),
+            federation::getClient,
+            _ -> true);
+      }
+    }
+  }
+
+  /** Runs queries as users with random row filters, for which searches are planned differently. */
+  void checkRowFilters(int userCount) {
+    ApiClient admin = federation.getClient(0);
+    for (int index = 0; index < userCount && mismatches.isEmpty(); index++) {
+      Term rowFilter = drawRowFilter();
+      ApiClient client =
+          admin.createAnalyst("user-" + index, rowFilter.sql().replaceAll("\\bd\\.", ""));
+      for (int count = 0; count < 5; count++) {
+        checkQuery(
+            QueryGenerator.drawQuery(schema, commonFilter, draws),
+            _ -> client,
+            document -> rowFilter.isTrue(Bindings.of(document)));
+      }
+      mismatches.replaceAll(mismatch -> "row filter " + rowFilter.sql() + ": " + mismatch);
+    }
+  }
+
+  private Term drawRowFilter() {
+    while (true) {
+      TermGenerator terms = new TermGenerator(schema, draws);
+      Term rowFilter = terms.drawRowFilter("d", schema.header());
+      if (terms.getParameters().isEmpty()) {
+        return rowFilter;
       }
     }
   }
@@ -182,14 +214,17 @@ final class DifferentialRun implements AutoCloseable {
     }
   }
 
-  private void checkQuery(RandomQuery query) {
+  private void checkQuery(
+      RandomQuery query, IntFunction<ApiClient> clients, Predicate<Map<String, Object>> isVisible) {
     ObjectNode request = createRequest(query.sql(), query.parameters());
     long snapshot = snapshots.lastKey();
     if (draws.drawChance(30)) {
       snapshot = draws.drawFrom(List.copyOf(snapshots.keySet()));
       request.put("snapshot", snapshot);
     }
-    JsonNode expected = ValueType.toJson(query.evaluate(snapshots.get(snapshot).values()));
+    JsonNode expected =
+        ValueType.toJson(
+            query.evaluate(snapshots.get(snapshot).values().stream().filter(isVisible).toList()));
     if (draws.drawChance(40)) {
       request.put("page_size", Math.max(1, expected.size() / draws.drawInt(1, 6)));
     }
@@ -197,7 +232,7 @@ final class DifferentialRun implements AutoCloseable {
     int amendmentCount = request.has("page_size") ? draws.drawInt(0, 2) : 0;
     int mediatorIndex = draws.drawInt(0, MEDIATOR_COUNT - 1);
     List<JsonNode> rows = new ArrayList<>();
-    ApiResponse page = federation.getClient(mediatorIndex).sendQuery(request);
+    ApiResponse page = clients.apply(mediatorIndex).sendQuery(request);
     IntStream.range(0, amendmentCount).forEach(_ -> amendDocument());
     while (page.status() == 200
         && page.body().path("complete").asBoolean()
@@ -206,7 +241,7 @@ final class DifferentialRun implements AutoCloseable {
       if (!page.body().get("next_cursor").isTextual()) {
         break;
       }
-      page = federation.getClient(++mediatorIndex % MEDIATOR_COUNT).fetchNextPage(page);
+      page = clients.apply(++mediatorIndex % MEDIATOR_COUNT).fetchNextPage(page);
     }
     if (page.status() != 200 || !page.body().path("complete").asBoolean()) {
       mismatches.add("%s%n  got %s".formatted(request, page.body()));
