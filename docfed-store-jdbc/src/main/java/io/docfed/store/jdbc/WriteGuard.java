@@ -123,8 +123,8 @@ final class WriteGuard {
   }
 
   /**
-   * Guards the partitions and inheriting tables that were added since {@link #install}. Throws
-   * SOURCE_UNREACHABLE if one has rows, so that the node reopens the store and checks them.
+   * Guards the partitions and inheriting tables that were added since {@link SideTables#install}.
+   * Throws SOURCE_UNREACHABLE if one has rows, so that the node reopens the store and checks them.
    */
   static void guardNewDescendants(
       Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
