@@ -18,14 +18,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One random federation, and the documents that it should hold at each snapshot. */
 final class DifferentialRun implements AutoCloseable {
   private static final int MEDIATOR_COUNT = 2;
   private static final int MAXIMUM_MISMATCH_COUNT = 5;
+  private static final int QUERIES_PER_ANALYST = 5;
 
   private final Draws draws;
   private final RandomSchema schema;
@@ -104,12 +104,13 @@ final class DifferentialRun implements AutoCloseable {
 
   /** Mixes queries and amendments, twice stops a source, and once imports more documents. */
   void runSteps(int stepCount) throws Exception {
+    Analyst analyst = Analyst.createUnrestricted(federation);
     for (int step = 1; step <= stepCount && mismatches.size() < MAXIMUM_MISMATCH_COUNT; step++) {
       if (step % (stepCount / 2) == stepCount / 4) {
         String source = draws.drawFrom(layout.getSourceNames());
         federation.stopSource(source);
         for (int count = 0; count < stepCount / 20; count++) {
-          checkPartialAnswer(source);
+          checkPartialAnswer(analyst, source);
         }
         federation.startStoppedSources();
       } else if (step == stepCount * 2 / 3) {
@@ -117,38 +118,39 @@ final class DifferentialRun implements AutoCloseable {
       } else if (draws.drawChance(25)) {
         amendDocument();
       } else {
-        checkQuery(
-            QueryGenerator.drawQuery(schema, commonFilter, draws),
-            federation::getClient,
-            _ -> true);
+        checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws));
       }
     }
   }
 
-  /** Runs queries as users with random row filters, for which searches are planned differently. */
-  void checkRowFilters(int userCount) {
-    ApiClient admin = federation.getClient(0);
-    for (int index = 0; index < userCount && mismatches.isEmpty(); index++) {
-      Term rowFilter = drawRowFilter();
-      ApiClient client =
-          admin.createAnalyst("user-" + index, rowFilter.sql().replaceAll("\\bd\\.", ""));
-      for (int count = 0; count < 5; count++) {
-        checkQuery(
-            QueryGenerator.drawQuery(schema, commonFilter, draws),
-            _ -> client,
-            document -> rowFilter.isTrue(Bindings.of(document)));
-      }
-      mismatches.replaceAll(mismatch -> "row filter " + rowFilter.sql() + ": " + mismatch);
+  /** Sends queries as users with random row filters, then with one source stopped. */
+  void checkRowFilters(int userCount) throws Exception {
+    List<Analyst> analysts = new ArrayList<>();
+    for (int index = 0; index < userCount; index++) {
+      analysts.add(
+          Analyst.createRestricted(
+              federation, "analyst-" + index, new TermGenerator(schema, draws).drawPolicyFilter()));
     }
+    checkEachAnalyst(
+        analysts,
+        analyst -> checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws)));
+    String source = draws.drawFrom(layout.getSourceNames());
+    federation.stopSource(source);
+    checkEachAnalyst(analysts, analyst -> checkPartialAnswer(analyst, source));
+    federation.startStoppedSources();
   }
 
-  private Term drawRowFilter() {
-    while (true) {
-      TermGenerator terms = new TermGenerator(schema, draws);
-      Term rowFilter = terms.drawRowFilter("d", schema.header());
-      if (terms.getParameters().isEmpty()) {
-        return rowFilter;
+  private void checkEachAnalyst(List<Analyst> analysts, Consumer<Analyst> check) {
+    for (Analyst analyst : analysts) {
+      int previousCount = mismatches.size();
+      for (int count = 0;
+          count < QUERIES_PER_ANALYST && mismatches.size() < MAXIMUM_MISMATCH_COUNT;
+          count++) {
+        check.accept(analyst);
       }
+      mismatches
+          .subList(previousCount, mismatches.size())
+          .replaceAll(mismatch -> "row filter " + analyst.rowFilter().sql() + ": " + mismatch);
     }
   }
 
@@ -214,8 +216,7 @@ final class DifferentialRun implements AutoCloseable {
     }
   }
 
-  private void checkQuery(
-      RandomQuery query, IntFunction<ApiClient> clients, Predicate<Map<String, Object>> isVisible) {
+  private void checkQuery(Analyst analyst, RandomQuery query) {
     ObjectNode request = createRequest(query.sql(), query.parameters());
     long snapshot = snapshots.lastKey();
     if (draws.drawChance(30)) {
@@ -224,7 +225,8 @@ final class DifferentialRun implements AutoCloseable {
     }
     JsonNode expected =
         ValueType.toJson(
-            query.evaluate(snapshots.get(snapshot).values().stream().filter(isVisible).toList()));
+            query.evaluate(
+                snapshots.get(snapshot).values().stream().filter(analyst::canRead).toList()));
     if (draws.drawChance(40)) {
       request.put("page_size", Math.max(1, expected.size() / draws.drawInt(1, 6)));
     }
@@ -232,7 +234,7 @@ final class DifferentialRun implements AutoCloseable {
     int amendmentCount = request.has("page_size") ? draws.drawInt(0, 2) : 0;
     int mediatorIndex = draws.drawInt(0, MEDIATOR_COUNT - 1);
     List<JsonNode> rows = new ArrayList<>();
-    ApiResponse page = clients.apply(mediatorIndex).sendQuery(request);
+    ApiResponse page = analyst.getClient(mediatorIndex).sendQuery(request);
     IntStream.range(0, amendmentCount).forEach(_ -> amendDocument());
     while (page.status() == 200
         && page.body().path("complete").asBoolean()
@@ -241,7 +243,7 @@ final class DifferentialRun implements AutoCloseable {
       if (!page.body().get("next_cursor").isTextual()) {
         break;
       }
-      page = clients.apply(++mediatorIndex % MEDIATOR_COUNT).fetchNextPage(page);
+      page = analyst.getClient(++mediatorIndex % MEDIATOR_COUNT).fetchNextPage(page);
     }
     if (page.status() != 200 || !page.body().path("complete").asBoolean()) {
       mismatches.add("%s%n  got %s".formatted(request, page.body()));
@@ -259,7 +261,7 @@ final class DifferentialRun implements AutoCloseable {
   }
 
   /** Expects no row that is not a match, and every match that the other sources establish. */
-  private void checkPartialAnswer(String stoppedSource) {
+  private void checkPartialAnswer(Analyst analyst, String stoppedSource) {
     TermGenerator terms = new TermGenerator(schema, draws);
     Term filter = terms.drawFilter(draws.drawInt(0, 2));
     boolean isWhole = draws.drawChance(40);
@@ -270,7 +272,8 @@ final class DifferentialRun implements AutoCloseable {
                 terms.getParameters())
             .put("allow_partial", allowsPartial)
             .put("page_size", draws.drawOneOf(40, 1000, 1000));
-    List<ApiResponse> pages = drawClient().fetchAllPages(request);
+    List<ApiResponse> pages =
+        analyst.getClient(draws.drawInt(0, MEDIATOR_COUNT - 1)).fetchAllPages(request);
     ApiResponse last = pages.getLast();
     List<String> named =
         last.getStrings(
@@ -301,11 +304,15 @@ final class DifferentialRun implements AutoCloseable {
     }
     for (Map<String, Object> document : snapshots.lastEntry().getValue().values()) {
       JsonNode row = returned.remove(document.get("id").toString());
-      boolean matches = filter.isTrue(Bindings.of(document));
+      boolean matches = analyst.canRead(document) && filter.isTrue(Bindings.of(document));
       if (row == null
           && matches
           && (isComplete
-              || layout.removeSource(document, stoppedSource).filter(filter::isTrue).isPresent())) {
+              || layout
+                  .removeSource(document, stoppedSource)
+                  .filter(analyst.rowFilter()::isTrue)
+                  .filter(filter::isTrue)
+                  .isPresent())) {
         errors.add("omitted " + ValueType.toJson(document));
       } else if (row != null
           && (!matches || (isWhole && !isSamePartialRow(row, document, isComplete)))) {

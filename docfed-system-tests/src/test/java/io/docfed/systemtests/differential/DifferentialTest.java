@@ -40,7 +40,7 @@ class DifferentialTest {
         run.buildCachedViews();
       }
       run.runSteps(stepCount);
-      run.checkRowFilters(stepCount / 10);
+      run.checkRowFilters(stepCount / 20);
       assertThat(run.getMismatches()).withFailMessage(() -> "seed " + seed + ":\n" + run).isEmpty();
     }
   }

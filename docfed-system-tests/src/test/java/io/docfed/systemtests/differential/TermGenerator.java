@@ -68,6 +68,22 @@ final class TermGenerator {
     return drawFormula(draws.drawOneOf(0, 0, 1, 1, 2), () -> drawPredicate(alias, columns));
   }
 
+  /** Draws a condition on the header of {@code d}, with no parameter. */
+  Term drawPolicyFilter() {
+    Term filter =
+        drawFormula(
+            draws.drawOneOf(0, 0, 1, 2),
+            () ->
+                draws.drawChance(15)
+                    ? drawIdentityPredicate()
+                    : drawPredicate("d", schema.header()));
+    String sql = filter.sql();
+    for (int number = parameters.size(); number > 0; number--) {
+      sql = sql.replace("$" + number, ValueType.formatLiteral(parameters.get(number - 1)));
+    }
+    return filter.withSql(sql);
+  }
+
   private Term drawFormula(int depth, Supplier<Term> leaves) {
     Term term =
         depth == 0
