@@ -5,6 +5,7 @@ import io.docfed.mediator.fetch.SubqueryRunner.Reply;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
@@ -35,6 +36,7 @@ public final class BindJoin {
     ALL,
     /** Only that another partition returns the id to the same request. */
     MATCHES,
+    /** Nothing: an unreachable partition is reported, although the rows of others are used. */
     NONE
   }
 
@@ -55,6 +57,11 @@ public final class BindJoin {
       return unknownIdsBySource.isEmpty()
           ? IdList.EMPTY
           : IdList.unionAll(List.copyOf(unknownIdsBySource.values()));
+    }
+
+    private void removeUnknownIds(IdList locatedIds) {
+      unknownIdsBySource.replaceAll((_, ids) -> ids.subtract(locatedIds));
+      unknownIdsBySource.values().removeIf(IdList::isEmpty);
     }
   }
 
@@ -128,6 +135,9 @@ public final class BindJoin {
         }
       }
       if (!answer.unknownIdsBySource().isEmpty() && requests.get(i).exclusive()) {
+        if (evidence == LocationEvidence.NONE) {
+          unreachable.addAll(answer.unknownIdsBySource().keySet());
+        }
         excludeDocumentsHeldElsewhere(answer, assignmentsByRequest.get(i));
       }
       unreachable.addAll(answer.unknownIdsBySource().keySet());
@@ -139,29 +149,29 @@ public final class BindJoin {
 
   /** A document that a reachable partition holds is not at the unreachable one. */
   private void excludeDocumentsHeldElsewhere(Answer<?> answer, List<Assignment> assignments) {
-    List<? extends @Nullable Object> results =
-        switch (evidence) {
-          case ALL -> findUnknownIds(answer, assignments);
-          case MATCHES -> answer.replies().stream().<Object>map(Reply::result).toList();
-          case NONE -> List.of();
-        };
-    for (Object result : results) {
-      if (result instanceof FindResult found) {
-        answer.unknownIdsBySource().replaceAll((_, ids) -> ids.subtract(found.ids()));
+    for (Reply<?> reply : answer.replies()) {
+      if (reply.result() instanceof FindResult found) {
+        answer.removeUnknownIds(found.ids());
+      } else if (reply.result() instanceof FetchResult fetched) {
+        answer.removeUnknownIds(fetched.getIdsWithRows());
       }
     }
-    answer.unknownIdsBySource().values().removeIf(IdList::isEmpty);
+    if (evidence == LocationEvidence.ALL && !answer.unknownIdsBySource().isEmpty()) {
+      locateUnknownIds(answer, assignments);
+    }
   }
 
-  private List<@Nullable FindResult> findUnknownIds(
-      Answer<?> answer, List<Assignment> assignments) {
+  /** Asks the partitions that have replied. One that now fails may hold the ids too. */
+  private void locateUnknownIds(Answer<?> answer, List<Assignment> assignments) {
     IdList unknownIds = answer.getUnknownIds();
     Set<Shard> repliedShards =
         answer.replies().stream().map(Reply::shard).collect(Collectors.toSet());
     List<Call<FindResult>> calls = new ArrayList<>();
+    List<IdList> idsByCall = new ArrayList<>();
     for (Assignment assignment : assignments) {
       IdList ids = assignment.ids().intersect(unknownIds);
       if (!ids.isEmpty() && repliedShards.contains(assignment.shard())) {
+        idsByCall.add(ids);
         calls.add(
             new Call<>(
                 assignment.shard(),
@@ -169,7 +179,19 @@ public final class BindJoin {
                     Selection.of().withIds(ids), Order.IDENTITY_ASCENDING, ids.size(), List.of())));
       }
     }
-    return runner.attempt(calls);
+    List<@Nullable FindResult> results = runner.attempt(calls);
+    IdList foundIds = IdList.EMPTY;
+    for (int i = 0; i < calls.size(); i++) {
+      FindResult result = results.get(i);
+      if (result == null) {
+        answer
+            .unknownIdsBySource()
+            .merge(calls.get(i).shard().source(), idsByCall.get(i), IdList::union);
+      } else {
+        foundIds = foundIds.union(result.ids());
+      }
+    }
+    answer.removeUnknownIds(foundIds);
   }
 
   private List<Assignment> route(Request<?> request) {

@@ -41,6 +41,20 @@ public final class FetchResult {
     return ids;
   }
 
+  /** Returns the documents that have a matching row, returned or not. */
+  public IdList getIdsWithRows() {
+    IdList.Builder selected = new IdList.Builder(ids.size());
+    for (int documentIndex = 0; documentIndex < ids.size(); documentIndex++) {
+      for (int projectionIndex = 0; projectionIndex < projectionCount; projectionIndex++) {
+        if (getTotalCount(documentIndex, projectionIndex) > 0) {
+          selected.add(ids, documentIndex);
+          break;
+        }
+      }
+    }
+    return selected.build();
+  }
+
   public int getByteCount() {
     return getBlockStart(ids.size() * projectionCount);
   }
