@@ -6,11 +6,14 @@ import io.docfed.model.io.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,7 @@ final class AuditFile implements AutoCloseable {
   private volatile boolean closed;
 
   private RandomAccessFile file;
+  private @Nullable Object fileKey;
   private long syncedBytes;
   private LocalDate date;
 
@@ -63,6 +67,7 @@ final class AuditFile implements AutoCloseable {
     path = directory.resolve("audit.jsonl");
     maxFileBytes = Math.min(MAX_FILE_BYTES, maxTotalBytes);
     file = openFile(path);
+    fileKey = readFileKey(path);
     date = toDate(Files.getLastModifiedTime(path).toInstant());
     syncedBytes = file.length();
     if (syncedBytes > 0) {
@@ -174,8 +179,8 @@ final class AuditFile implements AutoCloseable {
   }
 
   private void writeDurably(byte[] group) throws IOException {
-    // The length at the path is smaller if another program has moved or truncated the file.
-    if (failed || syncedBytes == 0 || path.toFile().length() < syncedBytes) {
+    // Another program may have moved, replaced or truncated the file.
+    if (failed || !Objects.equals(readFileKey(path), fileKey) || file.length() < syncedBytes) {
       reopenFile();
     }
     LocalDate today = toDate(Instant.now());
@@ -204,7 +209,10 @@ final class AuditFile implements AutoCloseable {
   private void reopenFile() throws IOException {
     file.close();
     file = openFile(path);
-    syncedBytes = Math.min(syncedBytes, file.length());
+    Object previousKey = fileKey;
+    fileKey = readFileKey(path);
+    syncedBytes =
+        Objects.equals(fileKey, previousKey) ? Math.min(syncedBytes, file.length()) : file.length();
     file.seek(syncedBytes);
   }
 
@@ -224,6 +232,14 @@ final class AuditFile implements AutoCloseable {
     DurableFiles.syncFile(directory);
     DurableFiles.syncFile(directory.resolve(".."));
     return new RandomAccessFile(path.toFile(), "rw");
+  }
+
+  private static @Nullable Object readFileKey(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
   }
 
   private static LocalDate toDate(Instant time) {

@@ -36,6 +36,18 @@ class AuditFileTest {
   }
 
   @Test
+  void appendsToAFileThatReplacedTheOpenOne() throws IOException {
+    Path path = directory.resolve("audit.jsonl");
+    try (AuditFile file = new AuditFile(directory, Long.MAX_VALUE)) {
+      assertThat(file.enqueueAndSync("first\n".getBytes(UTF_8)).join()).isTrue();
+      Files.delete(path);
+      Files.writeString(path, "replacement\n");
+      assertThat(file.enqueueAndSync("second\n".getBytes(UTF_8)).join()).isTrue();
+      assertThat(path).content().isEqualTo("replacement\nsecond\n");
+    }
+  }
+
+  @Test
   @Timeout(120)
   void exposesOnlyCompleteCompressedFiles() throws IOException, InterruptedException {
     byte[] content = new byte[16 << 20];
