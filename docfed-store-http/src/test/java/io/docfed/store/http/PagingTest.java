@@ -39,7 +39,7 @@ class PagingTest extends LicencesFixture {
 
   @Test
   void reportsServiceThatIgnoresPaging() {
-    endpoint.put("paging", Map.of("type", "offset", "parameter", "skip"));
+    endpoint.put("paging", Map.of("type", "offset", "parameter", "skip", "monotonic", true));
     service.setHandler(_ -> Reply.of(ONE_ROW));
     assertCountFails(ErrorCode.SOURCE_ERROR, "repeated a row");
   }

@@ -40,6 +40,8 @@ class DifferentialTest {
         run.buildCachedViews();
       }
       run.runSteps(stepCount);
+      // Each call stops one source.
+      run.checkRowFilters(stepCount / 20);
       run.checkRowFilters(stepCount / 20);
       assertThat(run.getMismatches()).withFailMessage(() -> "seed " + seed + ":\n" + run).isEmpty();
     }
