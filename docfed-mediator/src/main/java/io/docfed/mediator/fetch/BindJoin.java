@@ -5,7 +5,6 @@ import io.docfed.mediator.fetch.SubqueryRunner.Reply;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
-import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
@@ -150,11 +149,7 @@ public final class BindJoin {
   /** A document that a reachable partition holds is not at the unreachable one. */
   private void excludeDocumentsHeldElsewhere(Answer<?> answer, List<Assignment> assignments) {
     for (Reply<?> reply : answer.replies()) {
-      if (reply.result() instanceof FindResult found) {
-        answer.removeUnknownIds(found.ids());
-      } else if (reply.result() instanceof FetchResult fetched) {
-        answer.removeUnknownIds(fetched.getIdsWithRows());
-      }
+      answer.removeUnknownIds(SharedIdCheck.getReturnedIds(reply.result()));
     }
     if (evidence == LocationEvidence.ALL && !answer.unknownIdsBySource().isEmpty()) {
       locateUnknownIds(answer, assignments);

@@ -10,6 +10,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.PartitionProbe;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +30,21 @@ final class SharedIdCheck {
   private static final int MAX_REMEMBERED_IDS = 2 * Subquery.MAX_IDS;
 
   private final Federation federation;
+  private final boolean hasRowFilter;
   private final Map<Shard, IdList> checkedIds = new HashMap<>();
   private final List<PendingProbe> pendingProbes = new ArrayList<>(0);
   private Map<Source, Set<Source>> unreachablePartitionsByOrigin = Map.of();
 
-  /** A probe for ids that {@code origin} has returned. */
-  record PendingProbe(Source origin, PartitionProbe probe) {
+  /** A probe for ids that {@code origin} has returned, or one that only has to be answered. */
+  record PendingProbe(Source origin, PartitionProbe probe, boolean ignoresResult) {
     Call<FindResult> toCall() {
       return new Call<>(probe.shard(), probe.find());
     }
   }
 
-  SharedIdCheck(Federation federation) {
+  SharedIdCheck(Federation federation, boolean hasRowFilter) {
     this.federation = federation;
+    this.hasRowFilter = hasRowFilter;
   }
 
   boolean isNeeded(Source source) {
@@ -58,7 +60,11 @@ final class SharedIdCheck {
         continue;
       }
       IdList checked = checkedIds.getOrDefault(shard, IdList.EMPTY);
-      IdList ids = getReturnedIds(calls.get(i), results.get(i)).subtract(checked);
+      IdList returnedIds = getReturnedIds(results.get(i));
+      if (hasRowFilter && results.get(i) != null) {
+        probeAbsentIds(calls.get(i), returnedIds);
+      }
+      IdList ids = returnedIds.subtract(checked);
       if (ids.isEmpty()) {
         continue;
       }
@@ -71,8 +77,30 @@ final class SharedIdCheck {
           shard, checked.size() + ids.size() > MAX_REMEMBERED_IDS ? ids : checked.union(ids));
       for (Shard other : federation.listOtherPartitions(shard.source())) {
         PartitionProbe.createProbes(other, ids.subtract(findAbsentIds(other, calls, results)))
-            .forEach(probe -> pendingProbes.add(new PendingProbe(shard.source(), probe)));
+            .forEach(probe -> pendingProbes.add(new PendingProbe(shard.source(), probe, false)));
       }
+    }
+  }
+
+  /** A returned id may be hidden, so an outage must fail a query for an absent one alike. */
+  private void probeAbsentIds(Call<?> call, IdList returnedIds) {
+    Selection requested;
+    if (call.subquery() instanceof Subquery.Fetch fetch) {
+      requested = Selection.of().withIds(fetch.ids());
+    } else if (call.subquery() instanceof Subquery.Find find) {
+      requested = find.selection();
+    } else {
+      return;
+    }
+    Source origin = call.shard().source();
+    for (Shard other : federation.listOtherPartitions(origin)) {
+      List<PartitionProbe> probes = List.of();
+      if (requested.ids() != null) {
+        probes = PartitionProbe.createProbes(other, requested.ids().subtract(returnedIds));
+      } else if (other.selectIds(returnedIds).isEmpty() && other.source().capabilities().scan()) {
+        probes = List.of(PartitionProbe.createRangeProbe(other, IdList.EMPTY, requested.range()));
+      }
+      probes.forEach(probe -> pendingProbes.add(new PendingProbe(origin, probe, true)));
     }
   }
 
@@ -88,19 +116,16 @@ final class SharedIdCheck {
           && fetch.projections().stream()
               .map(RowProjection::atom)
               .anyMatch(atom -> atom.fragment().isHeader() && atom.filters().isEmpty())) {
-        absentIds = absentIds.union(fetch.ids().subtract(getReturnedIds(call, results.get(i))));
+        absentIds = absentIds.union(fetch.ids().subtract(getReturnedIds(results.get(i))));
       }
     }
     return absentIds;
   }
 
-  private static IdList getReturnedIds(Call<?> call, @Nullable Object result) {
-    if (call.subquery() instanceof Subquery.Fetch fetch && result instanceof FetchResult rows) {
-      return rows.ids()
-          .select(
-              documentIndex ->
-                  IntStream.range(0, fetch.projections().size())
-                      .anyMatch(index -> rows.getTotalCount(documentIndex, index) > 0));
+  /** Returns the ids of which the result shows a row. */
+  static IdList getReturnedIds(@Nullable Object result) {
+    if (result instanceof FetchResult rows) {
+      return rows.getIdsWithRows();
     }
     return result instanceof FindResult found ? found.ids() : IdList.EMPTY;
   }
@@ -139,7 +164,7 @@ final class SharedIdCheck {
 
   /** The error omits the id, which the user's policy may hide. */
   void checkResult(PendingProbe pending, FindResult result) {
-    if (result.ids().isEmpty()) {
+    if (result.ids().isEmpty() || pending.ignoresResult()) {
       return;
     }
     if (pending.probe().isExact()) {
@@ -154,6 +179,6 @@ final class SharedIdCheck {
     pending
         .probe()
         .createExactProbes()
-        .forEach(probe -> pendingProbes.add(new PendingProbe(pending.origin(), probe)));
+        .forEach(probe -> pendingProbes.add(new PendingProbe(pending.origin(), probe, false)));
   }
 }

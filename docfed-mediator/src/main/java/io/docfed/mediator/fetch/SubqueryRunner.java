@@ -55,7 +55,7 @@ public final class SubqueryRunner {
     this.options = options;
     cachedViews = CachedViewAccess.NONE;
     trace = new ArrayList<>(0);
-    idCheck = new SharedIdCheck(federation);
+    idCheck = new SharedIdCheck(federation, options.hasRowFilter());
   }
 
   private SubqueryRunner(SubqueryRunner original, CachedViewAccess cachedViews) {

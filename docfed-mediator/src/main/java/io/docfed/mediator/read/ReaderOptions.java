@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowFilter the user's row filter, or TRUE. Every filter that is searched must imply it
  */
 public record ReaderOptions(
-    @Nullable Object[] parameters, boolean allowPartial, boolean trace, Expression rowFilter) {}
+    @Nullable Object[] parameters, boolean allowPartial, boolean trace, Expression rowFilter) {
+  public boolean hasRowFilter() {
+    return !rowFilter.equals(Expression.TRUE);
+  }
+}

@@ -4,7 +4,6 @@ import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
@@ -33,8 +32,7 @@ record Search(
    * @param checkExistence false if a later step drops the ids that have no header
    */
   static Search create(Condition condition, boolean checkExistence, SearchContext context) {
-    if (!context.runner().options().rowFilter().equals(Expression.TRUE)
-        && !condition.equals(Condition.Any.FALSE)) {
+    if (context.runner().options().hasRowFilter() && !condition.equals(Condition.Any.FALSE)) {
       return new RestrictedSearchPlanner(condition, checkExistence, context).createSearch();
     }
     return fromPlans(

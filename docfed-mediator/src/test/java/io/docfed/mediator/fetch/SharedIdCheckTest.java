@@ -7,6 +7,7 @@ import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
@@ -18,10 +19,13 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.source.client.SourceClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedIdCheckTest {
   private static final Federation FEDERATION =
@@ -52,13 +56,7 @@ class SharedIdCheckTest {
 
   @Test
   void repeatsTheProbesOfARoundThatAnEvictedViewAborted() {
-    SubqueryRunner runner =
-        new SubqueryRunner(
-            FEDERATION,
-            new FakeSources(),
-            QueryContext.ungoverned(Deadline.unlimited()),
-            new Snapshot(0, new long[FEDERATION.shards().size()]),
-            new ReaderOptions(new Object[0], false, false, Expression.TRUE));
+    SubqueryRunner runner = createRunner(new FakeSources(), Expression.TRUE);
     var _ = runner.run(createFind("north"));
     assertThatThrownBy(() -> runner.run(createFind("notes")))
         .isInstanceOf(ViewExpiredException.class);
@@ -70,10 +68,51 @@ class SharedIdCheckTest {
         .hasMessageContaining("north and south hold rows with the same order_id");
   }
 
+  /** North returns heldIds, and south is unreachable. */
+  private record OutageSources(IdList heldIds) implements SourceClient {
+    @Override
+    @SuppressWarnings("unchecked") // Every subquery is a Find.
+    public <R> CompletableFuture<Response<R>> send(
+        Shard shard, Subquery<R> subquery, CallOptions options) {
+      return shard.source().name().equals("north")
+          ? CompletableFuture.completedFuture(
+              new Response<>((R) new FindResult(heldIds, List.of()), 0))
+          : CompletableFuture.failedFuture(
+              DocfedException.sourceUnreachable(List.of("south"), "it is stopped"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void needsTheSamePartitionsForHiddenAndAbsentIds(boolean isHeld, boolean isBound) {
+    IdList ids = IdList.of(DocumentId.of(1));
+    SubqueryRunner runner =
+        createRunner(new OutageSources(isHeld ? ids : IdList.EMPTY), Expressions.FALSE);
+    var _ =
+        runner.run(
+            createFind(
+                "north",
+                isBound ? Selection.of().withIds(ids) : Selection.of().withRange(ids.getRange())));
+    assertThatThrownBy(runner::finishIdCheck).hasMessageContaining("south");
+  }
+
+  private static SubqueryRunner createRunner(SourceClient sources, Expression rowFilter) {
+    return new SubqueryRunner(
+        FEDERATION,
+        sources,
+        QueryContext.ungoverned(Deadline.unlimited()),
+        new Snapshot(0, new long[FEDERATION.shards().size()]),
+        new ReaderOptions(new Object[0], false, false, rowFilter));
+  }
+
   private static List<Call<FindResult>> createFind(String sourceName) {
+    return createFind(sourceName, Selection.of());
+  }
+
+  private static List<Call<FindResult>> createFind(String sourceName, Selection selection) {
     return List.of(
         new Call<>(
             FEDERATION.getShards(FEDERATION.findSource(sourceName)).getFirst(),
-            new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 10, List.of())));
+            new Subquery.Find(selection, Order.IDENTITY_ASCENDING, 10, List.of())));
   }
 }

@@ -10,6 +10,7 @@ import io.docfed.model.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The encoded rows of a fetch: one block for each returned document and projection. A document with
@@ -43,16 +44,10 @@ public final class FetchResult {
 
   /** Returns the documents that have a matching row, returned or not. */
   public IdList getIdsWithRows() {
-    IdList.Builder selected = new IdList.Builder(ids.size());
-    for (int documentIndex = 0; documentIndex < ids.size(); documentIndex++) {
-      for (int projectionIndex = 0; projectionIndex < projectionCount; projectionIndex++) {
-        if (getTotalCount(documentIndex, projectionIndex) > 0) {
-          selected.add(ids, documentIndex);
-          break;
-        }
-      }
-    }
-    return selected.build();
+    return ids.select(
+        documentIndex ->
+            IntStream.range(0, projectionCount)
+                .anyMatch(index -> getTotalCount(documentIndex, index) > 0));
   }
 
   public int getByteCount() {

@@ -2,6 +2,7 @@ package io.docfed.source.client;
 
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
@@ -20,9 +21,13 @@ public record PartitionProbe(Shard shard, IdList ids, Subquery.Find find) {
       return List.of();
     }
     return candidates.size() > MAX_DIRECTLY_BOUND_IDS && shard.source().capabilities().scan()
-        ? List.of(
-            createProbe(shard, candidates, selectHeaders(shard).withRange(candidates.getRange())))
+        ? List.of(createRangeProbe(shard, candidates, candidates.getRange()))
         : createBoundProbes(shard, candidates);
+  }
+
+  /** Returns an inexact probe, which needs a shard that can scan. */
+  public static PartitionProbe createRangeProbe(Shard shard, IdList ids, IdRange range) {
+    return createProbe(shard, ids, selectHeaders(shard).withRange(range));
   }
 
   /** Returns whether an id in the result is one of {@code ids}. */
