@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks auditing, revocation, transactions and imports on a customs cluster under faults."""
+"""Checks auditing, accounts, policies, transactions and imports on a cluster under faults."""
 
 import argparse
 import collections
@@ -25,6 +25,33 @@ RECOVERY_TIMEOUT_SECONDS = 120
 POSTGRES_PORT_OFFSET = 20
 UNAUDITED_PATH = "/v1/me"
 COLLECTIONS = ("parties", "line_items", "inspections", "payments")
+REFUSAL_STATUSES = (400, 401, 403)
+POLICY_ID_CONDITION = f"dossier_id <= {2 * AMENDED_DOSSIER_COUNT}"
+PREDICATES_BY_ROW_FILTER = {
+    "port = 'P01'": lambda row: row["port"] == "P01",
+    "port IN ('P02', 'P03') AND declared_value > 20000":
+        lambda row: row["port"] in ("P02", "P03") and row["declared_value"] > 20000,
+    "NOT (port = 'P04' OR declared_value * 2 < 30000)":
+        lambda row: not (row["port"] == "P04" or row["declared_value"] * 2 < 30000),
+}
+EVALUATORS_BY_POLICY_QUERY = {
+    f"SELECT * FROM dossiers WHERE {POLICY_ID_CONDITION} ORDER BY dossier_id": lambda rows: rows,
+    f"SELECT count(*) AS total FROM dossiers WHERE carrier = 'BULK' AND {POLICY_ID_CONDITION}":
+        lambda rows: [{"total": len(rows)}],
+    f"SELECT dossier_id FROM payments WHERE {POLICY_ID_CONDITION} ORDER BY dossier_id LIMIT 3":
+        lambda rows: [{"dossier_id": row["dossier_id"]} for row in rows[:3]],
+    f"SELECT dossier_id FROM dossiers d WHERE {POLICY_ID_CONDITION} AND NOT EXISTS"
+    " (SELECT 1 FROM d.payments p WHERE p.amount < 5)"
+    " ORDER BY declared_value DESC, dossier_id LIMIT 3":
+        lambda rows: [
+            {"dossier_id": row["dossier_id"]}
+            for row in sorted(rows, key=lambda row: -row["declared_value"])
+            if row["payments"][0]["amount"] >= 5][:3],
+    # Every row filter hides P04, whose documents would divide by zero.
+    f"SELECT dossier_id FROM dossiers WHERE {POLICY_ID_CONDITION}"
+    " AND 1 / (CASE WHEN port = 'P04' THEN 0 ELSE 1 END) = 1 ORDER BY dossier_id":
+        lambda rows: [{"dossier_id": row["dossier_id"]} for row in rows],
+}
 
 
 def format_dossiers(first_id, count):
@@ -62,7 +89,10 @@ class Probe:
         self.thread_state = threading.local()
         self.outcomes = []
         self.answer_keys = []
+        # A restore suspends existing users, so each run needs a new one.
+        self.user = f"probe-{uuid.uuid4().hex}"
         self.revocations = []
+        self.tokens_by_row_filter = {}
         self.permitted_counts_by_import = {}
 
     def report_violation(self, message):
@@ -90,6 +120,8 @@ class Probe:
         connections[connection_key] = connection
         if response.status == 200 and path != UNAUDITED_PATH:
             self.answer_keys.append(response.getheader("docfed-query-id"))
+        elif response.status in REFUSAL_STATUSES:
+            self.answer_keys.append("refusal" + response.getheader("docfed-query-id"))
         return response.status, response_body
 
     def send_random_request(self, mediator):
@@ -97,27 +129,45 @@ class Probe:
         query = {"sql": "SELECT mrn FROM dossiers WHERE dossier_id = $1", "parameters": [dossier_id]}
         amendment = {
             "amendment_id": uuid.uuid4().hex, "type": "dossiers",
-            "id": dossier_id % AMENDED_DOSSIER_COUNT + 1, "set": {"declared_value": dossier_id}}
+            "id": dossier_id % AMENDED_DOSSIER_COUNT + 1,
+            "set": {"declared_value": dossier_id, "port": f"P0{random.randint(1, 4)}"}}
         requests = [("POST", "/v1/query", query)] * 3 + [
             ("GET", f"/v1/documents/dossiers/{dossier_id}"),
             ("GET", f"/v1/documents/dossiers/{dossier_id}/history"),
             ("POST", "/v1/amendments", amendment)]
         self.send_request(*random.choice(requests), mediator=mediator)
 
-    def check_transaction(self, mediator):
-        """Sums the amended dossiers 10 times in one REPEATABLE READ transaction."""
+    def send_invalid_request(self, mediator):
+        requests = [("POST", "/v1/query", {"sql": "SELECT 1"}, mediator, "invalid-token"),
+                    ("POST", "/v1/query", {"sql": "SELECT absent FROM dossiers"}, mediator)]
+        for token in list(self.tokens_by_row_filter.values())[:1]:
+            requests.append(("GET", "/v1/users", None, mediator, token))
+        request = random.choice(requests)
+        if self.send_request(*request)[0] == 200:
+            self.report_violation(f"{mediator} accepted {request[:3]}")
+
+    def send_invalid_statement(self, mediator):
+        marker = f"marker{uuid.uuid4().hex}"
+        if "42601" in self.run_psql(mediator, [f"SELECT '{marker}' FROM dossiers WHERE;"]).stderr:
+            self.answer_keys.append("refusal" + marker)
+
+    def run_psql(self, mediator, statements, token=None):
         host, port = mediator.split(":")
         options = f"host={host} port={int(port) + POSTGRES_PORT_OFFSET} dbname=docfed"
         if self.tls_context:
             options += f" sslmode=verify-full sslrootcert={self.authority_path}"
-        # This protocol has no query id, so a marker in the text identifies the audit record.
-        statements = ["BEGIN ISOLATION LEVEL REPEATABLE READ;"] + [
-            f"SELECT 'marker{uuid.uuid4().hex}', count(*), sum(declared_value) FROM dossiers"
-            f" WHERE dossier_id <= {AMENDED_DOSSIER_COUNT};" for _ in range(10)]
-        result = subprocess.run(
-            ["timeout", "8", "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", options],
-            input="\n".join(statements), env=os.environ | {"PGPASSWORD": self.admin_token},
+        return subprocess.run(
+            ["timeout", "8", "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose",
+             options],
+            input="\n".join(statements), env=os.environ | {"PGPASSWORD": token or self.admin_token},
             capture_output=True, text=True, check=False)
+
+    def check_transaction(self, mediator):
+        """Sums the amended dossiers 10 times in one REPEATABLE READ transaction."""
+        # This protocol has no query id, so a marker in the text identifies the audit record.
+        result = self.run_psql(mediator, ["BEGIN ISOLATION LEVEL REPEATABLE READ;"] + [
+            f"SELECT 'marker{uuid.uuid4().hex}', count(*), sum(declared_value) FROM dossiers"
+            f" WHERE dossier_id <= {AMENDED_DOSSIER_COUNT};" for _ in range(10)])
         rows = [line.split("|", 1) for line in result.stdout.splitlines()]
         self.answer_keys.extend(marker for marker, _ in rows)
         self.outcomes.append("transaction failed" if result.returncode else "transaction complete")
@@ -125,8 +175,8 @@ class Probe:
             self.report_violation(f"one transaction read different snapshots: {rows}")
 
     def issue_and_revoke_token(self):
-        self.send_request("PUT", "/v1/users/probe", {"role": "analyst"}, timeout=2)
-        status, issued = self.send_request("POST", "/v1/tokens", {"user": "probe"}, timeout=2)
+        self.send_request("PUT", f"/v1/users/{self.user}", {"role": "analyst"}, timeout=2)
+        status, issued = self.send_request("POST", "/v1/tokens", {"user": self.user}, timeout=2)
         if status != 200:
             return
         for mediator in self.mediators:
@@ -149,6 +199,74 @@ class Probe:
             self.outcomes.append(f"revoked token {status}")
             if status == 200:
                 self.report_violation(f"{mediator} accepted a revoked token")
+
+    def send_concurrent_requests(self, *requests):
+        """Sends each (method, path, body) to a different mediator, and returns the responses."""
+        mediators = random.sample(self.mediators, len(requests))
+        with concurrent.futures.ThreadPoolExecutor(len(requests)) as executor:
+            return list(executor.map(
+                lambda request, mediator: self.send_request(*request, mediator),
+                requests, mediators))
+
+    def check_account_changes(self):
+        """Races two partial policy updates, and then a user's deletion with a token's issue."""
+        name = f"user-{uuid.uuid4().hex}"
+        path = f"/v1/users/{name}"
+        user = {"role": "analyst"}
+        if self.send_request("PUT", path, user)[0] != 200:
+            return
+        responses = self.send_concurrent_requests(
+            ("PUT", path, user | {"row_filter": "port = 'P01'"}),
+            ("PUT", path, user | {"hidden_fields": ["payments"]}))
+        responses.append(self.send_request("GET", "/v1/users"))
+        if all(status == 200 for status, _ in responses):
+            self.outcomes.append("policy race")
+            stored = [entry for entry in responses[-1][1]["users"] if entry["name"] == name]
+            if not (stored and stored[0]["row_filter"] and stored[0]["hidden_fields"]):
+                self.report_violation(f"{name} lost an acknowledged policy update: {stored}")
+        (deletion_status, _), (issue_status, issued) = self.send_concurrent_requests(
+            ("DELETE", path, None), ("POST", "/v1/tokens", {"user": name}))
+        if deletion_status == 200:
+            self.outcomes.append(f"deletion race {issue_status}")
+            if issue_status == 200:
+                # A token that outlived the deletion would now work again.
+                self.send_request("PUT", path, user)
+                self.revocations.append((time.monotonic(), issued["token"]))
+
+    def get_policy_token(self, row_filter):
+        """Returns the token of a user with `row_filter`, or None if none could be issued."""
+        if row_filter not in self.tokens_by_row_filter:
+            name = f"filtered-{uuid.uuid4().hex}"
+            user = {"role": "analyst", "row_filter": row_filter}
+            self.send_request("PUT", f"/v1/users/{name}", user)
+            status, issued = self.send_request("POST", "/v1/tokens", {"user": name})
+            if status == 200:
+                self.tokens_by_row_filter[row_filter] = issued["token"]
+        return self.tokens_by_row_filter.get(row_filter)
+
+    def check_row_policy(self, mediator):
+        """Compares a filtered user's answers with the administrator's rows at the same snapshot."""
+        row_filter, predicate = random.choice(list(PREDICATES_BY_ROW_FILTER.items()))
+        sql, evaluate_query = random.choice(list(EVALUATORS_BY_POLICY_QUERY.items()))
+        if not (token := self.get_policy_token(row_filter)):
+            return
+        status, answer = self.send_request("POST", "/v1/query", {"sql": sql}, mediator, token)
+        if status == 200:
+            query = {"sql": next(iter(EVALUATORS_BY_POLICY_QUERY)), "snapshot": answer["snapshot"]}
+            status, unfiltered = self.send_request("POST", "/v1/query", query)
+        self.outcomes.append(f"policy read {status}")
+        if status != 200:
+            return
+        context = f"{sql} with {row_filter} at snapshot {answer['snapshot']}"
+        expected_rows = evaluate_query(list(filter(predicate, unfiltered["rows"])))
+        if answer["rows"] != expected_rows:
+            self.report_violation(f"{context} gave {answer['rows']}, expected {expected_rows}")
+        result = self.run_psql(mediator, [f"SET snapshot = {answer['snapshot']};", sql], token)
+        self.outcomes.append(f"policy psql exit {result.returncode}")
+        values = [line.split("|")[0] for line in result.stdout.splitlines()]
+        expected_values = [str(row.get("dossier_id", row.get("total"))) for row in expected_rows]
+        if result.returncode == 0 and values != expected_values:
+            self.report_violation(f"psql: {context} gave {values}, expected {expected_values}")
 
     def run_import(self):
         first_id = random.randint(10**3, 10**9) * 1000
@@ -196,13 +314,15 @@ def record_answers(arguments):
             function(*parameters)
             time.sleep(interval_seconds)
 
-    tasks = [(0.5, probe.issue_and_revoke_token)]
+    tasks = [(0.5, probe.issue_and_revoke_token), (0.3, probe.check_account_changes)]
     if arguments.imports:
         tasks.append((1, probe.run_import))
     for mediator in probe.mediators:
         tasks += [(0.01, probe.send_random_request, mediator)] * 2 + [
             (0.1, function, mediator) for function in
-            (probe.check_transaction, probe.check_revoked_token, probe.check_recent_import)]
+            (probe.check_transaction, probe.check_revoked_token, probe.check_recent_import,
+             probe.check_row_policy, probe.send_invalid_statement)]
+        tasks.append((0.02, probe.send_invalid_request, mediator))
     with concurrent.futures.ThreadPoolExecutor(len(tasks)) as executor:
         list(executor.map(repeat_task, tasks))
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
@@ -227,13 +347,16 @@ def check_audit_log(arguments):
         except ValueError:
             malformed_count += 1
             continue
+        keys = [record["query_id"], *re.findall("marker[0-9a-f]{32}", record.get("text") or "")]
+        if "operation" in record:
+            audited_keys.update("refusal" + key for key in keys)
         if record["outcome"] == "STARTED":
-            audited_keys.add(record["query_id"])
-            audited_keys.update(re.findall("marker[0-9a-f]{32}", record.get("text") or ""))
+            audited_keys.update(keys)
     answer_keys = set(arguments.answers.read_text().split())
     missing_keys = sorted(answer_keys - audited_keys)
     print(f"{len(answer_keys)} answers,"
-          f" {sum(key.startswith('marker') for key in answer_keys)} by the PostgreSQL protocol;"
+          f" {sum('marker' in key for key in answer_keys)} by the PostgreSQL protocol,"
+          f" {sum(key.startswith('refusal') for key in answer_keys)} refusals;"
           f" {len(missing_keys)} without an audit record {missing_keys[:5]};"
           f" {malformed_count} malformed lines")
     return int(bool(missing_keys) or not answer_keys)
