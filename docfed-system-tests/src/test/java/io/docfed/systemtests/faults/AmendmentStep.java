@@ -34,8 +34,8 @@ enum AmendmentStep {
   BEFORE_LOG_APPLY("commit-log", "commitlog.raft.RaftStateMachine", "applyEntry", false),
   BEFORE_LOG_RESPONSE("commit-log", "commitlog.state.Codecs", "encodeDecision", false),
   AFTER_COMMIT("mediator", "commitlog.state.Codecs", "decodeDecision", false),
-  BEFORE_SOURCE_APPLY("source", "source.node.LogFollower", "applyAmendment", false),
-  AFTER_SOURCE_APPLY("source", "source.node.LogFollower", "applyAmendment", true);
+  BEFORE_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", false),
+  AFTER_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", true);
 
   private final String role;
   private final String className;
@@ -51,6 +51,11 @@ enum AmendmentStep {
 
   static List<AmendmentStep> listSteps(String role) {
     return Stream.of(values()).filter(step -> step.role.equals(role)).toList();
+  }
+
+  boolean isMethodDeclared() throws ClassNotFoundException {
+    return Stream.of(Class.forName(className).getDeclaredMethods())
+        .anyMatch(method -> method.getName().equals(methodName));
   }
 
   /** Returns whether every node of the role reaches this step, and not only the leader. */
