@@ -215,3 +215,66 @@ A ready node still applies them singly, so that a query waits only for its own c
 The change's author then ran, once each and on one machine: seed 612 with its parameters and cores unchanged (103,449 operations, 66 faults), mixed seed 613 (52,124 and 50), embedded seed 606 (403,914 and 70),
 differential seeds 5000 to 5019, and mixed ones 4210 to 4215. All passed. The machine was less loaded than in the failing runs, which may have contributed.
 The check on several machines was not repeated after this change or after 9d0d391.
+
+## The fourth check
+
+It checked f80e69c, and docs/guarantees.md has only its figures. The third check's totals were 1,580,845 operations and 291 faults on embedded stores,
+155,573 and 116 on mixed ones, and 476,964 and 58 on several machines. Trial runs on 123e1d8, e3cabd2 and fa55fe8 came first, so that defects could still be fixed.
+
+### The promises
+
+"History" is the checker of `docfed verify` and `FaultTest`, and "probe" is `experiments/fault-probes`. A "scenario" is a script around both on one machine, which is not in the repository.
+
+| source | promise | checked by |
+|---|---|---|
+| brief | An acknowledged amendment is durable at each source and in the log, and every later query sees it | history, with power loss |
+| brief | A dossier is one committed version | history |
+| brief | An answer is complete, or partial with its sources named; nothing is missing or duplicated | history, differential tests |
+| brief | An amendment is never half applied | history, at all ten crash points |
+| brief | Overload only delays or refuses | bursts of `docfed bench`, which checks every response |
+| brief | A huge dossier stalls no other query; a selective filter is pushed down | large readers under load; for pushdown, only `ScaleFailuresTest` |
+| amendments | One order, `expected_version`, an id commits once, a status is final, the history is exact | history |
+| HTTP API, PostgreSQL protocol | Pages, old snapshots and transactions read one snapshot, on any mediator; only documented errors | history, probe |
+| architecture | Cached views answer at the query's snapshot | history, differential tests |
+| SQL | Results do not depend on fragmentation or capabilities; unknown is neither NULL nor empty | differential tests |
+| commit log, sources | An old or empty disk catches up first; a directory from another history is refused; recovery needs no operator | history, scenario |
+| security | Answers and refusals are audited; revocation takes 3 s; account changes are atomic; row filters hold | probe, with power loss |
+| import | All or nothing, on both of two replicas | probe, scenario |
+| backup | A shard is restored without loss; a restored cluster has the backup's data, reuses no number and accepts no earlier token | probe, scenario |
+| changelog | Earlier directories and backups open whole | scenario, from a build of adeeb27 |
+| sources, deployment | An added source appears at one snapshot; a rolling restart fails no request | scenario, `docfed bench` |
+| PostgreSQL, MongoDB | A crash, a failover or an old copy loses nothing; other clients' writes are refused or never read | history, scenario |
+
+Not checked here, and left to their own tests: HTTP sources; an owner's concurrent writes to a read-only source, and shared ids; OpenID Connect; hidden fields; the cancellation of a revoked user's reads;
+damaged disks; an owner's triggers and constraints; unmapped data; time zones; CSV input; the limits; the console and the shell. The speed figures of other pages, 3 billion dossiers and the mediator's heap under large readers were not measured.
+Back-to-back imports into mixed stores ran for 75 s on one machine, and not on several, so the manual keeps the third check's warning.
+
+### What the earlier method lacked
+
+| gap | now |
+|---|---|
+| Only answers were looked up in the audit log | The probe also sends invalid tokens, statements and roles. It still has no control on a build without the sync |
+| Nothing raced two account changes | The probe does. As a control, adeeb27 lost a policy update in 38 of 48 races |
+| Every client was the administrator | Three users have row filters, while dossiers move across them |
+| After a restore, the revocation probe's user was suspended, and it silently issued no token | Each run has a new user |
+| A restored cluster answered one query | It runs the whole workload under faults. On several machines, all lost power between `restore --all` and the first start |
+
+The restore scenario upgrades a killed cluster, restores the old build's backup, fills a node from that backup across the gap in commit numbers, restores a backup of the restored cluster, and restores the first backup again.
+Only a trial run, on 123e1d8, lasted until the snapshot horizon had crossed the gap: 181,852 operations around that moment had no violation.
+
+### Failures
+
+- **Mixed seed 811 on 123e1d8: one `UNMARKED_PARTIAL` in 31,364 operations.** With port-02 cut off, port-03 returned a dossier's header and parties. The answer had `parties: null`, and named only port-02.
+  By the code and the mediator's log, `BindJoin` ignored that reply as evidence of the dossier's location and asked port-03 again, whose PostgreSQL had just stopped. ba37c72 uses the reply. The seed passes on f80e69c, but the race is too rare for that to prove much; `BindJoinTest` forces it.
+- **Seeds 901, 902, 903 and 912 aborted on f80e69c**, after 581,564 operations and 186 faults with no violation. 527d056 had removed the method that two crash points name, and the default short run reaches neither.
+  0877d50 moves both to `ReplayBatch.applyTo`, and `AmendmentStepTest` checks all ten names. The four seeds then ran once more, with the same parameters and product jars, and passed. Only those runs are in the manual's totals.
+- **Open: a read fails after a power loss has ended.** On f80e69c, a large read was cut off with `SOURCE_UNREACHABLE` while every node was ready. Nodes ping only during calls, so a connection that is idle throughout its peer's power loss looks open, and its next call gets the reset and is not retried.
+  To reproduce it, read all dossiers, cut the power of a shard's only replica, restart it, and read again: the first read gets 503, the second is cut off on the bulk lane, and the third succeeds. With two replicas none fails. No answer was wrong, and the manual states it.
+  A retry on a new connection, or a short TCP keepalive, should fix it.
+- **Open: large readers miss the target of under 2 times the p99** in five of six pairs, at 1.8 to 4.2 times against 1.3 to 2.0 in the second check. The sync of the audit record is new since then.
+  With the audit log off, the second cluster gave 1.1, 1.5 and 2.2 instead of 2.5, 2.1 and 1.8, which is too noisy to name it as the cause.
+- **147 differential seeds did not start** on a machine whose ephemeral ports, 16384 to 32767, cover those of the tests. In a network namespace of their own, 125 seeds ran and passed: 7000 to 7049, 7060 to 7109, and mixed 7200 to 7224.
+  Mixed seeds 4210 to 4229, with 4213, passed on another machine.
+- Two trial runs of the restore scenario reported missing audit records. The script had not waited for its clients, and compared the previous round's answers with a restored mediator's new log.
+
+In the load run, the three log nodes were killed in turn, and the one whose death stalled searches is taken to be the leader.
