@@ -80,11 +80,17 @@ final class RestrictedSearchPlanner {
             context.unverifiedIdOperator());
     Operands operands = createOperands(boundContext);
     List<SearchOperator> drivers = new ArrayList<>(operands.leading());
-    drivers.add(
-        new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), policyContext));
+    LookupOperator fullScan =
+        new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), policyContext);
+    drivers.add(fullScan);
     SearchOperator driver =
         Collections.min(drivers, Comparator.comparingDouble(this::estimateCandidateCount));
-    if (estimateCandidateCount(driver) > getMaxCandidateCount()) {
+    // A cached view is small because of the user's predicate, not because of the row filter.
+    double candidateCount =
+        (driver.equals(fullScan) && fullScan.isCached())
+            ? estimateDocumentsInRange()
+            : estimateCandidateCount(driver);
+    if (candidateCount > getMaxCandidateCount()) {
       return intersectOperands(createOperands(context), context);
     }
     Search search = intersectOperands(operands, boundContext);
@@ -197,15 +203,19 @@ final class RestrictedSearchPlanner {
     if (generator == null) {
       return Double.POSITIVE_INFINITY;
     }
+    return driver instanceof IdListOperator
+        ? -1
+        : generator.getDensity() * estimateDocumentsInRange();
+  }
+
+  private double estimateDocumentsInRange() {
     IdRange range = IdRange.ALL;
     for (Condition conjunct : condition.conjuncts()) {
       if (conjunct instanceof Condition.IdWithin within) {
         range = range.intersect(within.range());
       }
     }
-    return driver instanceof IdListOperator
-        ? -1
-        : generator.getDensity() * context.estimateDocumentCount(range);
+    return context.estimateDocumentCount(range);
   }
 
   private long getMaxCandidateCount() {
