@@ -57,4 +57,10 @@ Testing this showed two more leaks. The history completed an old commit's header
 | Always let the row filter list the candidates | Rejected without measuring: a search for one rare item would bind every visible id, 100 million for one port at 3 billion dossiers. |
 | **Let it list them up to a bound, and otherwise apply it right after the driver** | Chosen. The bound of 16,384 is one subquery's ids, and was not tuned. Above it the driver still reads hidden documents, which the manual states. |
 
-`HiddenDocumentTest` compares subqueries and statuses instead of times. Users without a row filter take the same path as before. The throughput of users with one was not measured.
+`HiddenDocumentTest` compares subqueries and statuses instead of times. Users without a row filter take the same path as before.
+
+The first version cost those users most of their throughput, which only the final benchmark showed: 1,650 to 1,770 of 4,000 searches/s were answered, at 6.8 to 7.3 ms of CPU each.
+The cached view of failed inspections has 10,600 dossiers, which is under the bound, so every search on it evaluated the row filter for all of them. The bound now ignores a view's size unless the row filter itself is looked up in it.
+In one profile each, the filter fell from 53% of the mediator's CPU to 9%, its share before the change.
+
+A read-only partition leaked existence during an outage: only an id that it returned was probed at the other partitions. Under a row filter, absent ids are now probed too.

@@ -2,6 +2,30 @@
 
 [docs/performance.md](../docs/performance.md) has the figures. This entry has what does not belong in a manual.
 
+## Third measurement: commit f80e69c
+
+3 million dossiers on 16 cores of one virtual machine. Each round ran `baseline`, d0b13f9, f80e69c, the peers and security, on copies of freshly loaded data. No run was repeated or dropped.
+
+| | d0b13f9 | f80e69c | medians |
+|---|---|---|--:|
+| highest rate at p99 <= 50 ms | 6,573, 7,200, 6,573 | 5,477, 6,573, 5,477 | -17% |
+| node CPU ms a search at 1,500/s | 3.10, 2.66, 2.75 | 3.42, 3.19, 3.11 | +16% |
+| the same at 4,000/s | 2.23, 2.13, 2.19 | 2.55, 2.41, 2.31 | +10% |
+| the same at 6,000/s | 1.79, 1.69, 1.78 | 1.90, 1.81, 1.85 | +4% |
+| p50 ms at 1,500/s | 2.6, 2.3, 2.3 | 3.5, 3.3, 3.1 | |
+| p99 ms at 6,000/s | 37, 21, 29 | 52, 32, 62 | |
+| missed before the first measured run | 27%, 21%, 23% | none | |
+
+**Later work has cost more than 10%, and that is not won back.** Three trials resolve the rate only to 9%, but f80e69c had the higher CPU and p99 in all nine pairs. d0b13f9 had 10 s more traffic first, because it has no warm-up.
+
+The causes are not isolated. The candidates, in the order to try:
+
+- An answer waits for its audit record's sync, which now starts only once the snapshot is known. That fits the 0.9 ms in the median. A comparison with `audit_max_mib: 0` would bound it.
+- Each read of a segment calls `getrusage`: 1 to 5% of a node in [earlier profiles](block-checksums.md).
+- Any disk read on the machine makes reads verify their blocks twice. In one profile on a busy machine, that was 9% of the mediator and 15% of the tariff node.
+
+The runs with security on found [a fault in the row filter's planner](access-policies.md). The manual's figures for it were taken after the fix, on another machine.
+
 ## Second measurement: commit 7548de8
 
 Two virtual machines of about 33 minutes each: one for `baseline`, the peers and security, one for d0b13f9 and 30 million. No run was repeated or dropped. Fixes after 7548de8 were not measured.
