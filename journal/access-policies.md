@@ -60,7 +60,7 @@ Testing this showed two more leaks. The history completed an old commit's header
 `HiddenDocumentTest` compares subqueries and statuses instead of times. Users without a row filter take the same path as before.
 
 The first version cost those users most of their throughput, which only the final benchmark showed: 1,650 to 1,770 of 4,000 searches/s were answered, at 6.8 to 7.3 ms of CPU each.
-The cached view of failed inspections has 10,600 dossiers, which is under the bound, so every search on it evaluated the row filter for all of them. The bound now ignores a view's size unless the row filter itself is looked up in it.
+The cached view of failed inspections has 10,600 dossiers, which is under the bound, so every search on it evaluated the row filter for all of them. The bound now applies to the row filter's own estimate, not to the view's size. A first fix dropped that estimate whenever the view was smaller, so a hidden match took 9 requests and no match took 1.
 In one profile each, the filter fell from 53% of the mediator's CPU to 9%, its share before the change.
 
 A read-only partition leaked existence during an outage: only an id that it returned was probed at the other partitions. Under a row filter, absent ids are now probed too.

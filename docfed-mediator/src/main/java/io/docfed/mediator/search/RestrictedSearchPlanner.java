@@ -87,9 +87,10 @@ final class RestrictedSearchPlanner {
         Collections.min(drivers, Comparator.comparingDouble(this::estimateCandidateCount));
     // A cached view is small because of the user's predicate, not because of the row filter.
     double candidateCount =
-        (driver.equals(fullScan) && fullScan.isCached())
-            ? estimateDocumentsInRange()
-            : estimateCandidateCount(driver);
+        fullScan.isCached() ? estimateDocumentsInRange() : estimateCandidateCount(fullScan);
+    for (SearchOperator operand : operands.leading()) {
+      candidateCount = Math.min(candidateCount, estimateCandidateCount(operand));
+    }
     if (candidateCount > getMaxCandidateCount()) {
       return intersectOperands(createOperands(context), context);
     }
