@@ -25,6 +25,7 @@
     <module>docfed-store-mongodb</module>
     <module>docfed-store-http</module>
     <module>docfed-mediator</module>
+    <module>docfed-view</module>
     <module>docfed-server</module>
     <module>docfed-benchmark</module>
     <module>docfed-cli</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-mediator</artifactId>
+      <artifactId>docfed-view</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -23,6 +23,7 @@ class ArchitectureTest {
           "cli",
           "benchmark",
           "server",
+          "view",
           "mediator",
           "store",
           "source",

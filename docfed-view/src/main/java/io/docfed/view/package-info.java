@@ -1,0 +1,2 @@
+/** Materialized views, which run on view nodes or inside mediators. */
+package io.docfed.view;
