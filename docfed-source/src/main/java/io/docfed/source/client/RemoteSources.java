@@ -3,6 +3,7 @@ package io.docfed.source.client;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.io.ByteWriter;
@@ -14,13 +15,16 @@ import io.docfed.source.wire.SourceMethods;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The client of all source nodes in a cluster. */
 public final class RemoteSources implements SourceClient, ShardWriter, AutoCloseable {
   private final List<ReplicaSet> replicaSets;
+  private final Map<String, CostEstimator> costEstimators = new HashMap<>();
 
   /** Its thread starts with the first call to a shard that has several replicas. */
   private final Timer hedgeTimer =
@@ -29,7 +33,14 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   public RemoteSources(Federation federation, Topology topology, Transport transport) {
     replicaSets =
         federation.shards().stream()
-            .map(shard -> new ReplicaSet(shard, topology, transport))
+            .map(
+                shard ->
+                    new ReplicaSet(
+                        shard,
+                        topology,
+                        transport,
+                        costEstimators.computeIfAbsent(
+                            shard.source().name(), _ -> new CostEstimator())))
             .toList();
   }
 
@@ -39,6 +50,12 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     SubqueryCall<R> call = new SubqueryCall<>(replicaSets.get(shard.index()), subquery, options);
     call.start(hedgeTimer);
     return call;
+  }
+
+  @Override
+  public SourceCosts getCosts(Source source) {
+    CostEstimator estimator = costEstimators.get(source.name());
+    return estimator == null ? SourceCosts.DEFAULT : estimator.getCosts();
   }
 
   @Override

@@ -25,11 +25,13 @@ final class ReplicaSet {
 
   final Shard shard;
   final List<Replica> replicas;
+  final CostEstimator costEstimator;
   private final int firstIndex;
   private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
   private volatile long meanLatencyNanos;
 
-  ReplicaSet(Shard shard, Topology topology, Transport transport) {
+  ReplicaSet(Shard shard, Topology topology, Transport transport, CostEstimator costEstimator) {
+    this.costEstimator = costEstimator;
     this.shard = shard;
     replicas =
         topology.getReplicas(shard.source().name(), shard.number()).stream()

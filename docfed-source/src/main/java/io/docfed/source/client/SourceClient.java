@@ -2,6 +2,7 @@ package io.docfed.source.client;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.subquery.Subquery;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,21 @@ public interface SourceClient {
     return true;
   }
 
-  /** A result and its size on the wire. */
-  record Response<R>(R result, int byteCount) {}
+  /** Returns the costs that the source's recent responses to {@link Subquery.Find} imply. */
+  default SourceCosts getCosts(Source source) {
+    return SourceCosts.DEFAULT;
+  }
+
+  /**
+   * A result and its size on the wire.
+   *
+   * @param serviceNanos how long the source worked on it, without the time in queues
+   */
+  record Response<R>(R result, int byteCount, long serviceNanos) {
+    public Response(R result, int byteCount) {
+      this(result, byteCount, 0);
+    }
+  }
 
   /**
    * The query on whose behalf a subquery runs.

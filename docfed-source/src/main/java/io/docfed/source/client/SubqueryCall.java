@@ -3,6 +3,9 @@ package io.docfed.source.client;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.ClientCall;
 import io.docfed.rpc.Lane;
@@ -147,14 +150,24 @@ final class SubqueryCall<R> extends CompletableFuture<SourceClient.Response<R>> 
 
     @Override
     public void onResponse(byte[] payload) {
-      replica.recordResponse(System.nanoTime() - startNanos, replicaSet.getMeanLatencyNanos());
+      long latencyNanos = System.nanoTime() - startNanos;
+      replica.recordResponse(latencyNanos, replicaSet.getMeanLatencyNanos());
       if (isReplicated()) {
-        replicaSet.recordLatency(System.nanoTime() - startNanos);
+        replicaSet.recordLatency(latencyNanos);
       }
       try {
-        complete(
-            new SourceClient.Response<>(
-                SubqueryCodec.decodeResult(subquery, payload), payload.length));
+        ByteReader input = new ByteReader(payload);
+        R result = SubqueryCodec.readResult(subquery, input);
+        long serviceNanos = SubqueryCodec.readServiceNanos(input);
+        if (subquery instanceof Subquery.Find find && result instanceof FindResult found) {
+          IdList boundIds = find.selection().ids();
+          replicaSet.costEstimator.addSample(
+              boundIds == null ? 0 : boundIds.size(),
+              found.ids().size(),
+              serviceNanos,
+              latencyNanos);
+        }
+        complete(new SourceClient.Response<>(result, payload.length, serviceNanos));
       } catch (RuntimeException malformed) {
         String message = "node " + replica.peer.getNode().name() + " sent a malformed result";
         completeExceptionally(new DocfedException(ErrorCode.INTERNAL, message, malformed));

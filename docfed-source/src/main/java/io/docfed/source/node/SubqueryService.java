@@ -159,7 +159,9 @@ final class SubqueryService implements AutoCloseable {
 
     @Override
     public void run(Deadline deadline) {
-      byte[] response = SubqueryCodec.encodeResult(storage.call(data -> execute(data, deadline)));
+      long runNanos = System.nanoTime();
+      Object result = storage.call(data -> execute(data, deadline));
+      byte[] response = SubqueryCodec.encodeResponse(result, System.nanoTime() - runNanos);
       responseExecutor.execute(() -> call.respond(response));
       activeCount.decrementAndGet();
       servedCount.increment();

@@ -282,6 +282,11 @@ public final class SubqueryCodec {
   }
 
   public static byte[] encodeResult(Object result) {
+    return encodeResponse(result, 0);
+  }
+
+  /** Returns the result, followed by the time that the source worked on it. */
+  public static byte[] encodeResponse(Object result, long serviceNanos) {
     ByteWriter output =
         new ByteWriter(
             result instanceof FetchResult rows
@@ -295,12 +300,21 @@ public final class SubqueryCodec {
       case StatisticsResult statistics -> statistics.write(output);
       default -> throw new IllegalArgumentException("not a subquery result: " + result.getClass());
     }
+    output.writeVarLong(serviceNanos);
     return output.toByteArray();
   }
 
-  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
   public static <R> R decodeResult(Subquery<R> subquery, byte[] payload) {
-    ByteReader input = new ByteReader(payload);
+    return readResult(subquery, new ByteReader(payload));
+  }
+
+  /** Reads what follows the result. A node of release 0.1 sends nothing there. */
+  public static long readServiceNanos(ByteReader input) {
+    return input.remaining() == 0 ? 0 : input.readVarLong();
+  }
+
+  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
+  public static <R> R readResult(Subquery<R> subquery, ByteReader input) {
     Object result =
         switch (subquery) {
           case Subquery.Find _ -> FindResult.read(input);
