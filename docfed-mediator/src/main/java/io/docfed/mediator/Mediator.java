@@ -5,8 +5,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
-import io.docfed.mediator.cache.CacheSettings;
-import io.docfed.mediator.cache.ViewCache;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
@@ -23,7 +21,6 @@ import io.docfed.source.client.ViewRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The query and amendment services over a commit log and sources, without any client protocol. */
@@ -46,7 +43,7 @@ public final class Mediator implements AutoCloseable {
    * @param cursorKey protects cursors. It is secret, and the same on all mediators of a cluster
    * @param temporaryDirectory holds spilled sorts and the like. Its content is deleted at start
    */
-  public record Settings(byte[] cursorKey, Path temporaryDirectory, CacheSettings cache) {}
+  public record Settings(byte[] cursorKey, Path temporaryDirectory) {}
 
   /** The caller keeps the ownership of commitLog and sources, and closes them after this. */
   public Mediator(
@@ -62,20 +59,15 @@ public final class Mediator implements AutoCloseable {
     commitLog.setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-    readers = new FederatedReaderFactory(federation, sources.reader(), commitLog, settings.cache());
+    readers = new FederatedReaderFactory(federation, sources.reader());
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(
             federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
-    warmUp = new WarmUp(federation, engine, readers.getViews());
+    warmUp = new WarmUp(federation, engine, readers::getStatistics);
     amendments =
         new AmendmentCoordinator(
-            federation,
-            sources.reader(),
-            sources.writer(),
-            commitLog,
-            peers,
-            readers::guessLocation);
+            federation, sources.reader(), sources.writer(), commitLog, peers, _ -> null);
   }
 
   public Federation federation() {
@@ -103,10 +95,6 @@ public final class Mediator implements AutoCloseable {
     return amendments;
   }
 
-  public List<ViewCache.ViewStatus> listCachedViews() {
-    return readers.listCachedViews();
-  }
-
   /** Returns an importer for one import. */
   public Importer createImporter(Deadline deadline, Consumer<String> progress) {
     return new Importer(
@@ -131,6 +119,5 @@ public final class Mediator implements AutoCloseable {
   public void close() {
     warmUp.close();
     amendments.close();
-    readers.close();
   }
 }

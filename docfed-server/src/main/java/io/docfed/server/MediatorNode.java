@@ -5,7 +5,6 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
-import io.docfed.mediator.cache.CacheSettings;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
@@ -68,19 +67,13 @@ public final class MediatorNode implements AutoCloseable {
       resources.register(commitLog::close);
       RemoteSources sources = new RemoteSources(federation, topology, transport);
       resources.register(sources::close);
-      CacheSettings cache =
-          settings
-              .options()
-              .cacheOverrides()
-              .apply(CacheSettings.defaults(directory.resolve("cache")));
       Mediator mediator =
           new Mediator(
               federation,
               commitLog,
               new Mediator.Sources(sources, sources),
               AmendmentCoordinator.Peers.connect(topology, nodeName, transport),
-              new Mediator.Settings(
-                  credentials.deriveKey("cursor"), directory.resolve("tmp"), cache));
+              new Mediator.Settings(credentials.deriveKey("cursor"), directory.resolve("tmp")));
       resources.register(mediator::close);
       RpcServer peerServer =
           transport.listen(topology.getNode(nodeName), mediator.createPeerRoutes());

@@ -1,14 +1,11 @@
 package io.docfed.server;
 
 import io.docfed.mediator.admission.AdmissionLimits;
-import io.docfed.mediator.cache.CacheSettings;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.server.auth.OidcSettings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +23,6 @@ public record ServerOptions(
     boolean allowPlaintext,
     @Nullable OidcSettings oidc,
     AdmissionLimits limits,
-    UnaryOperator<CacheSettings> cacheOverrides,
     long auditMaxBytes,
     Duration slowQueryThreshold,
     Duration drainGrace,
@@ -67,7 +63,6 @@ public record ServerOptions(
             getInt(section, "bulk_slots", 1, MAX_SLOTS, defaults.bulkSlots()),
             defaults.amendmentSlots(),
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
-        parseCacheOverrides(section),
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
         Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
@@ -87,7 +82,6 @@ public record ServerOptions(
             nodeCertificate == null,
             oidc,
             limits,
-            cacheOverrides,
             auditMaxBytes,
             slowQueryThreshold,
             drainGrace,
@@ -117,17 +111,5 @@ public record ServerOptions(
     } catch (IllegalArgumentException e) {
       throw node.get("jwks_url").createError(String.valueOf(e.getMessage()));
     }
-  }
-
-  private static UnaryOperator<CacheSettings> parseCacheOverrides(ConfigNode section) {
-    Optional<Long> maxBytes =
-        section.find("cache_mib").map(node -> (long) node.asInt(0, Integer.MAX_VALUE) << 20);
-    Optional<Integer> minQueryCount =
-        section.find("cache_min_query_count").map(node -> node.asInt(1, Integer.MAX_VALUE));
-    return defaults ->
-        new CacheSettings(
-            defaults.directory(),
-            maxBytes.orElse(defaults.maxBytes()),
-            minQueryCount.orElse(defaults.minQueryCount()));
   }
 }

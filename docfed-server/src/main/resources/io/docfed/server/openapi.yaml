@@ -161,24 +161,6 @@ paths:
           description: The state, at most a second old.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/cached-views:
-    get:
-      operationId: listCachedViews
-      summary: List this mediator's cached views
-      x-role: administrator
-      responses:
-        "200":
-          description: The views in use.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [cached_views]
-                properties:
-                  cached_views:
-                    type: array
-                    items: {type: object, required: [name, definition, document_count, byte_count]}
-        default: {$ref: "#/components/responses/Error"}
   /v1/warm-up:
     post:
       operationId: runWarmUp
@@ -412,6 +394,7 @@ components:
         parameters: {type: array, maxItems: 65535, items: {type: [string, number, boolean, "null"]}}
         page_size: {type: integer, minimum: 1, default: 1000}
         allow_partial: {type: boolean, default: false}
+        use_views: {type: boolean, default: true, description: False answers from the sources alone.}
         max_collection_size: {type: [integer, "null"], minimum: 0}
         numbers_as_strings: {type: boolean, default: false}
         snapshot: {type: [integer, "null"], minimum: 0}

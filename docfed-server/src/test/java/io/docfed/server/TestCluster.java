@@ -10,7 +10,6 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
-import io.docfed.mediator.cache.CacheSettings;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
@@ -151,10 +150,7 @@ final class TestCluster implements AutoCloseable {
             log,
             new Mediator.Sources(faults, sources),
             AmendmentCoordinator.Peers.NONE,
-            new Mediator.Settings(
-                new byte[32],
-                mediatorDirectory.resolve("tmp"),
-                CacheSettings.defaults(mediatorDirectory.resolve("cache")).withMaxBytes(0)));
+            new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp")));
     resources.register(mediator::close);
     lastMediator = mediator;
     String yaml =

@@ -2,7 +2,6 @@ package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -68,22 +67,24 @@ class SharedIdTest {
   }
 
   @Test
-  void sendsProbesWithTheFetchAndNeedsTheOtherPartitions() throws Exception {
-    String search = "SELECT * FROM orders WHERE region = 'S' LIMIT 5";
-    JsonNode plan = client.sendQuery("EXPLAIN ANALYZE " + search).requireSuccess().get("plan");
-    assertThat(plan.findValuesAsText("round")).containsExactly("1", "2", "2");
-    plan =
-        client
-            .sendQuery("EXPLAIN ANALYZE SELECT * FROM orders WHERE id = 10")
-            .requireSuccess()
-            .get("plan");
-    assertThat(plan.findValuesAsText("round")).containsExactly("1", "1");
-
+  void needsNoPartitionThatTheFilterExcludes() throws Exception {
     federation.stopSource("north");
-    assertThat(client.sendQuery(search).requireError(503, "SOURCE_UNREACHABLE")).contains("north");
-    ApiResponse partial =
-        client.sendQuery(ApiClient.createQuery(search).put("allow_partial", true));
-    assertThat(partial.getColumn("id")).hasSize(5);
+    assertThat(
+            client.sendQuery("SELECT * FROM orders WHERE region = 'S' AND id = 10").getColumn("id"))
+        .containsExactly("10");
+    assertThat(client.sendQuery("SELECT * FROM orders WHERE region = 'S' LIMIT 5").getColumn("id"))
+        .hasSize(5);
+    ApiResponse excluded =
+        client.sendQuery(
+            ApiClient.createQuery("SELECT count(*) FROM orders WHERE region = 'S' AND id >= 10")
+                .put("allow_partial", true));
+    assertThat(excluded.getColumn("count")).containsExactly("10000");
+    assertThat(excluded.getStrings("/unreachable_sources")).isEmpty();
+
+    String count = "SELECT count(*) FROM orders WHERE id >= 10";
+    assertThat(client.sendQuery(count).requireError(503, "SOURCE_UNREACHABLE")).contains("north");
+    ApiResponse partial = client.sendQuery(ApiClient.createQuery(count).put("allow_partial", true));
+    assertThat(partial.getColumn("count")).containsExactly("10000");
     assertThat(partial.getStrings("/unreachable_sources")).containsExactly("north");
   }
 }

@@ -14,7 +14,7 @@ import java.util.UUID;
 record DocfedTarget(BlockingClient client) implements TornReadCheck.Target {
   @Override
   public JsonNode readDossier(Search lookup) throws IOException {
-    return postRequest("/v1/query", lookup.encodeRequest(PeerDriver.TIMEOUT))
+    return postRequest("/v1/query", lookup.encodeRequest(PeerDriver.TIMEOUT, true))
         .required("rows")
         .required(0);
   }

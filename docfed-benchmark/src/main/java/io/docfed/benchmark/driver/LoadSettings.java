@@ -18,6 +18,7 @@ public record LoadSettings(
     int connectionCount,
     int threadCount,
     boolean uniformParameters,
+    boolean useViews,
     Duration timeout,
     long trafficSeed,
     HugeFetches hugeFetches,

@@ -198,7 +198,7 @@ final class LoadWorker {
     @Override
     byte[] beginRequest() {
       requiredSnapshot = workload.journal().getLastSnapshot();
-      return search.encodeRequest(workload.settings().timeout());
+      return search.encodeRequest(workload.settings().timeout(), workload.settings().useViews());
     }
 
     @Override

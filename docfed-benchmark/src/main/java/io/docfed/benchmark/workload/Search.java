@@ -68,7 +68,7 @@ public record Search(
   }
 
   /** Returns the body for {@code POST /v1/query}. */
-  public byte[] encodeRequest(Duration timeout) {
+  public byte[] encodeRequest(Duration timeout, boolean useViews) {
     int variant = queryClass.ordinal() * 4 + (mrn == null ? 0 : 2) + (window == null ? 0 : 1);
     SqlTemplate template = TEMPLATES.computeIfAbsent(variant, _ -> SqlTemplate.parse(buildSql()));
     return DossierJson.toBytes(
@@ -87,6 +87,9 @@ public record Search(
           json.writeEndArray();
           json.writeNumberField("max_collection_size", MAX_COLLECTION_SIZE);
           json.writeNumberField("timeout_ms", timeout.toMillis());
+          if (!useViews) {
+            json.writeBooleanField("use_views", false);
+          }
           json.writeEndObject();
         });
   }

@@ -197,6 +197,7 @@ class LoadDriverTest {
             60,
             2,
             false,
+            true,
             Duration.ofSeconds(3),
             1,
             new LoadSettings.HugeFetches(0, 0, 0, 1),

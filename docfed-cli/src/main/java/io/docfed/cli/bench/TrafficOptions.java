@@ -26,6 +26,9 @@ final class TrafficOptions {
           "Draw carriers, ports, traders, codes and origins uniformly instead of Zipf(1.0).")
   private boolean uniform;
 
+  @Option(names = "--no-views", description = "Answer searches from the sources alone.")
+  private boolean noViews;
+
   @Option(
       names = "--connections",
       paramLabel = "N",
@@ -110,6 +113,7 @@ final class TrafficOptions {
         connectionCount,
         threadCount,
         uniform,
+        !noViews,
         Duration.ofSeconds(timeoutSeconds),
         trafficSeed,
         new LoadSettings.HugeFetches(

@@ -2,6 +2,7 @@ package io.docfed.mediator.fetch;
 
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.mediator.fetch.SubqueryRunner.Reply;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
@@ -9,7 +10,6 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,7 +31,7 @@ public final class BindJoin {
 
   /** What may show that a partition does not hold a document, besides an earlier reply. */
   public enum LocationEvidence {
-    /** Cached views, and a further subquery for the bare ids. */
+    /** A further subquery for the bare ids. */
     ALL,
     /** Only that another partition returns the id to the same request. */
     MATCHES,
@@ -64,10 +64,10 @@ public final class BindJoin {
     }
   }
 
-  private record Assignment(Shard shard, IdList ids) {}
+  record Assignment(Shard shard, IdList ids) {}
 
-  public BindJoin(SubqueryRunner runner, ViewSelector views) {
-    this(runner, new DocumentLocator(runner, views), LocationEvidence.ALL);
+  public BindJoin(SubqueryRunner runner) {
+    this(runner, new DocumentLocator(), LocationEvidence.ALL);
   }
 
   private BindJoin(SubqueryRunner runner, DocumentLocator locator, LocationEvidence evidence) {
@@ -149,7 +149,7 @@ public final class BindJoin {
   /** A document that a reachable partition holds is not at the unreachable one. */
   private void excludeDocumentsHeldElsewhere(Answer<?> answer, List<Assignment> assignments) {
     for (Reply<?> reply : answer.replies()) {
-      answer.removeUnknownIds(SharedIdCheck.getReturnedIds(reply.result()));
+      answer.removeUnknownIds(reply.getReturnedIds());
     }
     if (evidence == LocationEvidence.ALL && !answer.unknownIdsBySource().isEmpty()) {
       locateUnknownIds(answer, assignments);
@@ -193,12 +193,6 @@ public final class BindJoin {
     boolean isPartitioned = request.exclusive() && request.sources().size() > 1;
     IdList unlocated =
         isPartitioned ? locator.findUnlocated(request.ids(), request.sources()) : request.ids();
-    if (isPartitioned
-        && !unlocated.isEmpty()
-        && evidence == LocationEvidence.ALL
-        && locator.locateInCache(unlocated, request.sources())) {
-      unlocated = IdList.EMPTY;
-    }
     List<Assignment> assignments = new ArrayList<>();
     for (Source source : request.sources()) {
       IdList ids =
@@ -206,17 +200,18 @@ public final class BindJoin {
               ? locator.getIds(source).intersect(request.ids()).union(unlocated)
               : unlocated;
       if (!ids.isEmpty()) {
-        assignToShards(source, ids, assignments);
+        assignments.addAll(assignToShards(runner.federation(), source, ids));
       }
     }
     return assignments;
   }
 
-  private void assignToShards(Source source, IdList ids, List<Assignment> assignments) {
-    List<Shard> shards = runner.getShards(source);
+  static List<Assignment> assignToShards(Federation federation, Source source, IdList ids) {
+    List<Assignment> assignments = new ArrayList<>();
+    List<Shard> shards = federation.getShards(source);
     if (shards.size() == 1) {
       assignInChunks(shards.getFirst(), ids, assignments);
-      return;
+      return assignments;
     }
     IdList.@Nullable Builder[] builders = new IdList.Builder[shards.size()];
     for (int i = 0; i < ids.size(); i++) {
@@ -235,6 +230,7 @@ public final class BindJoin {
         assignInChunks(shard, builder.build(), assignments);
       }
     }
+    return assignments;
   }
 
   private static void assignInChunks(Shard shard, IdList ids, List<Assignment> assignments) {

@@ -83,11 +83,6 @@ public final class DocumentAssembler {
     positions.forEach(position -> idBuilder.add(position.id()));
     IdList ids = idBuilder.build();
     List<FetchedParts> partsByDocument = fetchParts(ids);
-    for (UnverifiedIds unverified : UnverifiedIds.findAll(bindJoin, ids)) {
-      unverified
-          .ids()
-          .forEach(id -> partsByDocument.get(ids.indexOf(id)).discardUnverifiedRows(unverified));
-    }
     List<FetchedDocument> documents = new ArrayList<>(positions.size());
     for (Scan.Position position : positions) {
       FetchedParts parts = partsByDocument.get(ids.indexOf(position.id()));

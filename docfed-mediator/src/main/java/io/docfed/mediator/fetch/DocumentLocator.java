@@ -2,17 +2,6 @@ package io.docfed.mediator.fetch;
 
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
-import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.Output;
-import io.docfed.model.subquery.Selection;
-import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.Row;
-import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,14 +12,10 @@ import java.util.Map;
  * does not reveal that, so without this every id would go to all of them.
  */
 public final class DocumentLocator {
-  private final SubqueryRunner runner;
-  private final ViewSelector views;
+
   private final Map<Source, IdList> idsBySource = new HashMap<>();
 
-  DocumentLocator(SubqueryRunner runner, ViewSelector views) {
-    this.runner = runner;
-    this.views = views;
-  }
+  DocumentLocator() {}
 
   /** Records that the source returned the ids. */
   public void record(Source source, IdList ids) {
@@ -61,48 +46,5 @@ public final class DocumentLocator {
           }
         });
     return ids.subtract(IdList.unionAll(located));
-  }
-
-  /**
-   * Locates the ids by a cached view of the partitioning fields.
-   *
-   * @return false if there is no such view. Otherwise, an id that stays unlocated is at none of the
-   *     sources
-   */
-  boolean locateInCache(IdList ids, List<Source> sources) {
-    List<Field> fields =
-        views.federation().partitioningFields().stream().filter(Field::isHeaderField).toList();
-    Fragment header = views.federation().schema().header();
-    Source directory =
-        fields.isEmpty() || ids.size() > Subquery.MAX_IDS
-            ? null
-            : runner.cachedViews().findCachedView(Atom.of(header), fields, sources);
-    if (directory == null) {
-      return false;
-    }
-    List<Output> outputs = fields.stream().<Output>map(Output.HeaderValue::new).toList();
-    FindResult result =
-        runner.runRequired(
-            new SubqueryRunner.Call<>(
-                runner.getShards(directory).getFirst(),
-                new Subquery.Find(
-                    Selection.of().withIds(ids), Order.IDENTITY_ASCENDING, ids.size(), outputs)));
-    Map<Row, IdList.Builder> idsByValues = new HashMap<>();
-    for (int i = 0; i < result.ids().size(); i++) {
-
-      idsByValues
-          .computeIfAbsent(result.getHeaderRow(i, fields, header), _ -> new IdList.Builder(8))
-          .add(result.ids(), i);
-    }
-    idsByValues.forEach(
-        (values, builder) -> {
-          for (Source source : sources) {
-            if (FieldFilter.matchesAll(source.headerSelection(), values)) {
-              record(source, builder.build());
-              break;
-            }
-          }
-        });
-    return true;
   }
 }

@@ -103,7 +103,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
     }
     List<Target> targets = new ArrayList<>();
     for (Part part : parts) {
-      List<Source> sources = views.select(part.group(), part.atom(), part.fields(), headerFilters);
+      List<Source> sources = views.select(part.group(), part.atom(), headerFilters);
       boolean exclusive = ViewSelector.isExclusive(sources, part.fragment());
       Target target = null;
       for (Target existing : targets) {

@@ -60,25 +60,6 @@ final class FetchedParts {
     missingSourcesByPart.computeIfAbsent(part.index(), _ -> new ArrayList<>()).add(source);
   }
 
-  /** Makes the rows of all sources other than the header's unknown. */
-  void discardUnverifiedRows(UnverifiedIds unverified) {
-    for (FetchPlan.Target target : plan.targets()) {
-      if (!unverified.needsOtherSource(target)) {
-        continue;
-      }
-      for (FetchPlan.Part part : target.parts()) {
-        blocksByPart.set(
-            part.index(),
-            getBlocks(part).stream()
-                .filter(block -> block.shard().source().equals(unverified.origin()))
-                .toList());
-        unverified.unreachablePartitions().stream()
-            .filter(source -> !getMissingSources(part).contains(source))
-            .forEach(source -> addMissingSource(part, source));
-      }
-    }
-  }
-
   /** Returns the non-empty blocks. Only a collection that is partitioned by item has several. */
   List<RowBlock> getBlocks(FetchPlan.Part part) {
     return blocksByPart.get(part.index());

@@ -10,6 +10,8 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceClient;
@@ -17,7 +19,6 @@ import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,15 +33,22 @@ public final class SubqueryRunner {
   private final QueryContext context;
   private final Snapshot snapshot;
   private final ReaderOptions options;
-  private final CachedViewAccess cachedViews;
+
   private final List<SubqueryTrace> trace;
-  private final SharedIdCheck idCheck;
 
   /** A subquery and the shard that answers it. */
   public record Call<R>(Shard shard, Subquery<R> subquery) {}
 
   /** A shard's result. */
-  public record Reply<R>(Shard shard, R result) {}
+  public record Reply<R>(Shard shard, R result) {
+    /** Returns the ids of which the result shows a row. */
+    IdList getReturnedIds() {
+      if (result instanceof FetchResult rows) {
+        return rows.getIdsWithRows();
+      }
+      return result instanceof FindResult found ? found.ids() : IdList.EMPTY;
+    }
+  }
 
   public SubqueryRunner(
       Federation federation,
@@ -53,29 +61,21 @@ public final class SubqueryRunner {
     this.context = context;
     this.snapshot = snapshot;
     this.options = options;
-    cachedViews = CachedViewAccess.NONE;
+
     trace = new ArrayList<>(0);
-    idCheck = new SharedIdCheck(federation, options.hasRowFilter());
-  }
-
-  private SubqueryRunner(SubqueryRunner original, CachedViewAccess cachedViews) {
-    federation = original.federation;
-    client = original.client;
-    context = original.context;
-    snapshot = original.snapshot;
-    options = original.options;
-    trace = original.trace;
-    idCheck = original.idCheck;
-    this.cachedViews = cachedViews;
-  }
-
-  /** Returns a runner for the same query that also reaches the cached views. */
-  public SubqueryRunner withCachedViews(CachedViewAccess views) {
-    return new SubqueryRunner(this, views);
   }
 
   public Federation federation() {
     return federation;
+  }
+
+  public Snapshot snapshot() {
+    return snapshot;
+  }
+
+  /** Returns false while no replica of the shard is believed to be ready. */
+  boolean isReachable(Shard shard) {
+    return client.isReachable(shard);
   }
 
   public QueryContext context() {
@@ -86,21 +86,8 @@ public final class SubqueryRunner {
     return options;
   }
 
-  public CachedViewAccess cachedViews() {
-    return cachedViews;
-  }
-
   public List<SubqueryTrace> getTrace() {
     return List.copyOf(trace);
-  }
-
-  public boolean isCached(Source source) {
-    return cachedViews.findLocalView(source) != null;
-  }
-
-  public List<Shard> getShards(Source source) {
-    CachedViewAccess.LocalView view = cachedViews.findLocalView(source);
-    return view == null ? federation.getShards(source) : List.of(view.shard());
   }
 
   /** Runs the calls in parallel. Unreachable shards are reported, and have no reply. */
@@ -152,52 +139,7 @@ public final class SubqueryRunner {
       return new ArrayList<>();
     }
     @SuppressWarnings("unchecked") // Each call's subquery fixes the type of its result.
-    List<@Nullable R> results = (List<@Nullable R>) runWithProbes(calls);
-    return results;
-  }
-
-  /** Returns whether the source's ids are verified, so that its counts cannot be used. */
-  public boolean verifiesIds(Source source) {
-    return idCheck.isNeeded(source);
-  }
-
-  /**
-   * Completes the {@link SharedIdCheck} of all results so far. Must precede their use in an answer.
-   */
-  public void finishIdCheck() {
-    while (idCheck.hasProbes()) {
-      var _ = runWithProbes(List.of());
-    }
-  }
-
-  /** Returns the partitions against which some of the source's ids could not be verified. */
-  Set<Source> getUnreachablePartitions(Source source) {
-    return idCheck.getUnreachablePartitions(source);
-  }
-
-  private List<@Nullable Object> runWithProbes(List<? extends Call<?>> calls) {
-    List<SharedIdCheck.PendingProbe> probes = idCheck.listProbes();
-    List<@Nullable Object> results;
-    if (probes.isEmpty()) {
-      results = runRound(calls);
-    } else {
-      List<Call<?>> allCalls = new ArrayList<>(calls);
-      probes.forEach(probe -> allCalls.add(probe.toCall()));
-      results = runRound(allCalls);
-      // Not earlier: the query continues after a round that throws ViewExpiredException.
-      idCheck.clearProbes();
-      List<Source> unreachable = new ArrayList<>(0);
-      for (SharedIdCheck.PendingProbe pending : probes.reversed()) {
-        if (results.removeLast() instanceof FindResult result) {
-          idCheck.checkResult(pending, result);
-        } else {
-          idCheck.recordUnreachable(pending);
-          unreachable.add(pending.probe().shard().source());
-        }
-      }
-      reportUnreachable(unreachable);
-    }
-    idCheck.addResults(calls, results);
+    List<@Nullable R> results = (List<@Nullable R>) runRound(calls);
     return results;
   }
 
@@ -215,7 +157,8 @@ public final class SubqueryRunner {
     try {
       for (Call<?> call : calls) {
         int index = futures.size();
-        CompletableFuture<? extends Response<?>> future = send(call, callOptions);
+        CompletableFuture<? extends Response<?>> future =
+            client.send(call.shard(), call.subquery(), callOptions);
         futures.add(future);
         var unused =
             future.whenComplete(
@@ -243,33 +186,11 @@ public final class SubqueryRunner {
           futures.get(i).isCompletedExceptionally() ? null : futures.get(i).resultNow();
       results.add(response == null ? null : response.result());
       if (response != null) {
+        SharedIdCheck.checkShard(new Reply<>(calls.get(i).shard(), response.result()));
         record(calls.get(i), response, round, endNanos.length > 0 ? endNanos[i] - startNanos : 0);
       }
     }
     return results;
-  }
-
-  private <R> CompletableFuture<Response<R>> send(
-      Call<R> call, SourceClient.CallOptions callOptions) {
-    CachedViewAccess.LocalView view = cachedViews.findLocalView(call.shard().source());
-    if (view == null) {
-      CompletableFuture<Response<R>> response =
-          client.send(call.shard(), call.subquery(), callOptions);
-      cachedViews.recordRemoteCall(call.shard().source(), response);
-      return response;
-    }
-    return CompletableFuture.completedFuture(
-        new Response<>(view.execute(call.subquery(), snapshot.number(), context.deadline()), 0));
-  }
-
-  private static boolean fetchesWholeRows(Call<?> call) {
-    return call.subquery() instanceof Subquery.Fetch fetch
-        && fetch.projections().getFirst().fields().size()
-            == call.shard()
-                .source()
-                .getView(fetch.projections().getFirst().fragment())
-                .fields()
-                .size();
   }
 
   private static boolean isUnreachable(Throwable failure) {
@@ -283,17 +204,7 @@ public final class SubqueryRunner {
     int boundIdCount = SubqueryDescriptions.countBoundIds(call.subquery());
     int rowCount = SubqueryDescriptions.countDocuments(response.result());
     context.recordProcessedIds(boundIdCount + rowCount);
-    if (!isCached(source)) {
-      context.recordSubquery(source, response.byteCount());
-      boolean isRowFetch = fetchesWholeRows(call);
-      if (isRowFetch) {
-        cachedViews.recordRemoteFetch(source);
-      }
-      // A fetch that found nothing went to the wrong partition, which an index would have avoided.
-      if (rowCount == 0 || !isRowFetch) {
-        cachedViews.recordRemoteWork(source, boundIdCount + rowCount);
-      }
-    }
+    context.recordSubquery(source, response.byteCount());
     if (options.trace() && trace.size() < MAX_TRACE_SIZE) {
       trace.add(
           new SubqueryTrace(

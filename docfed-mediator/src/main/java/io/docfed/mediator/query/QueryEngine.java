@@ -97,7 +97,8 @@ public final class QueryEngine implements QueryService {
         readers.open(
             context,
             readSnapshot(snapshot, context),
-            new ReaderOptions(new Object[] {id.storedValue()}, false, false, access.rowFilter()));
+            new ReaderOptions(
+                new Object[] {id.storedValue()}, false, true, false, access.rowFilter()));
     Projection projection = PreparedQuery.projectWholeDocument(access);
     Iterator<AssembledDocument> documents;
     if (access.restrictsRows()) {
@@ -154,7 +155,11 @@ public final class QueryEngine implements QueryService {
             context,
             snapshot,
             new ReaderOptions(
-                slots.clone(), request.allowPartial(), isTraced, query.access().rowFilter()));
+                slots.clone(),
+                request.allowPartial(),
+                request.useViews(),
+                isTraced,
+                query.access().rowFilter()));
     if (query.access().restrictsRows() && query.plan().filter() != null) {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     described types. If the list is empty, each parameter is typed like a literal of its value
  * @param pageSize the most rows of one page, or {@link #UNPAGED}
  * @param maxCollectionSize the most items of one collection in the output, or Integer.MAX_VALUE
+ * @param useViews whether materialized views may answer in place of the sources
  * @param snapshot null for the latest
  */
 public record QueryRequest(
@@ -26,6 +27,7 @@ public record QueryRequest(
     boolean allowPartial,
     int maxCollectionSize,
     boolean numbersAsStrings,
+    boolean useViews,
     @Nullable Long snapshot) {
   public static final long DEFAULT_PAGE_SIZE = 1000;
   public static final long UNPAGED = Long.MAX_VALUE;
@@ -45,7 +47,15 @@ public record QueryRequest(
   /** Returns a request for all rows in one page, at the latest snapshot. */
   public static QueryRequest of(String sql, @Nullable Object... parameters) {
     return new QueryRequest(
-        sql, Arrays.asList(parameters), List.of(), UNPAGED, false, Integer.MAX_VALUE, false, null);
+        sql,
+        Arrays.asList(parameters),
+        List.of(),
+        UNPAGED,
+        false,
+        Integer.MAX_VALUE,
+        false,
+        true,
+        null);
   }
 
   public QueryRequest withPageSize(long size) {
@@ -57,6 +67,7 @@ public record QueryRequest(
         allowPartial,
         maxCollectionSize,
         numbersAsStrings,
+        useViews,
         snapshot);
   }
 
@@ -69,6 +80,7 @@ public record QueryRequest(
         allowed,
         maxCollectionSize,
         numbersAsStrings,
+        useViews,
         snapshot);
   }
 
@@ -81,6 +93,7 @@ public record QueryRequest(
         allowPartial,
         maxCollectionSize,
         numbersAsStrings,
+        useViews,
         number);
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The binary encoding of a request, without its snapshot. */
 public final class QueryRequestCodec {
+  private static final int NUMBERS_AS_STRINGS = 1;
+  private static final int NO_VIEWS = 2;
+
   private QueryRequestCodec() {}
 
   public static void write(ByteWriter output, QueryRequest request) {
@@ -23,7 +26,9 @@ public final class QueryRequestCodec {
     output.writeVarLong(request.pageSize());
     output.writeBoolean(request.allowPartial());
     output.writeVarLong(request.maxCollectionSize());
-    output.writeBoolean(request.numbersAsStrings());
+    output.writeByte(
+        (request.numbersAsStrings() ? NUMBERS_AS_STRINGS : 0)
+            | (request.useViews() ? 0 : NO_VIEWS));
   }
 
   /** Returns a request for the latest snapshot. */
@@ -34,14 +39,19 @@ public final class QueryRequestCodec {
     for (String kind : Tuples.readStrings(input)) {
       types.add(kind.isEmpty() ? null : new DataType(DataType.Kind.valueOf(kind), 0, 0));
     }
+    long pageSize = input.readVarLong();
+    boolean allowPartial = input.readBoolean();
+    int maxCollectionSize = input.readVarInt();
+    int flags = input.readByte();
     return new QueryRequest(
         sql,
         parameters,
         types,
-        input.readVarLong(),
-        input.readBoolean(),
-        input.readVarInt(),
-        input.readBoolean(),
+        pageSize,
+        allowPartial,
+        maxCollectionSize,
+        (flags & NUMBERS_AS_STRINGS) != 0,
+        (flags & NO_VIEWS) == 0,
         null);
   }
 }

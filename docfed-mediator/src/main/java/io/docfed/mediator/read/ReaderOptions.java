@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the SQL values of the statement's parameters
  * @param allowPartial whether an unreachable source is recorded in the context instead of thrown
+ * @param useViews whether materialized views may answer in place of the sources
  * @param trace whether every subquery is kept for {@link DocumentReader#getTrace}
  * @param rowFilter the user's row filter, or TRUE. Every filter that is searched must imply it
  */
 public record ReaderOptions(
-    @Nullable Object[] parameters, boolean allowPartial, boolean trace, Expression rowFilter) {
+    @Nullable Object[] parameters,
+    boolean allowPartial,
+    boolean useViews,
+    boolean trace,
+    Expression rowFilter) {
   public boolean hasRowFilter() {
     return !rowFilter.equals(Expression.TRUE);
   }

@@ -79,8 +79,7 @@ final class FieldOrderStream implements MatchStream {
         filtering.orElseGet(
             () ->
                 new LookupOperator(
-                    new ViewRewriter(context.views())
-                        .createRootLookup(List.of(field), search.headerFilters()),
+                    new ViewRewriter(context.views()).createRootLookup(search.headerFilters()),
                     context));
     return canWalk(candidate) ? candidate : null;
   }
@@ -222,9 +221,7 @@ final class FieldOrderStream implements MatchStream {
   private void rankAll(int neededCount) {
     ViewGroup group = context.views().federation().getGroup(field);
     List<Source> sources =
-        context
-            .views()
-            .select(group, Atom.of(group.fragment()), List.of(field), search.headerFilters());
+        context.views().select(group, Atom.of(group.fragment()), search.headerFilters());
     List<Position> best = new ArrayList<>();
     search.forEachWindow(
         window -> {

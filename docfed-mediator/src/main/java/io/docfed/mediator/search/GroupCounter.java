@@ -12,7 +12,6 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
@@ -24,7 +23,6 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 
 /** Counts matching documents by header values, one window at a time. */
@@ -33,7 +31,6 @@ final class GroupCounter {
   private final List<Field> fields;
   private final RangeNarrower narrower;
   private final ObjLongConsumer<Row> consumer;
-  private IdRange rest = IdRange.ALL;
 
   GroupCounter(
       Condition condition,
@@ -46,12 +43,9 @@ final class GroupCounter {
     this.consumer = consumer;
   }
 
-  /** Reports every window that an earlier, interrupted call has not reported. */
   void count(SearchContext context) {
     boolean isRootOnly = context.views().federation().rootGroup().fields().containsAll(fields);
-    Search search =
-        narrower.narrow(
-            Search.create(condition, !isRootOnly, context).within(rest), Long.MAX_VALUE);
+    Search search = narrower.narrow(Search.create(condition, !isRootOnly, context), Long.MAX_VALUE);
     search.forEachWindow(
         window -> {
           Multiset<Row> counts = HashMultiset.create();
@@ -62,7 +56,6 @@ final class GroupCounter {
           }
           context.bindJoin().locator().retain(IdList.EMPTY);
           counts.forEachEntry(consumer::accept);
-          rest = Objects.requireNonNullElse(window.rest(), rest);
         });
   }
 
@@ -73,7 +66,7 @@ final class GroupCounter {
     BindJoin.Request<FindResult> request =
         new BindJoin.Request<>(
             ids,
-            search.context().views().select(root, atom, fields, search.headerFilters()),
+            search.context().views().select(root, atom, search.headerFilters()),
             true,
             (_, routedIds) ->
                 new Subquery.Find(

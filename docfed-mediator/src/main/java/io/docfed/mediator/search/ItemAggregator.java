@@ -10,7 +10,6 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
@@ -25,7 +24,6 @@ final class ItemAggregator {
   private final Condition condition;
   private final RangeNarrower narrower;
   private final ItemAggregation.Sink sink;
-  private IdRange rest = IdRange.ALL;
 
   ItemAggregator(
       ItemAggregation request,
@@ -53,31 +51,23 @@ final class ItemAggregator {
     return pushed;
   }
 
-  /**
-   * Reports every window that an earlier, interrupted call has not reported.
-   *
-   * @param sourceContext the same query without cached views, where every result is read so that an
-   *     expiring view interrupts only the search between two windows
-   */
-  void aggregate(SearchContext searchContext, SearchContext sourceContext) {
+  void aggregate(SearchContext context) {
     List<PushedAggregate> aggregates =
-        Objects.requireNonNull(pushAggregates(request, condition, sourceContext));
-    Search search =
-        narrower.narrow(Search.create(condition, true, searchContext).within(rest), Long.MAX_VALUE);
+        Objects.requireNonNull(pushAggregates(request, condition, context));
+    Search search = narrower.narrow(Search.create(condition, true, context), Long.MAX_VALUE);
     DocumentAssembler assembler =
         new DocumentAssembler(
-            sourceContext.bindJoin(),
-            sourceContext.views(),
+            context.bindJoin(),
+            context.views(),
             new Projection(request.headerFields(), List.of()),
             search.headerFilters());
     search.forEachWindow(
         window -> {
           for (IdList batch : window.ids().partition(PushedAggregate.BATCH_SIZE)) {
-            report(batch, computeColumns(batch, aggregates, sourceContext), assembler);
+            report(batch, computeColumns(batch, aggregates, context), assembler);
           }
-          searchContext.bindJoin().locator().retain(IdList.EMPTY);
-          sourceContext.bindJoin().locator().retain(IdList.EMPTY);
-          rest = Objects.requireNonNullElse(window.rest(), rest);
+
+          context.bindJoin().locator().retain(IdList.EMPTY);
         });
     assembler.release();
   }

@@ -38,7 +38,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
   private final Map<Source, Branch> branchesBySource = new HashMap<>();
   private final double[] estimatedCounts;
   private final double estimatedCount;
-  private final boolean isCached;
+
   private final boolean isBound;
   private final int shardCount;
 
@@ -69,9 +69,8 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
     }
     estimatedCount = totalCount;
     shardCount = totalShardCount;
-    isCached = sources.size() == 1 && context.runner().isCached(sources.getFirst());
     isBound = lookup.isBound();
-    idCost = (isCached ? Costs.LOCAL_ID : Costs.REMOTE_ID) + (lookup.isExact() ? 0 : Costs.ROW);
+    idCost = Costs.REMOTE_ID + (lookup.isExact() ? 0 : Costs.ROW);
     density = new PassRate(estimatedCount / context.statistics().documentCount());
     passRate = new PassRate(density.get() * (lookup.isExact() ? 1 : Costs.DEFAULT_SELECTIVITY));
   }
@@ -88,17 +87,13 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
         new SearchPlan.Lookup(lookup.atoms(), branches, lookup.exclusive()), context);
   }
 
-  boolean isCached() {
-    return isCached;
-  }
-
   double getIdCost() {
     return idCost;
   }
 
   /** Returns the fixed cost of one subquery to every shard. */
   double getRoundCost() {
-    return shardCount * (isCached ? Costs.LOCAL_CALL : Costs.REMOTE_CALL);
+    return shardCount * Costs.REMOTE_CALL;
   }
 
   /**
@@ -174,8 +169,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
             (double) Math.min(shardCount, routedIdCount),
             (double) routedIdCount / sources.getFirst().capabilities().maxBoundIds());
     return getRoundCost() + 2 * expectedCount * idCost
-        < bindCallCount * getRoundCost() / shardCount
-            + routedIdCount * (isCached ? Costs.LOCAL_ID : Costs.REMOTE_ID);
+        < bindCallCount * getRoundCost() / shardCount + routedIdCount * Costs.REMOTE_ID;
   }
 
   @Override
@@ -221,7 +215,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
     for (int i = 0; i < sources.size(); i++) {
       Subquery<R> subquery =
           subqueryFactory.apply(lookup.branches().get(i), getShardLimit(i, targetCount));
-      for (Shard shard : context.runner().getShards(sources.get(i))) {
+      for (Shard shard : context.runner().federation().getShards(sources.get(i))) {
         calls.add(new Call<>(shard, subquery));
       }
     }
@@ -313,7 +307,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
             .map(detail -> new PlanStep("recheck", detail, List.of(), 0, List.of()))
             .toList();
     return new PlanStep(
-        isCached ? "cached view" : "subquery",
+        "subquery",
         SubqueryDescriptions.describe(lookup.atoms()),
         sources.stream().map(Source::name).toList(),
         Math.round(estimatedCount),

@@ -4,7 +4,7 @@ import io.docfed.mediator.read.Scan;
 import java.util.List;
 
 /** The matching documents' positions, in the order of a scan. */
-interface MatchStream {
+public interface MatchStream {
   /**
    * Returns the next positions. Fewer than count means the end.
    *

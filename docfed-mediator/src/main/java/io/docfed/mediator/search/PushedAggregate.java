@@ -22,7 +22,6 @@ import io.docfed.planner.rewrite.ViewSelector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A count or sum over a document's items that the collection's sources compute themselves. */
@@ -64,18 +63,10 @@ record PushedAggregate(
     }
     Atom atom = condition.atoms().getFirst();
     Field summedField = isSum ? field : null;
-    List<Field> fields =
-        Stream.concat(
-                atom.filters().stream().map(FieldFilter::field), Stream.ofNullable(summedField))
-            .toList();
     List<Source> sources =
         context
             .views()
-            .select(
-                context.views().federation().getGroup(atom.fragment()),
-                atom,
-                fields,
-                headerFilters);
+            .select(context.views().federation().getGroup(atom.fragment()), atom, headerFilters);
     boolean isAccepted =
         sources.stream()
             .allMatch(

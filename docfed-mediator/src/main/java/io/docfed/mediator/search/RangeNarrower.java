@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * The bounds come from the header's sources at the query's snapshot. This only pays for fields that
  * grow with the identity, which it learns from the bounds. Thread-safe.
  */
-final class RangeNarrower {
+public final class RangeNarrower {
   /** After this many useless bounds in a row, a field is only retried occasionally. */
   private static final int MAX_FAILURES = 8;
 

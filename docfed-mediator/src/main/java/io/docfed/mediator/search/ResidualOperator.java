@@ -2,7 +2,6 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.Maps;
 import io.docfed.mediator.fetch.BindJoin;
-import io.docfed.mediator.fetch.CachedViewAccess;
 import io.docfed.mediator.fetch.DocumentAssembler;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.read.PlanStep;
@@ -205,17 +204,8 @@ final class ResidualOperator implements SearchOperator {
     for (int i = 0; i < columns.size(); i++) {
       parameters[parameters.length - columns.size() + i] = columns.get(i)[index];
     }
-    try {
-      return test(expression, evaluation, context.runner().options(), context.runner().context())
-          .orElse(false);
-    } catch (DocfedException e) {
-      // A view has no rows of a candidate outside its base, so an error such as a division by a
-      // count of zero may be spurious. The sources raise it again if it is not.
-      throw e.code() == ErrorCode.INVALID_QUERY
-              && !context.runner().cachedViews().equals(CachedViewAccess.NONE)
-          ? new CachedViewAccess.ViewExpiredException()
-          : e;
-    }
+    return test(expression, evaluation, context.runner().options(), context.runner().context())
+        .orElse(false);
   }
 
   private String format(Expression node) {

@@ -67,7 +67,7 @@ final class RestrictedSearchPlanner {
             context.views(),
             context.statistics(),
             false,
-            null);
+            List.of());
   }
 
   Search createSearch() {
@@ -77,17 +77,15 @@ final class RestrictedSearchPlanner {
             context.views(),
             context.statistics(),
             true,
-            context.unverifiedIdOperator());
+            context.extraOperands());
     Operands operands = createOperands(boundContext);
     List<SearchOperator> drivers = new ArrayList<>(operands.leading());
     LookupOperator fullScan =
-        new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), policyContext);
+        new LookupOperator(rewriter.createRootLookup(headerFilters), policyContext);
     drivers.add(fullScan);
     SearchOperator driver =
         Collections.min(drivers, Comparator.comparingDouble(this::estimateCandidateCount));
-    // A cached view is small because of the user's predicate, not because of the row filter.
-    double candidateCount =
-        fullScan.isCached() ? estimateDocumentsInRange() : estimateCandidateCount(fullScan);
+    double candidateCount = estimateCandidateCount(fullScan);
     for (SearchOperator operand : operands.leading()) {
       candidateCount = Math.min(candidateCount, estimateCandidateCount(operand));
     }

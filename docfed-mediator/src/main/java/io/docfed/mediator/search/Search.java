@@ -70,14 +70,11 @@ record Search(
     LookupOperator fullScan = null;
     if (checkExistence
         && !new SearchPlan.Intersect(plans).provesExistence(context.views().federation())) {
-      operands.add(
-          new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), context));
+      operands.add(new LookupOperator(rewriter.createRootLookup(headerFilters), context));
     } else if (!hasRootGenerator) {
-      fullScan = new LookupOperator(rewriter.createRootLookup(List.of(), headerFilters), context);
+      fullScan = new LookupOperator(rewriter.createRootLookup(headerFilters), context);
     }
-    if (context.unverifiedIdOperator() != null) {
-      operands.add(context.unverifiedIdOperator());
-    }
+    operands.addAll(context.extraOperands());
     IntersectOperator root = new IntersectOperator(operands, fullScan, context);
     if (root.asGenerator() == null) {
       throw new DocfedException(
@@ -137,6 +134,7 @@ record Search(
     IdRange rest = range;
     while (rest != null && !rest.isEmpty()) {
       Window window = root.generate(rest, true, Subquery.MAX_IDS);
+      context.idCheck().verify(window.ids());
       consumer.accept(window);
       rest = window.rest();
     }
@@ -158,7 +156,7 @@ record Search(
 
   /** A source whose ids must be verified lists them instead. */
   private long countAtSources(LookupOperator operator) {
-    Predicate<Source> isVerified = context.runner()::verifiesIds;
+    Predicate<Source> isVerified = context.idCheck()::isNeeded;
     if (operator.lookup().sources().stream().noneMatch(isVerified)) {
       return operator
           .scatter(

@@ -1,14 +1,14 @@
 package io.docfed.mediator.search;
 
 import io.docfed.mediator.fetch.BindJoin;
-import io.docfed.mediator.fetch.CachedViewAccess;
+import io.docfed.mediator.fetch.SharedIdCheck;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdRange;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.planner.rewrite.ViewSelector;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * What the operators of one search share.
@@ -20,14 +20,17 @@ record SearchContext(
     ViewSelector views,
     FederationStatistics statistics,
     boolean alwaysBindsIds,
-    @Nullable UnverifiedIdOperator unverifiedIdOperator) {
+    List<SearchOperator> extraOperands) {
   SubqueryRunner runner() {
     return bindJoin.runner();
   }
 
   SourceStatistics getStatistics(Source source) {
-    CachedViewAccess.LocalView view = runner().cachedViews().findLocalView(source);
-    return view == null ? statistics.get(source) : view.statistics();
+    return statistics.get(source);
+  }
+
+  SharedIdCheck idCheck() {
+    return new SharedIdCheck(runner());
   }
 
   double estimateDocumentCount(IdRange range) {

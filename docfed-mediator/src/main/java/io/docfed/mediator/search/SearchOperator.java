@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A node of a running search. It yields only ids that certainly match, so an unreachable source is
  * unknown and never empty. Costs are in the unit of {@link io.docfed.planner.cost.Costs}.
  */
-interface SearchOperator {
+public interface SearchOperator {
   /** Returns the ids that match. */
   IdList filter(IdList ids);
 

@@ -10,23 +10,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rest the part of the range that is not covered, or null if there is none
  */
-record Window(IdList ids, @Nullable IdRange rest) {
-  static final Window EMPTY = new Window(IdList.EMPTY, null);
+public record Window(IdList ids, @Nullable IdRange rest) {
+  public static final Window EMPTY = new Window(IdList.EMPTY, null);
 
   /** Returns the window that ends with lastId. Ids beyond it are dropped. */
-  static Window endingAt(DocumentId lastId, IdList ids, IdRange range, boolean descending) {
+  public static Window endingAt(DocumentId lastId, IdList ids, IdRange range, boolean descending) {
     IdRange rest = range.intersect(descending ? IdRange.below(lastId) : IdRange.above(lastId));
     return new Window(ids.subtract(ids.within(rest)), rest.isEmpty() ? null : rest);
   }
 
   /** Returns a window of at most count ids of the range. */
-  Window limit(int count, IdRange range, boolean descending) {
+  public Window limit(int count, IdRange range, boolean descending) {
     return ids.size() <= count
         ? this
         : endingAt(ids.get(descending ? ids.size() - count : count - 1), ids, range, descending);
   }
 
-  IdRange getCoveredRange(IdRange range, boolean descending) {
+  public IdRange getCoveredRange(IdRange range, boolean descending) {
     return rest == null
         ? range
         : descending

@@ -86,6 +86,7 @@ final class SampleStatements {
         false,
         MAX_COLLECTION_SIZE,
         false,
+        true,
         null);
   }
 

@@ -12,19 +12,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds cached views and compiles the query path before clients arrive, guided by the workload
- * profile that the mediator saves. The profile is only a hint: without a readable one, the
- * statements come from the catalog.
+ * Compiles the query path before clients arrive, guided by the workload profile that the mediator
+ * saves. The profile is only a hint: without a readable one, the statements come from the catalog.
  */
 public final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -52,35 +51,19 @@ public final class WarmUp implements AutoCloseable {
 
   private final Federation federation;
   private final StatementRecorder recorder;
-  private final Views views;
+  private final Supplier<FederationStatistics> statisticsSupplier;
   private final ScheduledExecutorService saver =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("profile-saver").factory());
   private volatile @Nullable Path profileFile;
   private long savedCount;
 
-  /** The cached views of the mediator. */
-  public interface Views {
-    byte[] encodeDefinitions();
-
-    /** Ignores the demand of queries from now on, or observes it again. */
-    void setObservingDemand(boolean observing);
-
-    /** Builds the encoded views in the background, once a search has loaded the statistics. */
-    void restoreViews(byte[] encodedDefinitions);
-
-    /**
-     * Builds the restored views, and those that any workload needs. The future completes whether or
-     * not that fails.
-     */
-    CompletableFuture<?> buildInitialViews();
-
-    FederationStatistics getStatistics();
-  }
-
-  public WarmUp(Federation federation, QueryService queries, Views views) {
+  public WarmUp(
+      Federation federation,
+      QueryService queries,
+      Supplier<FederationStatistics> statisticsSupplier) {
     this.federation = federation;
-    this.views = views;
+    this.statisticsSupplier = statisticsSupplier;
     recorder = new StatementRecorder(queries);
   }
 
@@ -96,7 +79,7 @@ public final class WarmUp implements AutoCloseable {
       // A statement that crashes the process must not do so at every start.
       Files.delete(file);
       recorder.restore(profile.statements(), profile.statementCount());
-      views.restoreViews(profile.viewDefinitions());
+
     } catch (NoSuchFileException _) {
       LOG.debug("Starting cold, because {} does not exist", file);
     } catch (IOException | RuntimeException e) {
@@ -114,8 +97,8 @@ public final class WarmUp implements AutoCloseable {
   }
 
   /**
-   * Builds the initial views and runs statements, for at most timeout: those of the profile, or
-   * sample statements if the profile is too small.
+   * Runs statements, for at most timeout: those of the profile, or sample statements if the profile
+   * is too small.
    *
    * @return how many statements succeeded
    * @throws DocfedException if a source or the commit log does not answer at the start
@@ -123,25 +106,16 @@ public final class WarmUp implements AutoCloseable {
   public long run(Duration timeout, StatementSender sender) {
     long startNanos = System.nanoTime();
     Deadline deadline = Deadline.after(timeout);
-    // The replay repeats a small sample at its own rate, which says nothing about future demand.
-    views.setObservingDemand(false);
-    try {
-      if (!loadStatistics(sender)) {
-        throw new DocfedException(
-            ErrorCode.TIMEOUT, "no warm-up, because a source or the commit log does not answer");
-      }
-      // Searches are expensive without their views, and run other code than they will with them.
-      boolean hasViews = awaitInitialViews(timeout.multipliedBy(3).dividedBy(4));
-      long replayedCount = replayStatements(sender, deadline);
-      LOG.info(
-          "Warmed up with {} statements in {} ms{}",
-          replayedCount,
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-          hasViews ? "" : "; cached views are still being built");
-      return replayedCount;
-    } finally {
-      views.setObservingDemand(true);
+    if (!loadStatistics(sender)) {
+      throw new DocfedException(
+          ErrorCode.TIMEOUT, "no warm-up, because a source or the commit log does not answer");
     }
+    long replayedCount = replayStatements(sender, deadline);
+    LOG.info(
+        "Warmed up with {} statements in {} ms",
+        replayedCount,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    return replayedCount;
   }
 
   /** Returns false if a source or the commit log does not answer. */
@@ -153,21 +127,13 @@ public final class WarmUp implements AutoCloseable {
             STATISTICS_TIMEOUT,
             Deadline.after(STATISTICS_TIMEOUT));
     BooleanSupplier isLoaded =
-        () -> probe.getReplayedCount() > 0 && views.getStatistics().isComplete();
+        () -> probe.getReplayedCount() > 0 && statisticsSupplier.get().isComplete();
     probe.replayUntil(isLoaded, 1);
     return isLoaded.getAsBoolean();
   }
 
-  private boolean awaitInitialViews(Duration timeout) {
-    return views
-        .buildInitialViews()
-        .thenApply(_ -> true)
-        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
-  }
-
   private long replayStatements(StatementSender sender, Deadline deadline) {
-    FederationStatistics statistics = views.getStatistics();
+    FederationStatistics statistics = statisticsSupplier.get();
     long recordedTarget =
         Math.min(MAX_REPLAYED_COUNT, recorder.getRecordedCount() / SERVED_PER_REPLAYED);
     long sampleTarget =
@@ -192,15 +158,14 @@ public final class WarmUp implements AutoCloseable {
       return;
     }
     try {
-      new WorkloadProfile(recordedCount, recorder.listStatements(), views.encodeDefinitions())
-          .write(file);
+      new WorkloadProfile(recordedCount, recorder.listStatements()).write(file);
       savedCount = recordedCount;
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot save the workload profile {}: {}", file, e.toString());
     }
   }
 
-  /** Saves the profile. The views must still be open. */
+  /** Saves the profile. */
   @Override
   public void close() {
     saver.close();

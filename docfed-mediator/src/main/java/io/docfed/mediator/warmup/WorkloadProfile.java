@@ -18,10 +18,8 @@ import java.util.stream.Stream;
  * What a mediator saves for its next start.
  *
  * @param statementCount how many statements it has recorded, of which statements are the last
- * @param viewDefinitions as {@link ViewCache#encodeDefinitions} returned them
  */
-@SuppressWarnings("ArrayRecordComponent") // Profiles are never compared.
-record WorkloadProfile(long statementCount, List<QueryRequest> statements, byte[] viewDefinitions) {
+record WorkloadProfile(long statementCount, List<QueryRequest> statements) {
   private static final int FORMAT_VERSION = 1;
 
   /** Replaces the file atomically. Only its owner can read it. */
@@ -30,7 +28,7 @@ record WorkloadProfile(long statementCount, List<QueryRequest> statements, byte[
     body.writeVarLong(statementCount);
     body.writeVarLong(statements.size());
     statements.forEach(statement -> QueryRequestCodec.write(body, statement));
-    body.writeByteArray(viewDefinitions);
+
     ByteWriter output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);
     output.writeSignedVarLong(Hashing.crc32c().hashBytes(body.array(), 0, body.size()).asInt());
@@ -53,7 +51,6 @@ record WorkloadProfile(long statementCount, List<QueryRequest> statements, byte[
         "the checksum does not match");
     return new WorkloadProfile(
         input.readVarLong(),
-        Stream.generate(() -> QueryRequestCodec.read(input)).limit(input.readLength()).toList(),
-        input.readByteArray());
+        Stream.generate(() -> QueryRequestCodec.read(input)).limit(input.readLength()).toList());
   }
 }

@@ -18,7 +18,6 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.planner.rewrite.ViewSelector;
 import io.docfed.source.client.SourceClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,9 +71,9 @@ class BindJoinTest {
             new FakeSources(rowCount),
             QueryContext.ungoverned(Deadline.unlimited()),
             new Snapshot(0, new long[FEDERATION.shards().size()]),
-            new ReaderOptions(new Object[0], true, false, Expression.TRUE));
+            new ReaderOptions(new Object[0], true, false, false, Expression.TRUE));
     RowProjection header = new RowProjection(Atom.of(FEDERATION.schema().header()), List.of(), 1);
-    return new BindJoin(runner, new ViewSelector(FEDERATION, CachedViewAccess.NONE))
+    return new BindJoin(runner)
             .execute(
                 new BindJoin.Request<>(
                     IdList.of(ID),

@@ -100,6 +100,7 @@ class ResultFormatTest {
             false,
             1,
             true,
+            true,
             null);
 
     assertThat(orders.execute(request).rows())

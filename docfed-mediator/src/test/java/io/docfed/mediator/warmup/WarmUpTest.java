@@ -24,10 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -52,7 +50,7 @@ class WarmUpTest {
 
   @TempDir Path directory;
   private final List<QueryRequest> executed = new CopyOnWriteArrayList<>();
-  private final List<String> viewEvents = new CopyOnWriteArrayList<>();
+
   private volatile @Nullable DocfedException failure;
 
   private final QueryService queries =
@@ -69,44 +67,18 @@ class WarmUpTest {
         }
       };
 
-  private final WarmUp.Views views =
-      new WarmUp.Views() {
-        @Override
-        public byte[] encodeDefinitions() {
-          return new byte[] {4, 2};
-        }
-
-        @Override
-        public void setObservingDemand(boolean observing) {
-          viewEvents.add("observing " + observing);
-        }
-
-        @Override
-        public void restoreViews(byte[] encodedDefinitions) {
-          viewEvents.add("restore " + Arrays.toString(encodedDefinitions));
-        }
-
-        @Override
-        public CompletableFuture<?> buildInitialViews() {
-          viewEvents.add("build");
-          return CompletableFuture.allOf();
-        }
-
-        @Override
-        public FederationStatistics getStatistics() {
-          Source shop = FEDERATION.sources().getFirst();
-          StatisticsResult sizes = new StatisticsResult(10, IdRange.ALL, List.of());
-          return new FederationStatistics(
-              FEDERATION, Map.of(shop, SourceStatistics.of(shop, sizes)));
-        }
-      };
+  private static FederationStatistics createStatistics() {
+    Source shop = FEDERATION.sources().getFirst();
+    StatisticsResult sizes = new StatisticsResult(10, IdRange.ALL, List.of());
+    return new FederationStatistics(FEDERATION, Map.of(shop, SourceStatistics.of(shop, sizes)));
+  }
 
   private Path getFile() {
     return directory.resolve("profile");
   }
 
   private void serveStatements() throws IOException {
-    try (WarmUp warmUp = new WarmUp(FEDERATION, queries, views)) {
+    try (WarmUp warmUp = new WarmUp(FEDERATION, queries, WarmUpTest::createStatistics)) {
       warmUp.openProfile(getFile());
       Principal user = Principal.ADMINISTRATOR;
       QueryContext context = QueryContext.ungoverned(Deadline.unlimited());
@@ -123,8 +95,8 @@ class WarmUpTest {
 
   private void restart() throws IOException {
     executed.clear();
-    viewEvents.clear();
-    try (WarmUp warmUp = new WarmUp(FEDERATION, queries, views)) {
+
+    try (WarmUp warmUp = new WarmUp(FEDERATION, queries, WarmUpTest::createStatistics)) {
       warmUp.openProfile(getFile());
       if (warmUp.hasProfile()) {
         var _ = warmUp.run(TIMEOUT, sender);
@@ -133,7 +105,7 @@ class WarmUpTest {
   }
 
   @Test
-  void everyRestartRestoresViewsAndReplaysSmallStatements() throws IOException {
+  void everyRestartReplaysSmallStatements() throws IOException {
     serveStatements();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getFile())))
         .isEqualTo("rw-------");
@@ -141,8 +113,6 @@ class WarmUpTest {
       restart();
       assertThat(executed.removeFirst()).isEqualTo(SampleStatements.createProbe(FEDERATION));
       assertThat(executed).hasSizeBetween(REPLAYED_COUNT, REPLAYED_COUNT + 5).containsOnly(REQUEST);
-      assertThat(viewEvents)
-          .containsExactly("restore [4, 2]", "observing false", "build", "observing true");
     }
   }
 
@@ -152,7 +122,6 @@ class WarmUpTest {
     failure = DocfedException.sourceUnreachable(List.of("shop"), "down");
     assertThatThrownBy(this::restart).hasMessageContaining("no warm-up");
     assertThat(executed).hasSize(1);
-    assertThat(viewEvents).containsExactly("restore [4, 2]", "observing false", "observing true");
   }
 
   @Test

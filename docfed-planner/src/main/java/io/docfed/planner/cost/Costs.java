@@ -13,12 +13,6 @@ public final class Costs {
   /** Producing or probing one id at a source, with its transfer. */
   public static final double REMOTE_ID = 80;
 
-  /** One subquery to a cached view. */
-  public static final double LOCAL_CALL = 2_000;
-
-  /** Producing or probing one id in a cached view. */
-  public static final double LOCAL_ID = 25;
-
   /** Fetching and interpreting one row. */
   public static final double ROW = 300;
 

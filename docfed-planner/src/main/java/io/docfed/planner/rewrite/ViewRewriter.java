@@ -32,12 +32,12 @@ public final class ViewRewriter {
 
   /**
    * Returns the lookup of every existing document that the header filters do not rule out by its
-   * source, at views that hold the fields.
+   * source.
    */
-  public SearchPlan.Lookup createRootLookup(List<Field> fields, List<FieldFilter> headerFilters) {
+  public SearchPlan.Lookup createRootLookup(List<FieldFilter> headerFilters) {
     ViewGroup root = views.federation().rootGroup();
     Atom atom = Atom.of(root.fragment());
-    return createLookup(views.select(root, atom, fields, headerFilters), List.of(atom));
+    return createLookup(views.select(root, atom, headerFilters), List.of(atom));
   }
 
   /** Rewrites a part of a conjunction, whose other parts have outerHeaderFilters. */
@@ -90,7 +90,6 @@ public final class ViewRewriter {
             ? federation.getGroup(atom.fragment())
             : federation.getGroup(fields.getFirst()),
         atom,
-        fields,
         headerFilters);
   }
 

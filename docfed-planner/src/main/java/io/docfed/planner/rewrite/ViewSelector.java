@@ -9,27 +9,13 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Chooses the views that answer for part of a fragment: the sources' own, or a cached one. */
+/** Chooses the sources whose views answer for part of a fragment. */
 public final class ViewSelector {
   private final Federation federation;
-  private final Substitution substitution;
 
-  /** Offers a cached view in place of sources. */
-  public interface Substitution {
-    Substitution NONE = (_, _, _) -> null;
-
-    /**
-     * Returns a view that holds the fields of every row of this query that matches the atom, or
-     * null.
-     */
-    @Nullable Source findCachedView(Atom atom, List<Field> fields, List<Source> replacedSources);
-  }
-
-  public ViewSelector(Federation federation, Substitution substitution) {
+  public ViewSelector(Federation federation) {
     this.federation = federation;
-    this.substitution = substitution;
   }
 
   public Federation federation() {
@@ -37,11 +23,10 @@ public final class ViewSelector {
   }
 
   /**
-   * Returns the views to ask for the fields, all of one group, of the rows that match the atom.
-   * Sources whose selection contradicts the atom or headerFilters are left out.
+   * Returns the sources to ask for a group's fields of the rows that match the atom. Sources whose
+   * selection contradicts the atom or headerFilters are left out.
    */
-  public List<Source> select(
-      ViewGroup group, Atom atom, List<Field> fields, List<FieldFilter> headerFilters) {
+  public List<Source> select(ViewGroup group, Atom atom, List<FieldFilter> headerFilters) {
     List<Source> sources = group.sources();
     if (testsPartitioningField(headerFilters) || testsPartitioningField(atom.filters())) {
       sources =
@@ -53,9 +38,7 @@ public final class ViewSelector {
                               source.getView(atom.fragment()).selection(), atom.filters()))
               .toList();
     }
-    Source cachedView =
-        sources.isEmpty() ? null : substitution.findCachedView(atom, fields, sources);
-    return cachedView == null ? sources : List.of(cachedView);
+    return sources;
   }
 
   private boolean testsPartitioningField(List<FieldFilter> filters) {

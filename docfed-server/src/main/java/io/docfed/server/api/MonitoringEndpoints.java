@@ -77,11 +77,6 @@ public final class MonitoringEndpoints {
     return List.of(
         Route.get("/health", null, Operation.STATUS, this::reportHealth),
         Route.get("/v1/metrics", Role.ANALYST, Operation.STATUS, this::writeMetrics),
-        Route.get(
-            "/v1/cached-views",
-            Role.ADMINISTRATOR,
-            Operation.STATUS,
-            exchange -> exchange.writeJson(Map.of("cached_views", mediator.listCachedViews()))),
         Route.get("/v1/queries", Role.ANALYST, Operation.STATUS, this::listQueries),
         Route.of(
             HttpMethod.DELETE,

@@ -47,6 +47,7 @@ public final class QueryEndpoints {
           "allow_partial",
           "max_collection_size",
           "numbers_as_strings",
+          "use_views",
           "snapshot");
   private static final List<String> QUERY_FIELDS =
       Stream.concat(FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms")).toList();
@@ -125,6 +126,7 @@ public final class QueryEndpoints {
         fields.getBoolean("allow_partial", false),
         (int) fields.getLong("max_collection_size", 0, Integer.MAX_VALUE, Integer.MAX_VALUE),
         fields.getBoolean("numbers_as_strings", false),
+        fields.getBoolean("use_views", true),
         fields.findLong("snapshot", 0, Long.MAX_VALUE));
   }
 

@@ -239,6 +239,7 @@ final class QueryRunner {
             settings.allowsPartial(),
             settings.getMaxCollectionSize(),
             false,
+            true,
             transaction.findSnapshot());
     QueryResult result =
         protocol.queries.execute(

@@ -7,8 +7,6 @@ import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.DatabaseServer;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.Polling;
-import io.docfed.systemtests.fixture.Tasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -39,8 +36,7 @@ final class DifferentialRun implements AutoCloseable {
   /**
    * Starts the federation; its sources use each of the databases and the embedded store in turn.
    */
-  DifferentialRun(long seed, boolean usesCachedViews, List<DatabaseServer> databases)
-      throws Exception {
+  DifferentialRun(long seed, List<DatabaseServer> databases) throws Exception {
     draws = new Draws(seed);
     schema = RandomSchema.draw(draws, draws.drawOneOf(30, 300, 300, 3000));
     layout = new RandomLayout(schema, draws);
@@ -62,44 +58,8 @@ final class DifferentialRun implements AutoCloseable {
             config,
             documents.values().stream().map(ValueType::toJson).toList(),
             MEDIATOR_COUNT,
-            createSettings(usesCachedViews));
+            Json.createObject());
     snapshots.put(fetchSnapshot(), documents);
-  }
-
-  private static ObjectNode createSettings(boolean usesCachedViews) {
-    ObjectNode settings = Json.createObject();
-    settings
-        .putObject("mediator")
-        .put("cache_mib", usesCachedViews ? 256 : 0)
-        .put("cache_min_query_count", 3);
-    return settings;
-  }
-
-  /** Sends traffic like that of {@link #runSteps} until every mediator has built a cached view. */
-  void buildCachedViews() throws InterruptedException, ExecutionException {
-    long trafficSeed = draws.drawNonNegativeLong();
-    Tasks.runForEach(
-        IntStream.range(0, MEDIATOR_COUNT).boxed().toList(),
-        index -> {
-          ApiClient client = federation.getClient(index);
-          Draws trafficDraws = new Draws(trafficSeed + index);
-          Polling.waitUntil(
-              "a cached view is built",
-              () -> {
-                for (int count = 0; count < 50; count++) {
-                  RandomQuery query = QueryGenerator.drawQuery(schema, commonFilter, trafficDraws);
-                  client
-                      .sendQuery(
-                          createRequest(query.sql(), query.parameters()).put("page_size", 10))
-                      .requireSuccess();
-                }
-                return !client
-                    .sendGet("/v1/cached-views")
-                    .requireSuccess()
-                    .get("cached_views")
-                    .isEmpty();
-              });
-        });
   }
 
   /** Mixes queries and amendments, twice stops a source, and once imports more documents. */

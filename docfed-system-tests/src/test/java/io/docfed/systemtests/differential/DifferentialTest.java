@@ -31,14 +31,10 @@ class DifferentialTest {
     checkSeed(seed, STEP_COUNT, List.of());
   }
 
-  /** Runs one federation, with cached views if the seed is even. */
+  /** Runs one federation. */
   static void checkSeed(long seed, int stepCount, List<DatabaseServer> databases) throws Exception {
-    boolean usesCachedViews = seed % 2 == 0;
-    try (DifferentialRun run = new DifferentialRun(seed, usesCachedViews, databases)) {
-      if (usesCachedViews) {
-        run.runSteps(stepCount / 10);
-        run.buildCachedViews();
-      }
+
+    try (DifferentialRun run = new DifferentialRun(seed, databases)) {
       run.runSteps(stepCount);
       // Each call stops one source.
       run.checkRowFilters(stepCount / 20);

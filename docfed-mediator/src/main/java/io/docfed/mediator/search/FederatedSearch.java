@@ -1,0 +1,126 @@
+package io.docfed.mediator.search;
+
+import com.google.common.collect.Lists;
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.PlanStep;
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.value.Row;
+import io.docfed.planner.cost.FederationStatistics;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.ViewRewriter;
+import io.docfed.planner.rewrite.ViewSelector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/** Searches the sources by semijoin reduction. For one thread. */
+public final class FederatedSearch implements DocumentSearch {
+  private final SearchContext context;
+  private final RangeNarrower narrower;
+
+  /** The narrower holds what the searches of one federation learn together. */
+  public FederatedSearch(
+      BindJoin bindJoin, FederationStatistics statistics, RangeNarrower narrower) {
+    this(
+        new SearchContext(
+            bindJoin,
+            new ViewSelector(bindJoin.runner().federation()),
+            statistics,
+            false,
+            List.of()),
+        narrower);
+  }
+
+  private FederatedSearch(SearchContext context, RangeNarrower narrower) {
+    this.context = context;
+    this.narrower = narrower;
+  }
+
+  /**
+   * Returns a search whose matches must also pass the operand, which may generate the candidates.
+   */
+  public FederatedSearch withOperand(SearchOperator operand) {
+    return new FederatedSearch(
+        new SearchContext(
+            context.bindJoin(), context.views(), context.statistics(), false, List.of(operand)),
+        narrower);
+  }
+
+  @Override
+  public MatchStream findMatches(Request request) {
+    Search search = Search.create(request.condition(), request.checksExistence(), context);
+    Order order = request.order();
+    Scan.Position after = request.after();
+    if (order.field() == null && after != null) {
+      search =
+          search.within(order.descending() ? IdRange.below(after.id()) : IdRange.above(after.id()));
+    }
+    search = narrower.narrow(search, request.expectedCount());
+    MatchStream matches =
+        order.field() == null
+            ? new IdentityOrderStream(search, order.descending())
+            : new FieldOrderStream(search, order, after);
+    return (count, expectedCount) -> {
+      List<Scan.Position> positions = matches.next(count, expectedCount);
+      context.idCheck().verify(IdList.copyOf(Lists.transform(positions, Scan.Position::id)));
+      return positions;
+    };
+  }
+
+  @Override
+  public IdList filter(Condition condition, IdList ids) {
+    List<IdList> matches = new ArrayList<>();
+    Search.create(Condition.all(List.of(condition, new Condition.IdIn(ids))), true, context)
+        .forEachWindow(window -> matches.add(window.ids()));
+    return IdList.unionAll(matches);
+  }
+
+  /** Returns the ids that have a header, whatever the row filter says of them. */
+  public IdList filterExisting(IdList ids) {
+    IdList existingIds =
+        new LookupOperator(new ViewRewriter(context.views()).createRootLookup(List.of()), context)
+            .filter(ids);
+    context.idCheck().verify(existingIds);
+    return existingIds;
+  }
+
+  @Override
+  public long count(Condition condition) {
+    return narrower.narrow(Search.create(condition, true, context), Long.MAX_VALUE).count();
+  }
+
+  @Override
+  public void countBy(Condition condition, List<Field> fields, ObjLongConsumer<Row> consumer) {
+    new GroupCounter(condition, fields, narrower, consumer).count(context);
+  }
+
+  /** A partial answer needs the items, to tell which of its groups and values are certain. */
+  public boolean canAggregateItems(ItemAggregation aggregation, Condition condition) {
+    return !context.runner().options().allowPartial()
+        && ItemAggregator.pushAggregates(aggregation, condition, context) != null;
+  }
+
+  public void aggregateItems(
+      ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
+    new ItemAggregator(aggregation, condition, narrower, sink).aggregate(context);
+  }
+
+  @Override
+  public PlanStep explain(Request request) {
+    Search search = Search.create(request.condition(), request.checksExistence(), context);
+    PlanStep root = search.root().describe();
+    return search.range().isAll()
+        ? root
+        : new PlanStep(
+            "id range",
+            search.range().toString(),
+            List.of(),
+            Math.round(search.estimateMatchCount()),
+            List.of(root));
+  }
+}
