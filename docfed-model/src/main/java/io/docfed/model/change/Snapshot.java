@@ -1,6 +1,7 @@
 package io.docfed.model.change;
 
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.IdRange;
 
 /**
  * The state after exactly the commits numbered up to number.
@@ -11,5 +12,10 @@ import io.docfed.model.catalog.Shard;
 public record Snapshot(long number, long[] lastCommitByShard) {
   public long getLastCommit(Shard shard) {
     return lastCommitByShard[shard.index()];
+  }
+
+  /** Returns a commit up to number after which no commit up to number changed an id in range. */
+  public long getLastCommit(IdRange range) {
+    return number;
   }
 }

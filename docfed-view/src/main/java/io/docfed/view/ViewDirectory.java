@@ -1,0 +1,31 @@
+package io.docfed.view;
+
+import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Peer;
+import java.util.List;
+
+/**
+ * Tells a mediator where each view is served. Only {@link #getFingerprint} affects answers: the
+ * rest is a hint, and each read reports its own coverage. Thread-safe, and never blocks.
+ */
+public interface ViewDirectory {
+  /**
+   * One id range of a view.
+   *
+   * @param isLocal whether this process's {@link ViewReader} serves the range
+   * @param replicas the view nodes that were last seen with the most of the range. If there is none
+   *     and the range is not local, it is uncovered
+   * @param documentCount about how many documents are stored for the range
+   */
+  record ViewShard(IdRange range, boolean isLocal, List<Peer> replicas, long documentCount) {
+    public boolean isServed() {
+      return isLocal || !replicas.isEmpty();
+    }
+  }
+
+  /** Returns ascending ranges that partition all ids. The list is the same until it changes. */
+  List<ViewShard> listShards(String viewName);
+
+  /** Returns the value for a {@link ViewReader.Request}. Call it after reading the snapshot. */
+  long getFingerprint(String viewName);
+}
