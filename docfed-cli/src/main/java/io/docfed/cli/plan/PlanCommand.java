@@ -1,5 +1,7 @@
 package io.docfed.cli.plan;
 
+import io.docfed.model.catalog.StoreConfig;
+
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.HeapOptions;
 import io.docfed.cli.cluster.LocalLayout;
@@ -39,6 +41,9 @@ import picocli.CommandLine.Option;
 public final class PlanCommand implements Callable<Integer> {
   private static final String CLIENT = "client";
 
+  /** The commit log holds no imported document, so a single copy would be lost with its disk. */
+  private static final int DEFAULT_REPLICA_COUNT = 2;
+
   @Option(
       names = "--config",
       required = true,
@@ -63,7 +68,7 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--replicas",
       paramLabel = "R",
-      description = "Copies of each source. Default: as in the federation file, or 1.")
+      description = "Copies of each source. Default: as in the federation file, or 2 for an embedded store.")
   private @Nullable Integer replicaCount;
 
   @Option(
@@ -88,11 +93,11 @@ public final class PlanCommand implements Callable<Integer> {
       throw new CommandException(
           outputDirectory + " exists, and may hold a cluster's keys; choose a new --output");
     }
-    Federation federation =
-        FederationLoader.resize(
+    ConfigNode declaration = ConfigNode.load(federationFile);
+Federation federation = FederationLoader.resize(
             FederationLoader.load(federationFile),
             Source::shardCount,
-            source -> Objects.requireNonNullElse(replicaCount, source.replicaCount()));
+            source -> chooseReplicaCount(source, declaration));
     Inventory inventory = Inventory.read(ConfigNode.load(hostsFile), federation);
     Placement placement = Placement.compute(federation, inventory);
     List<NodeConfig> nodes = createNodes(inventory, placement, layout);
@@ -117,6 +122,23 @@ public final class PlanCommand implements Callable<Integer> {
         nodes.size(),
         outputDirectory.resolve("hosts/HOST"));
     return 0;
+  }
+
+  /** Each replica of an external store needs a database, which only the administrator can add. */
+  private int chooseReplicaCount(Source source, ConfigNode declaration) {
+    if (replicaCount != null) {
+      return replicaCount;
+    }
+    ConfigNode entry = declaration.get("sources").get(source.name());
+    boolean isDeclared =
+        entry.find("replicas").isPresent()
+            || entry
+                .find("template")
+                .flatMap(name -> declaration.get("templates").get(name.asString()).find("replicas"))
+                .isPresent();
+    return isDeclared || !source.store().type().equals(StoreConfig.EMBEDDED_TYPE)
+        ? source.replicaCount()
+        : DEFAULT_REPLICA_COUNT;
   }
 
   private static List<NodeConfig> createNodes(

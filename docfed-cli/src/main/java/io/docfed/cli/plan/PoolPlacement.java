@@ -121,7 +121,7 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
       Source source = part.source();
       if (source.replicaCount() > hosts.size()) {
         throw new CommandException(
-            "%s has %d replicas, but only %d hosts may run it"
+            "%s has %d replicas, but only %d hosts may run it; add hosts, or lower its replicas"
                 .formatted(source, source.replicaCount(), hosts.size()));
       }
       Function<Host, Demand> utilizationAfter =

@@ -142,18 +142,32 @@ class PlanCommandTest {
     assertThatThrownBy(host::loadConfig).hasMessageContaining(expectedMessage);
   }
 
+  @Test
+  void defaultOfTwoReplicasYieldsToTheFederationFile() throws IOException {
+    Path federationFile =
+        Files.writeString(
+            directory.resolve("federation.yaml"),
+            Files.readString(FEDERATION_FILE).replace("\n  lab:\n", "\n  lab:\n    replicas: 1\n"));
+
+    assertThat(writePlan(federationFile).loadConfig().federation().sources())
+        .allMatch(source -> source.replicaCount() == (source.name().equals("lab") ? 1 : 2));
+  }
+
   private ClusterDirectory writePlan() throws IOException {
+    return writePlan(FEDERATION_FILE);
+  }
+
+  private ClusterDirectory writePlan(Path federationFile) throws IOException {
     Path hosts = Files.writeString(directory.resolve("hosts.yaml"), formatHosts(6));
     assertThat(
             Main.run(
                 "cluster",
                 "plan",
                 "--config",
-                FEDERATION_FILE.toString(),
+                federationFile.toString(),
                 "--hosts",
                 hosts.toString(),
-                "--replicas",
-                "2",
+                
                 "--output",
                 directory.resolve("plan").toString()))
         .isZero();
