@@ -441,7 +441,7 @@ components:
         children: {type: array, items: {$ref: "#/components/schemas/PlanStep"}}
     Amendment:
       type: object
-      description: Has `create`, or `drop`, or any of `set`, `upsert` and `delete`.
+      description: Has `create`, or `drop`, or any of `set`, `insert`, `upsert` and `delete`.
       required: [type]
       additionalProperties: false
       properties:
@@ -451,6 +451,7 @@ components:
         expected_version: {type: [integer, string, "null"]}
         reason: {type: [string, "null"]}
         set: {type: object}
+        insert: {type: object, description: "Like `upsert`, but 409 if a key is taken.", additionalProperties: {type: array, items: {type: object}}}
         upsert: {type: object, additionalProperties: {type: array, items: {type: object}}}
         delete: {type: object, additionalProperties: {type: array}}
         create: {type: object}

@@ -1,7 +1,5 @@
 package io.docfed.cli.plan;
 
-import io.docfed.model.catalog.StoreConfig;
-
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.HeapOptions;
 import io.docfed.cli.cluster.LocalLayout;
@@ -11,6 +9,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.CertificateAuthority;
@@ -26,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +66,8 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--replicas",
       paramLabel = "R",
-      description = "Copies of each source. Default: as in the federation file, or 2 for an embedded store.")
+      description =
+          "Copies of each source. Default: as in the federation file, or 2 for an embedded store.")
   private @Nullable Integer replicaCount;
 
   @Option(
@@ -94,7 +93,8 @@ public final class PlanCommand implements Callable<Integer> {
           outputDirectory + " exists, and may hold a cluster's keys; choose a new --output");
     }
     ConfigNode declaration = ConfigNode.load(federationFile);
-Federation federation = FederationLoader.resize(
+    Federation federation =
+        FederationLoader.resize(
             FederationLoader.load(federationFile),
             Source::shardCount,
             source -> chooseReplicaCount(source, declaration));

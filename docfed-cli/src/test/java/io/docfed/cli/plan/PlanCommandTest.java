@@ -167,7 +167,6 @@ class PlanCommandTest {
                 federationFile.toString(),
                 "--hosts",
                 hosts.toString(),
-                
                 "--output",
                 directory.resolve("plan").toString()))
         .isZero();

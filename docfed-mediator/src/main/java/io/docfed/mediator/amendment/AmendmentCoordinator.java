@@ -190,7 +190,9 @@ public final class AmendmentCoordinator implements AmendmentService {
       return forwarded;
     }
     PendingAmendment amendment = new PendingAmendment(request, guard, head, head.epoch());
-    amendment.runsAlone = smallBody == null;
+    if (smallBody == null) {
+      amendment.maxBatchSize = 1;
+    }
     return runAmendment(amendment);
   }
 

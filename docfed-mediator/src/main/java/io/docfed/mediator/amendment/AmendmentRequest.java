@@ -6,6 +6,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,20 @@ record AmendmentRequest(
   /** Removes a document. */
   record Drop() implements Operation {}
 
-  /** An upsert of the patch, or a delete if that is null. */
-  record ItemEdit(@Nullable Patch patch) {}
+  /** An edit of one item. The patch is null for a delete. */
+  record ItemEdit(EditKind kind, @Nullable Patch patch) {}
+
+  /** The section of the request that lists an edit. */
+  enum EditKind {
+    INSERT,
+    UPSERT,
+    DELETE;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   /** New values for some fields of a row, in field order. */
   record Patch(List<Field> fields, Row values) {

@@ -55,14 +55,29 @@ final class BatchAttempt {
       }
       batch = writer.prepare();
     } catch (DocfedException e) {
-      // The failed source may concern only some of them.
-      selected.forEach(amendment -> amendment.runsAlone = true);
-      if (selected.size() == 1) {
-        refuseUnlessExpired(selected.getFirst(), e);
-      }
+      handleFailure(selected, draft, e);
       return false;
     }
     return commitBatch(batch, members, draft);
+  }
+
+  /**
+   * Refuses the amendments that the failure concerns, and leaves the others to be batched again. If
+   * that is unknown, the next passes bisect the batch.
+   */
+  private static void handleFailure(
+      List<PendingAmendment> selected, DocumentDraft draft, DocfedException error) {
+    List<PendingAmendment> failed =
+        selected.stream()
+            .filter(
+                amendment ->
+                    selected.size() == 1
+                        || draft.needsAnySource(amendment.request, error.unreachableSources()))
+            .toList();
+    failed.forEach(amendment -> refuseUnlessExpired(amendment, error));
+    if (failed.isEmpty()) {
+      selected.forEach(amendment -> amendment.maxBatchSize = selected.size() / 2);
+    }
   }
 
   /** Refuses what the header rules out, and returns the next amendments that can go together. */
@@ -70,6 +85,7 @@ final class BatchAttempt {
       List<PendingAmendment> waiting, DocumentDraft draft) {
     List<PendingAmendment> selected = new ArrayList<>();
     Set<String> amendmentIds = new HashSet<>();
+    int maxBatchSize = Integer.MAX_VALUE;
     for (PendingAmendment amendment : waiting) {
       try {
         draft.checkPreconditions(amendment.request, amendment.guard);
@@ -77,7 +93,8 @@ final class BatchAttempt {
         amendment.refuse(e);
         continue;
       }
-      if (amendment.runsAlone || !draft.isInPlace(amendment.request)) {
+      maxBatchSize = Math.min(maxBatchSize, amendment.maxBatchSize);
+      if (selected.size() >= maxBatchSize || !draft.isInPlace(amendment.request)) {
         return selected.isEmpty() ? List.of(amendment) : selected;
       }
       if (amendmentIds.add(amendment.request.info().amendmentId())) {

@@ -16,6 +16,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,16 @@ final class DocumentDraft {
     if (header != null) {
       items = reader.readItems(id, header, keys, snapshot);
     }
+  }
+
+  /** Returns whether {@link #readItems} needs one of the named sources for the request. */
+  boolean needsAnySource(AmendmentRequest request, Collection<String> sourceNames) {
+    Row current = header;
+    return current != null
+        && request.operation() instanceof AmendmentRequest.Update update
+        && update.edits().keySet().stream()
+            .flatMap(collection -> router.listHolders(collection, current).stream())
+            .anyMatch(source -> sourceNames.contains(source.name()));
   }
 
   boolean isVisible(PolicyGuard guard) {
@@ -208,6 +219,12 @@ final class DocumentDraft {
 
   private RowChange editItem(Fragment collection, Object key, AmendmentRequest.ItemEdit edit) {
     Row before = getItems(collection).get(key);
+    if (before != null && edit.kind() == AmendmentRequest.EditKind.INSERT) {
+      throw new DocfedException(
+          ErrorCode.ALREADY_EXISTS,
+          "insert: %s already has an item with %s"
+              .formatted(collection, Refusals.describeKey(collection, key)));
+    }
     if (edit.patch() != null) {
       Row after = before == null ? edit.patch().values() : edit.patch().applyTo(before);
       try {

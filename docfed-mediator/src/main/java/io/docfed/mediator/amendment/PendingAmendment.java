@@ -36,8 +36,8 @@ final class PendingAmendment {
   final Deadline retryDeadline = Deadline.after(RETRY_TIMEOUT);
   final CompletableFuture<Result> result = new CompletableFuture<>();
 
-  /** Set after a batch failed for a reason that may concern only some of its members. */
-  boolean runsAlone;
+  /** Halved after a batch failed for a reason that may concern only some of its members. */
+  int maxBatchSize = Integer.MAX_VALUE;
 
   PendingAmendment(AmendmentRequest request, PolicyGuard guard, LogHead startHead, long epoch) {
     this.request = request;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestHash {
   private static final int HASH_BYTES = 16;
 
+  /** Stands where an upsert or a delete has its field count, and exceeds every such count. */
+  private static final long INSERT_MARKER = 1L << Integer.SIZE;
+
   private RequestHash() {}
 
   static HashCode compute(
@@ -63,6 +66,9 @@ final class RequestHash {
     edits.forEach(
         (key, edit) -> {
           Values.write(output, key);
+          if (edit.kind() == AmendmentRequest.EditKind.INSERT) {
+            output.writeVarLong(INSERT_MARKER);
+          }
           writePatch(output, edit.patch() == null ? AmendmentRequest.Patch.EMPTY : edit.patch());
         });
   }

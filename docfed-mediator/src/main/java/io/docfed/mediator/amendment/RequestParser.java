@@ -41,7 +41,9 @@ final class RequestParser {
   static final int MAX_ID_LENGTH = 256;
   static final int MAX_REASON_LENGTH = 10_000;
 
-  /** The items that one request may upsert and delete, and their size. They stay in memory. */
+  /**
+   * The items that one request may insert, upsert and delete, and their size. They stay in memory.
+   */
   static final int MAX_EDIT_COUNT = 100_000;
 
   static final long MAX_EDIT_BYTES = 16 << 20;
@@ -54,6 +56,7 @@ final class RequestParser {
           "expected_version",
           "reason",
           "set",
+          "insert",
           "upsert",
           "delete",
           "create",
@@ -135,7 +138,9 @@ final class RequestParser {
       case "expected_version" -> expectedVersion = readVersion(parser);
       case "reason" -> reason = readText(parser, name, MAX_REASON_LENGTH);
       case "set" -> headerPatch = readPatch(parser, schema.header(), name);
-      case "upsert", "delete" -> readEdits(parser, name);
+      case "insert" -> readEdits(parser, AmendmentRequest.EditKind.INSERT);
+      case "upsert" -> readEdits(parser, AmendmentRequest.EditKind.UPSERT);
+      case "delete" -> readEdits(parser, AmendmentRequest.EditKind.DELETE);
       case "create" -> {
         ItemSpool items = new ItemSpool(schema);
         createdItems = items;
@@ -189,7 +194,8 @@ final class RequestParser {
     @Nullable Object[] values = new Object[fragment.fields().size()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (fragment.isHeader() && schema.findCollection(name) != null) {
-        throw Refusals.invalid("set cannot change collection " + name + ": use upsert or delete");
+        throw Refusals.invalid(
+            "set cannot change collection " + name + ": use insert, upsert or delete");
       }
       if (fragment.isHeader() && name.equals(schema.identityName())) {
         throw Refusals.invalid("set cannot change " + name + ", the document's identity");
@@ -203,7 +209,8 @@ final class RequestParser {
     return new AmendmentRequest.Patch(List.copyOf(fields), new Row(values));
   }
 
-  private void readEdits(JsonParser parser, String section) throws IOException {
+  private void readEdits(JsonParser parser, AmendmentRequest.EditKind kind) throws IOException {
+    String section = kind.toString();
     DocumentParser.checkToken(parser, JsonToken.START_OBJECT, section);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       Fragment collection = schema.findCollection(name);
@@ -222,7 +229,7 @@ final class RequestParser {
       for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
         checkEditLimits(parser);
         try {
-          readEdit(parser, collection, section.equals("upsert"));
+          readEdit(parser, collection, kind);
         } catch (DocfedException e) {
           throw Refusals.invalid(path + "[" + index + "]: " + e.getMessage());
         }
@@ -237,15 +244,16 @@ final class RequestParser {
         || Math.max(location.getByteOffset(), location.getCharOffset()) > MAX_EDIT_BYTES) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
-          "upsert and delete are limited to %d items and %d bytes"
+          "insert, upsert and delete are limited to %d items and %d bytes"
               .formatted(MAX_EDIT_COUNT, MAX_EDIT_BYTES));
     }
   }
 
-  private void readEdit(JsonParser parser, Fragment collection, boolean isUpsert)
+  private void readEdit(JsonParser parser, Fragment collection, AmendmentRequest.EditKind kind)
       throws IOException {
     Field keyField = collection.keyField();
-    AmendmentRequest.Patch patch = isUpsert ? readPatch(parser, collection, "an item") : null;
+    AmendmentRequest.Patch patch =
+        kind == AmendmentRequest.EditKind.DELETE ? null : readPatch(parser, collection, "an item");
     Object key =
         patch == null ? documents.readValue(keyField, parser) : patch.values().get(keyField);
     if (key == null) {
@@ -254,12 +262,14 @@ final class RequestParser {
     AmendmentRequest.ItemEdit earlier =
         edits
             .computeIfAbsent(collection, _ -> new TreeMap<>(Values::compare))
-            .put(key, new AmendmentRequest.ItemEdit(patch));
+            .put(key, new AmendmentRequest.ItemEdit(kind, patch));
     if (earlier != null) {
-      boolean isRepeat = (earlier.patch() != null) == isUpsert;
+
       throw Refusals.invalid(
           Refusals.describeKey(collection, key)
-              + (isRepeat ? " is listed twice" : " is both upserted and deleted"));
+              + (earlier.kind() == kind
+                  ? " is listed twice"
+                  : " is in both " + earlier.kind() + " and " + kind));
     }
   }
 
@@ -295,8 +305,8 @@ final class RequestParser {
     if (operationCount != 1) {
       throw Refusals.invalid(
           operationCount == 0
-              ? "the request changes nothing: it needs set, upsert, delete, create or drop"
-              : "create and drop cannot be combined with each other or with set, upsert or delete");
+              ? "the request changes nothing: it needs set, insert, upsert, delete, create or drop"
+              : "create and drop cannot be combined with each other or with set, insert, upsert or delete");
     }
     if (createdHeader == null) {
       return drop ? new AmendmentRequest.Drop() : new AmendmentRequest.Update(headerPatch, edits);

@@ -82,6 +82,9 @@ class AmendmentOperationsTest extends AmendmentFixture {
           'set': {'order_id': 2} | INVALID_REQUEST | identity
           'set': {'rating': 1} | INVALID_REQUEST | outside is read-only
           'upsert': {'reviews': [{'review': 1}]} | INVALID_REQUEST | outside is read-only
+          'insert': {'items': [{'number': 1, 'shipped': '2021-01-01'}]} | ALREADY_EXISTS | number = 1
+          'insert': {'items': [{'number': 2}]} | INVALID_REQUEST | items.shipped is required
+          'insert': {'tags': [{'tag': 'x'}]}, 'upsert': {'tags': [{'tag': 'x'}]} | INVALID_REQUEST | both insert and upsert
           'upsert': {'items': [{'number': 2}]} | INVALID_REQUEST | items.shipped is required
           'upsert': {'items': [{'price': 2}]} | INVALID_REQUEST | upsert.items[0]: the key number
           'upsert': {'tags': [{'tag': 'x'}, {'tag': 'x'}]} | INVALID_REQUEST | listed twice

@@ -78,6 +78,44 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
+  void onlyOneOfTwoInsertsOfAKeyCommits() {
+    String insert = "'insert': {'items': [{'number': 3, 'shipped': '2020-01-01', 'price': %d}]}";
+    List<AmendmentOutcome> outcomes =
+        amendTogether(List.of("'set': {'total': 1}", insert.formatted(1), insert.formatted(2)));
+
+    assertThat(outcomes.get(1)).isEqualTo(new AmendmentOutcome.Committed(3));
+    assertThat(describeRefusal(outcomes.get(2))).startsWith("ALREADY_EXISTS: insert: items");
+    assertThat(listRows("new")).containsExactly("[3, 18262, 100]");
+  }
+
+  @Test
+  void resentInsertReturnsItsFirstResultAndDiffersFromAnUpsert() {
+    String edits = "{'tags': [{'tag': 'c'}]}";
+    AmendmentOutcome expected = new AmendmentOutcome.Committed(2);
+
+    assertThat(amend("id", "'insert': " + edits)).isEqualTo(expected);
+    assertThat(amend("id", "'insert': " + edits)).isEqualTo(expected);
+    assertThat(describeRefusal(amend("id", "'upsert': " + edits))).contains("different body");
+  }
+
+  @Test
+  void unreachableSourceLeavesTheAmendmentsThatDoNotNeedItInOneBatch() {
+    sources.unreachable.add("old");
+    List<String> requests = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      requests.add(i % 2 == 0 ? "'set': {'total': " + i + "}" : "'delete': {'items': [1]}");
+    }
+    commitCallCount.set(0);
+    List<AmendmentOutcome> outcomes = amendTogether(requests);
+
+    for (int i = 0; i < outcomes.size(); i += 2) {
+      assertThat(outcomes.get(i)).isInstanceOf(AmendmentOutcome.Committed.class);
+      assertThat(describeRefusal(outcomes.get(i + 1))).startsWith("SOURCE_UNREACHABLE");
+    }
+    assertThat(commitCallCount).as("the first amendment, and one batch").hasValue(2);
+  }
+
+  @Test
   void abortedIdIsTriedAgain() {
     sources.unreachable.add("north");
     assertThat(describeRefusal(amend("id", UPDATE))).startsWith("SOURCE_UNREACHABLE");
