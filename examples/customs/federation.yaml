@@ -44,6 +44,43 @@ collections:
     due_date: DATE
     paid_at: TIMESTAMP?
 
+# Copies that answer a search in one call. They change a query's time, never its rows.
+materialized_views:
+  # Bounds every search on the header, the parties, the inspections and the payments, and gives a
+  # page its headers and parties without a call to each port.
+  all_dossiers:
+    fields: ["*", parties,
+             inspections.result, inspections.test_type, inspections.lab_code, inspections.inspected_at,
+             payments.status, payments.tax_type, payments.amount, payments.due_date]
+    expressions:
+      duty_gap: >
+        sum(line_items.duty)
+        - coalesce(sum(payments.amount) FILTER (WHERE status = 'PAID' AND tax_type = 'DUTY'), 0)
+    indexes: [mrn, port, carrier, status, transport_mode, origin_country, container_number,
+              declared_value, duty_gap, parties.trader_id,
+              [inspections.result, inspections.test_type], inspections.test_type, inspections.lab_code,
+              [payments.status, payments.amount]]
+
+  # The few dossiers that most risk searches start from.
+  failed_inspection:
+    where: inspections.result = 'FAILED'
+    fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
+             parties.trader_id,
+             inspections.test_type, inspections.lab_code, inspections.inspected_at,
+             payments.status, payments.tax_type, payments.amount, payments.due_date]
+    indexes: [port, carrier, origin_country, parties.trader_id,
+              [inspections.result, inspections.test_type], inspections.lab_code,
+              [payments.status, payments.tax_type, payments.amount]]
+
+  # Line items are too many to copy for all dossiers, so they are copied where money is owed.
+  unpaid_payment:
+    where: payments.status = 'UNPAID'
+    fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
+             line_items.hs_code, line_items.origin_country,
+             payments.tax_type, payments.amount, payments.due_date]
+    indexes: [port, carrier, origin_country, [line_items.origin_country, line_items.hs_code],
+              [payments.status, payments.amount]]
+
 templates:
   port:
     view: >

@@ -26,9 +26,16 @@ public final class Federation {
   private final Map<String, List<Shard>> shardsBySource = new HashMap<>();
   private final Map<Field, ViewGroup> groupsByField = new HashMap<>();
   private final Set<Field> partitioningFields = new LinkedHashSet<>();
+  private final ViewCatalog viewCatalog;
 
+  /** Creates a federation without materialized views. */
   public Federation(Schema schema, List<Source> sources) {
+    this(schema, sources, ViewCatalog.EMPTY);
+  }
+
+  public Federation(Schema schema, List<Source> sources, ViewCatalog viewCatalog) {
     this.schema = schema;
+    this.viewCatalog = viewCatalog;
     this.sources = List.copyOf(sources);
     List<Shard> allShards = new ArrayList<>();
     for (Source source : sources) {
@@ -75,6 +82,14 @@ public final class Federation {
 
   public List<Source> sources() {
     return sources;
+  }
+
+  public ViewCatalog viewCatalog() {
+    return viewCatalog;
+  }
+
+  public List<MaterializedView> materializedViews() {
+    return viewCatalog.views();
   }
 
   public List<Shard> shards() {

@@ -50,22 +50,36 @@ public final class FederationLoader {
                         shardCount.applyAsInt(source),
                         replicaCount.applyAsInt(source),
                         source.store()))
-            .toList());
+            .toList(),
+        federation.viewCatalog());
   }
 
   private static Federation read(ConfigNode root) {
-    root.checkKeys("document", "identity", "fields", "collections", "templates", "sources");
+    root.checkKeys(
+        "document",
+        "identity",
+        "fields",
+        "collections",
+        "templates",
+        "sources",
+        "materialized_views");
     Schema schema = SchemaReader.readSchema(root);
     Map<String, ConfigNode> templates = root.getMap("templates");
     templates.values().forEach(template -> template.checkKeys(SourceReader.TEMPLATE_KEYS));
     ConfigNode sourcesNode = root.get("sources");
-    List<Source> sources =
-        sourcesNode.asMap().entrySet().stream()
-            .map(
-                entry ->
-                    new SourceReader(schema, entry.getValue(), templates)
-                        .readSource(entry.getKey()))
-            .toList();
+    List<Source> sources = new ArrayList<>();
+    List<Source> uncopiedSources = new ArrayList<>();
+    sourcesNode
+        .asMap()
+        .forEach(
+            (name, entry) -> {
+              SourceReader reader = new SourceReader(schema, entry, templates);
+              Source source = reader.readSource(name);
+              sources.add(source);
+              if (source.readOnly() || !reader.allowsCopies()) {
+                uncopiedSources.add(source);
+              }
+            });
     Field rootField = schema.header().declaredFields().getFirst();
     Federation federation =
         new Federation(
@@ -88,7 +102,10 @@ public final class FederationLoader {
                     + ", so it decides which documents exist and cannot have a required_binding");
       }
     }
-    return federation;
+    return new Federation(
+        schema,
+        federation.sources(),
+        new ViewCatalogReader(federation, uncopiedSources).readCatalog(root));
   }
 
   private static Source addVersionField(Source source) {

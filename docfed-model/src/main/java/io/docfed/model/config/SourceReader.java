@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 /** Reads one entry of {@code sources}. A key that the entry lacks comes from its template. */
 final class SourceReader {
   static final String[] TEMPLATE_KEYS = {
-    "view", "capabilities", "read_only", "shards", "replicas", "store"
+    "view", "capabilities", "read_only", "allow_copies", "shards", "replicas", "store"
   };
 
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_-]{0,47}");
@@ -74,6 +74,10 @@ final class SourceReader {
         find("shards").map(node -> node.asInt(1, FederationLoader.MAX_SHARDS)).orElse(1),
         find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),
         find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED));
+  }
+
+  boolean allowsCopies() {
+    return find("allow_copies").map(ConfigNode::asBoolean).orElse(true);
   }
 
   private Optional<ConfigNode> find(String key) {

@@ -1,0 +1,153 @@
+package io.docfed.model.catalog;
+
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a materialized view: a copy of some fields of some documents, stored as one
+ * derived source.
+ *
+ * @param schema the global schema, with the fields of the expressions and their aggregates appended
+ *     to the header. Every global field keeps its index
+ * @param source what a slice stores and indexes, over {@code schema}. Its header has {@code
+ *     _version} and the fields that partition the header, and each collection has its key
+ * @param filter the view holds every document with a row that matches this atom, or all documents
+ *     if it is null. It may hold others too, since a search evaluates the filter again
+ * @param aggregates the distinct aggregates of the expressions
+ * @param excludedPartitions the partitions of the header whose documents may not be copied. The
+ *     view never covers them
+ */
+public record MaterializedView(
+    String name,
+    Schema schema,
+    Source source,
+    @Nullable Atom filter,
+    List<StoredAggregate> aggregates,
+    List<StoredExpression> expressions,
+    List<Source> excludedPartitions,
+    Placement placement) {
+
+  /** Where the slices of a view are kept. */
+  public enum Placement {
+    /** On view nodes if the cluster has some, and otherwise in every mediator. */
+    AUTO,
+    MEDIATORS,
+    VIEW_NODES
+  }
+
+  /** Returns whether the view stores the field, which is global or derived. */
+  public boolean holds(Field field) {
+    FragmentView view = source.findView(schema.getFragment(field.fragmentIndex()));
+    return view != null && view.fields().contains(field);
+  }
+
+  /** Returns the stored fields of a fragment that the global schema has too, in schema order. */
+  public List<Field> listCopiedFields(Fragment fragment) {
+    FragmentView view = source.findView(fragment);
+    return view == null
+        ? List.of()
+        : view.fields().stream().filter(field -> !isDerived(field)).toList();
+  }
+
+  /** Returns whether the field stores an expression or an aggregate. */
+  public boolean isDerived(Field field) {
+    return !aggregates.isEmpty()
+        && field.isHeaderField()
+        && field.index() >= aggregates.getFirst().countField().index();
+  }
+
+  /** Returns the value of each of {@link #aggregates} in a stored header. */
+  public List<StoredAggregate.Value> readAggregates(Row storedHeader) {
+    return aggregates.stream().map(aggregate -> aggregate.readValue(storedHeader)).toList();
+  }
+
+  /**
+   * Returns the header row to store.
+   *
+   * @param header a row with at least the copied fields. Its other fields are ignored
+   * @param values the value of each of {@link #aggregates}
+   */
+  public Row createStoredHeader(Row header, List<StoredAggregate.Value> values) {
+    @Nullable Object[] stored = new Object[schema.header().fields().size()];
+    for (Field field : source.views().getFirst().fields()) {
+      if (!isDerived(field)) {
+        stored[field.index()] = header.get(field);
+      }
+    }
+    for (int i = 0; i < aggregates.size(); i++) {
+      aggregates.get(i).writeValue(values.get(i), stored);
+    }
+    for (StoredExpression expression : expressions) {
+      stored[expression.field().index()] = expression.evaluate(aggregates, values);
+    }
+    return new Row(stored);
+  }
+
+  /** Returns what a slice stores of a whole document, without testing the filter. */
+  public Document createStoredDocument(Document document) {
+    List<List<Row>> rows = new ArrayList<>(source.select(document).rowsByFragment());
+    List<StoredAggregate.Value> values =
+        aggregates.stream()
+            .map(aggregate -> aggregate.compute(document.getRows(aggregate.items().fragment())))
+            .toList();
+    rows.set(Schema.HEADER_INDEX, List.of(createStoredHeader(document.header(), values)));
+    return new Document(document.id(), rows);
+  }
+
+  /** Returns a text that differs between two definitions unless they store the same rows. */
+  public String describeContent() {
+    List<String> parts = new ArrayList<>();
+    for (FragmentView view : source.views()) {
+      parts.add(
+          view.fragment().index()
+              + view.fields().stream()
+                  .map(field -> field.index() + ":" + field + ":" + field.type())
+                  .toList()
+                  .toString());
+    }
+    parts.add(filter == null ? "all" : describe(filter));
+    aggregates.forEach(
+        aggregate -> parts.add(aggregate.summedField() + " of " + describe(aggregate.items())));
+    expressions.forEach(expression -> parts.add(expression.terms().toString()));
+    parts.add("without " + excludedPartitions);
+    return String.join("; ", parts);
+  }
+
+  /** {@link FieldFilter#toString} abbreviates long lists. */
+  private static String describe(Atom atom) {
+    return atom.fragment()
+        + atom.filters().stream()
+            .map(
+                filter ->
+                    filter instanceof FieldFilter.In in
+                        ? in.values().stream()
+                            .map(value -> FieldFilter.In.of(in.field(), value))
+                            .toList()
+                        : filter)
+            .toList()
+            .toString();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MaterializedView view && name.equals(view.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
