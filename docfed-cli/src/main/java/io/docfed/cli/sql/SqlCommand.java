@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +101,6 @@ public final class SqlCommand implements Callable<Integer> {
             Objects.toString(input.file, "the standard input") + " is not UTF-8");
       }
     }
-    SqlScript script = SqlScript.split(text.replaceFirst("^\uFEFF", ""));
-    return Stream.concat(
-            script.statements().stream(),
-            Stream.of(script.remainder()).filter(rest -> !rest.isEmpty()))
-        .toList();
+    return SqlScript.split(text.replaceFirst("^\uFEFF", "")).listAllStatements();
   }
 }

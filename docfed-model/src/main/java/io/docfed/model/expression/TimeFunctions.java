@@ -2,8 +2,8 @@ package io.docfed.model.expression;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.TimestampText;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -12,21 +12,11 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of DATE and TIMESTAMP values, in UTC and for the years 1 to 9999. */
 final class TimeFunctions {
   private static final int MAX_YEAR = 9999;
-  private static final Pattern TIMESTAMP =
-      Pattern.compile(
-          "(?<year>\\d{4})(?:[-/](?<month>\\d\\d?)[-/](?<day>\\d\\d?)"
-              + "|(?<compactMonth>\\d\\d)(?<compactDay>\\d\\d))"
-              + "(?:(?:T| +)(?<hour>\\d\\d?):(?<minute>\\d\\d)"
-              + "(?::(?<second>\\d\\d)(?<fraction>\\.\\d{1,12})?)?)?"
-              + " *(?:Z|UTC|(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2}))?",
-          Pattern.CASE_INSENSITIVE);
 
   private TimeFunctions() {}
 
@@ -35,32 +25,14 @@ final class TimeFunctions {
    * ignores the time of day. Returns null for any other text.
    */
   static @Nullable Object parse(String text, DataType type) {
-    Matcher match = TIMESTAMP.matcher(text);
-    if (!match.matches()) {
-      return null;
-    }
     try {
-      LocalDate date =
-          LocalDate.of(
-              getNumber(match, "year"),
-              getNumber(match, "month") + getNumber(match, "compactMonth"),
-              getNumber(match, "day") + getNumber(match, "compactDay"));
-      LocalDateTime time =
-          date.atTime(
-              getNumber(match, "hour"), getNumber(match, "minute"), getNumber(match, "second"));
-      if (type.kind() == DataType.Kind.DATE) {
-        return checkYear(time).toLocalDate();
+      TimestampText parsed = TimestampText.parse(text);
+      if (parsed == null) {
+        return null;
       }
-      String fraction = match.group("fraction");
-      if (fraction != null) {
-        BigDecimal seconds = new BigDecimal(fraction).setScale(6, RoundingMode.HALF_EVEN);
-        time = time.plus(seconds.unscaledValue().longValue(), ChronoUnit.MICROS);
-      }
-      String offset = match.group("offset");
-      if (offset != null) {
-        time = time.minusSeconds(ZoneOffset.of(offset).getTotalSeconds());
-      }
-      return checkYear(time);
+      return type.kind() == DataType.Kind.DATE
+          ? parsed.localTime().toLocalDate()
+          : checkYear(parsed.toUtc());
     } catch (DateTimeException _) {
       return null;
     }
@@ -131,11 +103,6 @@ final class TimeFunctions {
   private static DocfedException createUnitError(String function, String unit) {
     return SqlValues.createDataError(
         function + " does not support the unit " + SqlValues.quote(unit));
-  }
-
-  private static int getNumber(Matcher match, String group) {
-    String digits = match.group(group);
-    return digits != null ? Integer.parseInt(digits) : 0;
   }
 
   private static LocalDateTime checkYear(LocalDateTime time) {

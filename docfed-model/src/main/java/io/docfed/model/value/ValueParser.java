@@ -9,11 +9,6 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Converts text to stored values without rounding. A value that does not fit its type throws
@@ -25,11 +20,6 @@ public final class ValueParser {
 
   private static final int MAX_NUMBER_LENGTH = 100;
   private static final int MAX_QUOTED_LENGTH = 60;
-  private static final Pattern DATE_TIME =
-      Pattern.compile(
-          "(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)"
-              + "(?:[Tt ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0*)?)?"
-              + " ?([Zz]|UTC|([+-]\\d\\d(?::?\\d\\d)?))?)?");
 
   private ValueParser() {}
 
@@ -45,8 +35,12 @@ public final class ValueParser {
 
   /** Returns whether the text is a timestamp with a UTC offset, such as Z or +01:00. */
   public static boolean hasUtcOffset(String text) {
-    Matcher matcher = DATE_TIME.matcher(text.strip());
-    return matcher.matches() && matcher.group(8) != null;
+    try {
+      TimestampText parsed = TimestampText.parse(text.strip());
+      return parsed != null && parsed.offset() != null;
+    } catch (DateTimeException _) {
+      return false;
+    }
   }
 
   public static DocumentId parseId(Schema schema, String text) {
@@ -121,41 +115,30 @@ public final class ValueParser {
 
   private static long parseDateTime(String name, DataType type, String text) {
     boolean isDate = type.kind() == DataType.Kind.DATE;
-    Matcher matcher = DATE_TIME.matcher(text);
-    if (!matcher.matches() || parseGroup(matcher, 1) == 0) {
-      throw createError(
-          name,
-          text,
-          "is not a "
-              + type
-              + "; expected the year first, as in "
-              + (isDate ? "2026-03-01" : "2026-03-01T08:30:00Z, with at most 6 fractional digits"));
-    }
     try {
-      LocalDate date =
-          LocalDate.of(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
-      LocalTime time =
-          LocalTime.of(parseGroup(matcher, 4), parseGroup(matcher, 5), parseGroup(matcher, 6));
-      String fraction = matcher.group(7);
-      int micros =
-          fraction == null ? 0 : Integer.parseInt(fraction + "0".repeat(6 - fraction.length()));
-      if (isDate) {
-        if (time.toSecondOfDay() != 0 || micros != 0) {
-          throw createError(name, text, "has a time of day, which a DATE cannot hold");
-        }
-        return date.toEpochDay();
+      TimestampText parsed = TimestampText.parse(text);
+      if (parsed == null || parsed.exceedsMicroseconds()) {
+        throw createError(
+            name,
+            text,
+            "is not a "
+                + type
+                + "; expected the year first, as in "
+                + (isDate
+                    ? "2026-03-01"
+                    : "2026-03-01T08:30:00Z, with at most 6 fractional digits"));
       }
-      ZoneOffset offset =
-          matcher.group(9) == null ? ZoneOffset.UTC : ZoneOffset.of(matcher.group(9));
-      return date.toEpochSecond(time, offset) * DataType.MICROS_PER_SECOND + micros;
+      if (!isDate) {
+        return type.toStoredScale(parsed.toUtc()).longValueExact();
+      }
+      if (parsed.localTime().toLocalTime().toSecondOfDay() != 0
+          || parsed.fraction().signum() != 0) {
+        throw createError(name, text, "has a time of day, which a DATE cannot hold");
+      }
+      return parsed.localTime().toLocalDate().toEpochDay();
     } catch (DateTimeException e) {
       throw createError(name, text, "is not a valid " + type + ": " + e.getMessage());
     }
-  }
-
-  private static int parseGroup(Matcher matcher, int group) {
-    String digits = matcher.group(group);
-    return digits == null ? 0 : Integer.parseInt(digits);
   }
 
   private static DocfedException createError(String name, String text, String problem) {

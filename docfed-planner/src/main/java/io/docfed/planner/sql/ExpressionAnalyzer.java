@@ -12,7 +12,7 @@ import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
-import io.docfed.planner.sql.grammar.SqlLexer;
+import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.BetweenContext;
 import io.docfed.planner.sql.grammar.SqlParser.BinaryContext;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
@@ -156,10 +156,10 @@ final class ExpressionAnalyzer {
     try {
       value =
           switch (node.getStart().getType()) {
-            case SqlLexer.NUMBER -> Syntax.parseNumber(node.getText());
-            case SqlLexer.STRING -> Syntax.unquote(node.getText());
-            case SqlLexer.TRUE -> true;
-            case SqlLexer.FALSE -> false;
+            case SqlParser.NUMBER -> Syntax.parseNumber(node.getText());
+            case SqlParser.STRING -> Syntax.unquote(node.getText());
+            case SqlParser.TRUE -> true;
+            case SqlParser.FALSE -> false;
             default -> null;
           };
     } catch (DocfedException e) {
@@ -183,9 +183,9 @@ final class ExpressionAnalyzer {
       return Expressions.not(Expressions.or(Expressions.isTrue(equality), bothNull));
     }
     return switch (test.getStop().getType()) {
-      case SqlLexer.NULL -> new IsNull(analyzeTyped(operand));
-      case SqlLexer.TRUE -> Expressions.isTrue(analyzeCondition(operand));
-      case SqlLexer.FALSE -> Expressions.isTrue(Expressions.not(analyzeCondition(operand)));
+      case SqlParser.NULL -> new IsNull(analyzeTyped(operand));
+      case SqlParser.TRUE -> Expressions.isTrue(analyzeCondition(operand));
+      case SqlParser.FALSE -> Expressions.isTrue(Expressions.not(analyzeCondition(operand)));
       default -> new IsNull(analyzeCondition(operand));
     };
   }

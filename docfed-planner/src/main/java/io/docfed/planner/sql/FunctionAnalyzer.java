@@ -12,7 +12,7 @@ import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
-import io.docfed.planner.sql.grammar.SqlLexer;
+import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
@@ -77,15 +77,15 @@ final class FunctionAnalyzer {
       throw SqlException.unsupported(
           call, "the function " + SqlValues.quote(name) + Suggestions.forName(name, listNames()));
     }
-    if (hasToken(SqlLexer.FROM) || hasToken(SqlLexer.FOR)) {
-      if (!name.equals("substring") && !(name.equals("extract") && !hasToken(SqlLexer.FOR))) {
+    if (hasToken(SqlParser.FROM) || hasToken(SqlParser.FOR)) {
+      if (!name.equals("substring") && !(name.equals("extract") && !hasToken(SqlParser.FOR))) {
         throw SqlException.unsupported(call, "FROM or FOR among the arguments of " + name);
       }
     }
     if (aggregate != null) {
       return analyzeAggregate(aggregate);
     }
-    if (hasToken(SqlLexer.DISTINCT) || call.filter != null) {
+    if (hasToken(SqlParser.DISTINCT) || call.filter != null) {
       throw SqlException.invalid(
           call, "DISTINCT and FILTER need an aggregate, which " + name + " is not");
     }
@@ -148,7 +148,7 @@ final class FunctionAnalyzer {
       throw SqlException.unsupported(literal, "substring with a regular expression");
     }
     List<Expression> operands = new ArrayList<>(List.of(convertArgument(0, DataType.VARCHAR)));
-    if (hasToken(SqlLexer.FOR) && !hasToken(SqlLexer.FROM)) {
+    if (hasToken(SqlParser.FOR) && !hasToken(SqlParser.FROM)) {
       operands.add(new Literal(1L, DataType.INTEGER));
     }
     for (int i = 1; i < arguments.size(); i++) {
@@ -158,7 +158,7 @@ final class FunctionAnalyzer {
   }
 
   private Expression analyzeExtract() {
-    if (!hasToken(SqlLexer.FROM)
+    if (!hasToken(SqlParser.FROM)
         || !(Syntax.unwrap(arguments.getFirst()) instanceof ColumnContext unit)) {
       throw SqlException.invalid(call, "expected extract(unit FROM time)");
     }
@@ -233,7 +233,7 @@ final class FunctionAnalyzer {
           case AVG -> DataType.NUMERIC;
           case MIN, MAX -> TypeRules.unconstrain(argument.type());
         };
-    boolean distinct = hasToken(SqlLexer.DISTINCT);
+    boolean distinct = hasToken(SqlParser.DISTINCT);
     if (function == AggregateFunction.COUNT && !distinct && isConstantOrIdentity(argument)) {
       argument = Expression.TRUE;
     }

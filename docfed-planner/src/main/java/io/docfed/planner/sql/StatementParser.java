@@ -1,18 +1,14 @@
 package io.docfed.planner.sql;
 
 import com.google.common.base.Ascii;
-import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.SqlValues;
-import io.docfed.planner.sql.grammar.SqlLexer;
 import io.docfed.planner.sql.grammar.SqlParser;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
-import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -24,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses text within limits of size and nesting, and names the constructs outside the grammar. */
 final class StatementParser {
-  private static final int MAX_LENGTH = 1_000_000;
-  private static final int MAX_TOKEN_COUNT = 65_536;
   private static final int MAX_NESTING = 100;
   private static final int MAX_OPERATOR_DEPTH = 400;
   private static final int RULES_PER_NESTING_LEVEL = 8;
@@ -58,37 +52,41 @@ final class StatementParser {
           "VALUES",
           "VERBOSE");
 
+  /**
+   * Words of PostgreSQL constructs outside the grammar. None is read as an alias, which would
+   * change the meaning of "a RIGHT JOIN b" or "x ISNULL".
+   */
+  private static final Set<String> RESERVED_WORDS =
+      Set.of(
+          "any",
+          "array",
+          "except",
+          "full",
+          "intersect",
+          "into",
+          "isnull",
+          "lateral",
+          "natural",
+          "notnull",
+          "over",
+          "overlaps",
+          "right",
+          "similar",
+          "some",
+          "symmetric",
+          "tablesample",
+          "union",
+          "window",
+          "within");
+
+  private static final GrammarTokens TOKENS =
+      new GrammarTokens(SqlParser.VOCABULARY, RESERVED_WORDS);
+
   private StatementParser() {}
 
   /** Returns the tokens, the last of which is EOF. */
   static List<Token> tokenize(String text) {
-    if (text.length() > MAX_LENGTH) {
-      throw new DocfedException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the statement has " + text.length() + " characters, and the limit is " + MAX_LENGTH);
-    }
-    if (text.codePoints().anyMatch(c -> c == 0 || Character.getType(c) == Character.SURROGATE)) {
-      throw new DocfedException(
-          ErrorCode.INVALID_QUERY, "the statement contains U+0000 or an unpaired surrogate");
-    }
-    SqlLexer lexer = new SqlLexer(CharStreams.fromString(text));
-    List<Token> tokens = new ArrayList<>();
-    Token token;
-    do {
-      token = lexer.nextToken();
-      tokens.add(token);
-      if (token.getType() == SqlLexer.UNTERMINATED) {
-        throw new SqlException(
-            ErrorCode.INVALID_QUERY, token, "the opening " + token.getText() + " is not closed");
-      }
-      if (tokens.size() > MAX_TOKEN_COUNT) {
-        throw new SqlException(
-            ErrorCode.LIMIT_EXCEEDED,
-            token,
-            "the statement exceeds " + MAX_TOKEN_COUNT + " tokens");
-      }
-    } while (token.getType() != Token.EOF);
-    return tokens;
+    return TOKENS.tokenize(text);
   }
 
   static <T extends ParserRuleContext> T parse(String text, Function<SqlParser, T> rule) {
@@ -148,7 +146,7 @@ final class StatementParser {
             "SELECT", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "BETWEEN",
             "EXPLAIN");
     return tokens.subList(Math.max(0, index - 1), index + 1).stream()
-        .filter(token -> token.getType() == SqlLexer.IDENTIFIER)
+        .filter(token -> token.getType() == SqlParser.IDENTIFIER)
         .map(token -> Suggestions.forName(token.getText(), keywords))
         .filter(suggestion -> !suggestion.isEmpty())
         .findFirst()
@@ -160,10 +158,10 @@ final class StatementParser {
     String word = getWord(tokens, index);
     String next = getWord(tokens, index + 1);
     int type = tokens.get(index).getType();
-    if (type == SqlLexer.OTHER_OPERATOR) {
+    if (type == SqlParser.OTHER_OPERATOR || word.equals("[")) {
       return "the operator " + word;
     }
-    if (type == SqlLexer.RESERVED_WORD) {
+    if (type == SqlParser.RESERVED_WORD) {
       return switch (word) {
         case "RIGHT", "FULL", "NATURAL" ->
             next.equals("(") ? "the function " + word : word + " JOIN";

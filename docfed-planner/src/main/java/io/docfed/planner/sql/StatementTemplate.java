@@ -1,6 +1,6 @@
 package io.docfed.planner.sql;
 
-import io.docfed.planner.sql.grammar.SqlLexer;
+import io.docfed.planner.sql.grammar.SqlParser;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,20 +29,24 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
       Token token = tokens.get(i);
       String text = token.getText();
       switch (token.getType()) {
-        case SqlLexer.PARAMETER, SqlLexer.EXPLAIN -> {
+        case SqlParser.PARAMETER, SqlParser.EXPLAIN -> {
           return null;
         }
-        case SqlLexer.WHERE -> isInWhere |= listsByDepth.isEmpty();
-        case SqlLexer.GROUP, SqlLexer.HAVING, SqlLexer.ORDER, SqlLexer.LIMIT, SqlLexer.OFFSET ->
+        case SqlParser.WHERE -> isInWhere |= listsByDepth.isEmpty();
+        case SqlParser.GROUP,
+            SqlParser.HAVING,
+            SqlParser.ORDER,
+            SqlParser.LIMIT,
+            SqlParser.OFFSET ->
             isInWhere &= !listsByDepth.isEmpty();
-        case SqlLexer.NUMBER, SqlLexer.STRING -> {
+        case SqlParser.NUMBER, SqlParser.STRING -> {
           // The simplifier turns a comparison of a count with the literal 0 or 1 into EXISTS.
           if (isInWhere
               && !text.equals("0")
               && !text.equals("1")
               && isOperandPosition(tokens.get(i - 1), Objects.equals(listsByDepth.peek(), true))) {
             parameters.add(
-                token.getType() == SqlLexer.STRING
+                token.getType() == SqlParser.STRING
                     ? Syntax.unquote(text)
                     : Syntax.parseNumber(text));
             text = "$" + parameters.size();
@@ -52,8 +56,8 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
           if (text.equals("(")) {
             listsByDepth.push(
                 i > 0
-                    && tokens.get(i - 1).getType() == SqlLexer.IN
-                    && tokens.get(i + 1).getType() != SqlLexer.SELECT);
+                    && tokens.get(i - 1).getType() == SqlParser.IN
+                    && tokens.get(i + 1).getType() != SqlParser.SELECT);
           } else if (text.equals(")")) {
             listsByDepth.poll();
           }
@@ -68,7 +72,7 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
 
   private static boolean isOperandPosition(Token previous, boolean isInList) {
     return switch (previous.getType()) {
-      case SqlLexer.AND, SqlLexer.BETWEEN, SqlLexer.LIKE, SqlLexer.ILIKE -> true;
+      case SqlParser.AND, SqlParser.BETWEEN, SqlParser.LIKE, SqlParser.ILIKE -> true;
       default ->
           switch (previous.getText()) {
             case "=", "<>", "!=", "<", "<=", ">", ">=" -> true;

@@ -1,7 +1,10 @@
 // The supported subset of PostgreSQL's SELECT, with PostgreSQL's operator precedence.
+// Tokenizer is the lexer. The lexer rules here only name keywords, which are in lower case.
 grammar Sql;
 
-options { caseInsensitive = true; }
+tokens {
+    IDENTIFIER, QUOTED_IDENTIFIER, STRING, NUMBER, PARAMETER, RESERVED_WORD, OTHER_OPERATOR, OTHER
+}
 
 statement: explain? select ';'* EOF;
 
@@ -120,23 +123,3 @@ THEN: 'then'; TIME: 'time'; TRUE: 'true'; UNKNOWN: 'unknown';
 USING: 'using'; VARYING: 'varying'; WHEN: 'when'; WHERE: 'where'; WITH: 'with';
 WITHOUT: 'without'; ZONE: 'zone';
 YEAR: 'year'; MONTH: 'month'; DAY: 'day'; HOUR: 'hour'; MINUTE: 'minute'; SECOND: 'second';
-
-// Words of PostgreSQL constructs outside this grammar. They are tokens so that none is read as an
-// alias, which would change the meaning of "a RIGHT JOIN b" or "x ISNULL".
-RESERVED_WORD
-    : 'any' | 'array' | 'except' | 'full' | 'intersect' | 'into' | 'isnull' | 'lateral' | 'natural'
-    | 'notnull' | 'over' | 'overlaps' | 'right' | 'similar' | 'some' | 'symmetric' | 'tablesample'
-    | 'union' | 'window' | 'within'
-    ;
-
-NUMBER: ([0-9]+ ('.' [0-9]*)? | '.' [0-9]+) ('e' [+-]? [0-9]+)?;
-STRING: '\'' (~'\'' | '\'\'')* '\'';
-PARAMETER: '$' [0-9]+;
-IDENTIFIER: [a-z_\u0080-\u{10FFFF}] [a-z0-9_$\u0080-\u{10FFFF}]*;
-QUOTED_IDENTIFIER: '"' (~'"' | '""')+ '"';
-
-COMMENT: ('--' ~[\r\n]* | '/*' .*? '*/') -> skip;
-WHITESPACE: [ \t\r\n\f]+ -> skip;
-UNTERMINATED: '/*' | '\'' | '"';
-OTHER_OPERATOR: '->' '>'? | '<<' | '>>' | '<@' | '!'? [~^&|#@[?];
-OTHER: .;
