@@ -6,11 +6,13 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Fetches the fragments of a batch of documents in one round trip, and joins them on the identity.
@@ -25,14 +27,22 @@ public final class DocumentAssembler {
   /** A grown batch still fits TARGET_BYTES if its documents are this much larger than the last. */
   private static final int GROWTH_MARGIN = 4;
 
-  private static final int MIN_CALL_BYTES = 128 * 1024;
-
   private final BindJoin bindJoin;
   private final FetchPlan plan;
   private final DocumentJsonWriter writer;
-  private int initialBatchSize;
+  private final List<TargetFetch> targets;
+  private final int initialBatchSize;
   private int maxBatchSize;
   private long reservedBytes;
+
+  /** Creates an assembler that reads only sources. */
+  public DocumentAssembler(
+      BindJoin bindJoin,
+      ViewSelector views,
+      Projection projection,
+      List<FieldFilter> headerFilters) {
+    this(bindJoin, views, projection, headerFilters, RowCopies.NONE);
+  }
 
   /**
    * Creates an assembler.
@@ -43,11 +53,14 @@ public final class DocumentAssembler {
       BindJoin bindJoin,
       ViewSelector views,
       Projection projection,
-      List<FieldFilter> headerFilters) {
+      List<FieldFilter> headerFilters,
+      RowCopies copies) {
     this.bindJoin = bindJoin;
     plan =
         FetchPlan.create(
             projection, views, headerFilters, bindJoin.runner().options().parameters());
+    targets = new ArrayList<>(plan.targets().size());
+    plan.targets().forEach(target -> targets.add(new TargetFetch(target, bindJoin, copies)));
     initialBatchSize = projection.collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
     writer = DocumentJsonWriter.forSchema(views.federation().schema());
@@ -63,15 +76,9 @@ public final class DocumentAssembler {
     return maxBatchSize;
   }
 
-  /** Declares that the projection is a few short columns, even of its collections. */
-  public void useNarrowBatches() {
-    initialBatchSize = NARROW_BATCH_SIZE;
-    maxBatchSize = NARROW_BATCH_SIZE;
-  }
-
-  /** Returns the sources that a fetch may call. */
+  /** Returns the views and the sources that a fetch calls while the views cover its ids. */
   public List<Source> getSources() {
-    return plan.targets().stream().flatMap(target -> target.sources().stream()).distinct().toList();
+    return targets.stream().flatMap(target -> target.listSources().stream()).distinct().toList();
   }
 
   /**
@@ -102,48 +109,30 @@ public final class DocumentAssembler {
   }
 
   private List<FetchedParts> fetchParts(IdList ids) {
-    int bytesPerDocument = TARGET_BYTES / Math.max(initialBatchSize, ids.size());
-    List<BindJoin.Request<FetchResult>> requests = new ArrayList<>();
-    for (FetchPlan.Target target : plan.targets()) {
-      requests.add(
-          new BindJoin.Request<>(
-              ids,
-              target.sources(),
-              target.exclusive(),
-              (source, routedIds) ->
-                  new Subquery.Fetch(
-                      routedIds,
-                      target.getProjections(source),
-                      null,
-                      Math.max(MIN_CALL_BYTES, routedIds.size() * bytesPerDocument))));
-    }
-    List<BindJoin.Answer<FetchResult>> answers = bindJoin.execute(requests);
     List<FetchedParts> partsByDocument = new ArrayList<>(ids.size());
     for (int i = 0; i < ids.size(); i++) {
       partsByDocument.add(new FetchedParts(bindJoin.runner(), plan));
     }
-    long byteCount = 0;
-    for (int i = 0; i < answers.size(); i++) {
-      FetchPlan.Target target = plan.targets().get(i);
-      for (SubqueryRunner.Reply<FetchResult> reply : answers.get(i).replies()) {
-        byteCount += reply.result().getByteCount();
-        distributeBlocks(target, reply, ids, partsByDocument);
+    TargetFetch.Batch batch =
+        new TargetFetch.Batch(
+            ids, partsByDocument, TARGET_BYTES / Math.max(initialBatchSize, ids.size()));
+    // Views answer in the same round as the sources. What they do not cover takes a second one.
+    Map<TargetFetch, Supplier<IdList>> copyFetches = new LinkedHashMap<>();
+    Map<TargetFetch, IdList> idsByTarget = new LinkedHashMap<>();
+    for (TargetFetch target : targets) {
+      if (target.isCopied()) {
+        copyFetches.put(target, target.startCopyFetch(batch));
+      } else {
+        target.locateDocuments(ids);
+        idsByTarget.put(target, ids);
       }
-      answers
-          .get(i)
-          .unknownIdsBySource()
-          .forEach(
-              (source, unknownIds) ->
-                  unknownIds.forEach(
-                      id ->
-                          target
-                              .parts()
-                              .forEach(
-                                  part ->
-                                      partsByDocument
-                                          .get(ids.indexOf(id))
-                                          .addMissingSource(part, source))));
     }
+    fetchFromSources(idsByTarget, batch);
+    idsByTarget.clear();
+    copyFetches.forEach((target, fetch) -> idsByTarget.put(target, fetch.get()));
+    idsByTarget.values().removeIf(IdList::isEmpty);
+    fetchFromSources(idsByTarget, batch);
+    long byteCount = batch.getByteCount();
     bindJoin.runner().context().governor().reserveMemory(byteCount);
     reservedBytes = byteCount;
     if (ids.size() >= WIDE_BATCH_SIZE) {
@@ -153,28 +142,13 @@ public final class DocumentAssembler {
     return partsByDocument;
   }
 
-  private static void distributeBlocks(
-      FetchPlan.Target target,
-      SubqueryRunner.Reply<FetchResult> reply,
-      IdList ids,
-      List<FetchedParts> partsByDocument) {
-    FetchResult result = reply.result();
-    if (result.ids().isEmpty()) {
+  private void fetchFromSources(Map<TargetFetch, IdList> idsByTarget, TargetFetch.Batch batch) {
+    if (idsByTarget.isEmpty()) {
       return;
     }
-    List<RowProjection> projections = target.getProjections(reply.shard().source());
-    int index = 0;
-    for (int documentIndex = 0; documentIndex < result.ids().size(); documentIndex++) {
-      index = ids.advance(index, result.ids(), documentIndex);
-      for (int i = 0; i < projections.size(); i++) {
-        if (result.getTotalCount(documentIndex, i) > 0) {
-          partsByDocument
-              .get(index)
-              .addBlock(
-                  target.parts().get(i),
-                  new RowBlock(reply.shard(), projections.get(i), result, documentIndex, i));
-        }
-      }
-    }
+    List<BindJoin.Request<FetchResult>> requests = new ArrayList<>(idsByTarget.size());
+    idsByTarget.forEach((target, ids) -> requests.add(target.createRequest(ids, batch)));
+    Iterator<BindJoin.Answer<FetchResult>> answers = bindJoin.execute(requests).iterator();
+    idsByTarget.keySet().forEach(target -> target.addAnswer(answers.next(), batch));
   }
 }

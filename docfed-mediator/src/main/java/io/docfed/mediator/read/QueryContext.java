@@ -63,6 +63,12 @@ public final class QueryContext {
     recordIfUnversioned(source);
   }
 
+  /** Records a call to a view node, which is not a source. */
+  public synchronized void recordViewCall(int byteCount) {
+    subqueryCount++;
+    bytesFromSources += byteCount;
+  }
+
   public synchronized void recordIfUnversioned(Source source) {
     if (source.readOnly()) {
       unversionedSources.add(source.name());

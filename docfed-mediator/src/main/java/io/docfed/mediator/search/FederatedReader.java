@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.DocumentAssembler;
 import io.docfed.mediator.fetch.FetchedDocument;
+import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
@@ -31,16 +32,21 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads documents for one query: rewrites the filter, reduces on ids, then fetches. */
 final class FederatedReader implements DocumentReader {
   private final SubqueryRunner runner;
   private final BindJoin bindJoin;
-  private final FederatedSearch search;
+  private final FederatedSearch sources;
+  private final ViewAccess.@Nullable Session views;
+  private final DocumentSearch search;
 
-  FederatedReader(BindJoin bindJoin, FederatedSearch search) {
+  FederatedReader(BindJoin bindJoin, FederatedSearch sources, ViewAccess.@Nullable Session views) {
     this.bindJoin = bindJoin;
-    this.search = search;
+    this.sources = sources;
+    this.views = views;
+    search = views == null ? sources : views;
     runner = bindJoin.runner();
   }
 
@@ -103,7 +109,7 @@ final class FederatedReader implements DocumentReader {
               IdList existingIds =
                   assembler.provesExistence()
                       ? IdList.copyOf(batch)
-                      : search.filterExisting(IdList.copyOf(batch));
+                      : sources.filterExisting(IdList.copyOf(batch));
               List<FetchedDocument> documents =
                   assembler.assemble(
                       batch.stream()
@@ -126,12 +132,17 @@ final class FederatedReader implements DocumentReader {
 
   @Override
   public boolean canAggregateItems(ItemAggregation aggregation) {
-    return search.canAggregateItems(aggregation, normalize(aggregation.filter()));
+    return sources.canAggregateItems(aggregation, normalize(aggregation.filter()));
   }
 
   @Override
   public void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink) {
-    search.aggregateItems(aggregation, normalize(aggregation.filter()), sink);
+    Condition condition = normalize(aggregation.filter());
+    if (views == null) {
+      sources.aggregateItems(aggregation, condition, sink);
+    } else {
+      views.aggregateItems(aggregation, condition, sink);
+    }
   }
 
   @Override
@@ -158,7 +169,7 @@ final class FederatedReader implements DocumentReader {
 
   @Override
   public List<SubqueryTrace> getTrace() {
-    return runner.getTrace();
+    return views == null ? runner.getTrace() : views.getTrace();
   }
 
   private Condition normalize(Expression filter) {
@@ -169,6 +180,10 @@ final class FederatedReader implements DocumentReader {
   private DocumentAssembler createAssembler(
       Projection projection, List<FieldFilter> headerFilters) {
     return new DocumentAssembler(
-        bindJoin, new ViewSelector(runner.federation()), projection, headerFilters);
+        bindJoin,
+        new ViewSelector(runner.federation()),
+        projection,
+        headerFilters,
+        views == null ? RowCopies.NONE : views);
   }
 }

@@ -17,8 +17,15 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   private final SourceClient client;
   private final StatisticsCache statistics;
   private final RangeNarrower narrower = new RangeNarrower();
+  private final ViewAccess views;
 
+  /** Creates a factory whose readers use no materialized view. */
   public FederatedReaderFactory(Federation federation, SourceClient client) {
+    this(federation, client, ViewAccess.NONE);
+  }
+
+  public FederatedReaderFactory(Federation federation, SourceClient client, ViewAccess views) {
+    this.views = views;
     this.federation = federation;
     this.client = client;
     statistics = new StatisticsCache(federation, client);
@@ -28,9 +35,10 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   public DocumentReader open(QueryContext context, Snapshot snapshot, ReaderOptions options) {
     BindJoin bindJoin =
         new BindJoin(new SubqueryRunner(federation, client, context, snapshot, options));
+    FederatedSearch sources =
+        new FederatedSearch(bindJoin, statistics.get(snapshot, context.deadline()), narrower);
     return new FederatedReader(
-        bindJoin,
-        new FederatedSearch(bindJoin, statistics.get(snapshot, context.deadline()), narrower));
+        bindJoin, sources, options.useViews() ? views.open(bindJoin, sources, snapshot) : null);
   }
 
   public FederationStatistics getStatistics() {

@@ -1,0 +1,204 @@
+package io.docfed.mediator.fetch;
+
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches one target of a plan from a view that holds its parts, or else from its sources. */
+final class TargetFetch {
+  private static final int MIN_CALL_BYTES = 128 * 1024;
+
+  /** Asking fewer partitions than this is cheaper than a round that locates the documents. */
+  private static final int MIN_LOCATED_PARTITION_COUNT = 3;
+
+  private final FetchPlan.Target target;
+  private final BindJoin bindJoin;
+  private final RowCopies copies;
+  private final List<RowProjection> copyProjections;
+  private final RowCopies.@Nullable Copy copy;
+
+  /** The documents of one batch, to which the targets add their rows. */
+  static final class Batch {
+    private final IdList ids;
+    private final List<FetchedParts> partsByDocument;
+    private final int bytesPerDocument;
+    private long byteCount;
+
+    Batch(IdList ids, List<FetchedParts> partsByDocument, int bytesPerDocument) {
+      this.ids = ids;
+      this.partsByDocument = partsByDocument;
+      this.bytesPerDocument = bytesPerDocument;
+    }
+
+    long getByteCount() {
+      return byteCount;
+    }
+
+    private Subquery.Fetch createFetch(IdList routedIds, List<RowProjection> projections) {
+      return new Subquery.Fetch(
+          routedIds,
+          projections,
+          null,
+          Math.max(MIN_CALL_BYTES, routedIds.size() * bytesPerDocument));
+    }
+  }
+
+  TargetFetch(FetchPlan.Target target, BindJoin bindJoin, RowCopies copies) {
+    this.target = target;
+    this.bindJoin = bindJoin;
+    this.copies = copies;
+    copyProjections = new ArrayList<>(target.parts().size());
+    for (FetchPlan.Part part : target.parts()) {
+      copyProjections.add(new RowProjection(part.atom(), part.fields(), RowBlock.MAX_BATCHED_ROWS));
+    }
+    copy = target.sources().isEmpty() ? null : copies.findCopy(copyProjections);
+  }
+
+  boolean isCopied() {
+    return copy != null;
+  }
+
+  List<Source> listSources() {
+    return copy == null ? target.sources() : List.of(copy.getSource());
+  }
+
+  /**
+   * Starts the fetch from the view. The supplier adds the rows to the batch, and returns the ids
+   * that the sources must answer for: the uncovered ones, and those whose rows must be streamed.
+   */
+  Supplier<IdList> startCopyFetch(Batch batch) {
+    Shard shard = new Shard(-1, Objects.requireNonNull(copy).getSource(), 0);
+    Supplier<RowCopies.Rows> pending =
+        copy.startFetch(batch.createFetch(batch.ids, copyProjections));
+    return () -> {
+      RowCopies.Rows rows = pending.get();
+      IdList remainingIds = rows.uncoveredIds();
+      for (FetchResult result : rows.results()) {
+        IdList truncatedIds = result.ids().select(index -> isTruncated(result, index));
+        addBlocks(shard, copyProjections, result, truncatedIds, batch);
+        remainingIds = remainingIds.union(truncatedIds);
+      }
+      return remainingIds;
+    };
+  }
+
+  private boolean isTruncated(FetchResult result, int documentIndex) {
+    for (int i = 0; i < copyProjections.size(); i++) {
+      if (result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Reads from a view which partition holds each document, so that only that one is asked. */
+  void locateDocuments(IdList ids) {
+    if (copies.equals(RowCopies.NONE)
+        || !target.exclusive()
+        || target.sources().size() < MIN_LOCATED_PARTITION_COUNT) {
+      return;
+    }
+    RowProjection projection = createLocationProjection(bindJoin.runner().federation());
+    RowCopies.Copy directory =
+        projection.fields().isEmpty() ? null : copies.findCopy(List.of(projection));
+    if (directory == null) {
+      return;
+    }
+    Map<Row, IdList.Builder> idsByLocation = new HashMap<>();
+    Subquery.Fetch fetch = new Subquery.Fetch(ids, List.of(projection), null, Integer.MAX_VALUE);
+    for (FetchResult result : directory.startFetch(fetch).get().results()) {
+      for (int i = 0; i < result.ids().size(); i++) {
+        for (Row location : result.readRows(i, 0, projection)) {
+          idsByLocation.computeIfAbsent(location, _ -> new IdList.Builder(8)).add(result.ids(), i);
+        }
+      }
+    }
+    bindJoin.locator().retain(ids);
+    idsByLocation.forEach(
+        (location, builder) -> {
+          IdList locatedIds = builder.build();
+          target.sources().stream()
+              .filter(source -> FieldFilter.matchesAll(source.headerSelection(), location))
+              .forEach(source -> bindJoin.locator().record(source, locatedIds));
+        });
+  }
+
+  private RowProjection createLocationProjection(Federation federation) {
+    return RowProjection.of(
+        federation.schema().header(),
+        target.sources().stream()
+            .flatMap(source -> source.headerSelection().stream())
+            .map(FieldFilter::field)
+            .distinct()
+            .sorted(Comparator.comparingInt(Field::index))
+            .toList());
+  }
+
+  BindJoin.Request<FetchResult> createRequest(IdList ids, Batch batch) {
+    return new BindJoin.Request<>(
+        ids,
+        target.sources(),
+        target.exclusive(),
+        (source, routedIds) -> batch.createFetch(routedIds, target.getProjections(source)));
+  }
+
+  void addAnswer(BindJoin.Answer<FetchResult> answer, Batch batch) {
+    for (SubqueryRunner.Reply<FetchResult> reply : answer.replies()) {
+      if (!reply.result().ids().isEmpty()) {
+        List<RowProjection> projections = target.getProjections(reply.shard().source());
+        addBlocks(reply.shard(), projections, reply.result(), IdList.EMPTY, batch);
+      }
+    }
+    answer
+        .unknownIdsBySource()
+        .forEach(
+            (source, unknownIds) -> {
+              for (DocumentId id : unknownIds) {
+                FetchedParts parts = batch.partsByDocument.get(batch.ids.indexOf(id));
+                target.parts().forEach(part -> parts.addMissingSource(part, source));
+              }
+            });
+  }
+
+  private void addBlocks(
+      Shard shard,
+      List<RowProjection> projections,
+      FetchResult result,
+      IdList skippedIds,
+      Batch batch) {
+    batch.byteCount += result.getByteCount();
+    int index = 0;
+    for (int documentIndex = 0; documentIndex < result.ids().size(); documentIndex++) {
+      if (!skippedIds.isEmpty() && skippedIds.contains(result.ids().get(documentIndex))) {
+        continue;
+      }
+      index = batch.ids.advance(index, result.ids(), documentIndex);
+      for (int i = 0; i < projections.size(); i++) {
+        if (result.getTotalCount(documentIndex, i) > 0) {
+          batch
+              .partsByDocument
+              .get(index)
+              .addBlock(
+                  target.parts().get(i),
+                  new RowBlock(shard, projections.get(i), result, documentIndex, i));
+        }
+      }
+    }
+  }
+}

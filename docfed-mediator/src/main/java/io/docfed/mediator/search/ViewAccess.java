@@ -1,0 +1,35 @@
+package io.docfed.mediator.search;
+
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.RowCopies;
+import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.SubqueryTrace;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import io.docfed.planner.rewrite.Condition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The materialized views that a mediator reads. Thread-safe. */
+public interface ViewAccess {
+  ViewAccess NONE = (_, _, _) -> null;
+
+  /** Returns the views for one query, or null if there are none. */
+  @Nullable Session open(BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot);
+
+  /** See {@link io.docfed.mediator.amendment.LocationHint}. */
+  default @Nullable Row guessLocation(DocumentId id, Snapshot snapshot) {
+    return null;
+  }
+
+  /** Answers from the views what they cover, and the rest from the sources. For one thread. */
+  interface Session extends DocumentSearch, RowCopies {
+    /** See {@link FederatedSearch#aggregateItems}. */
+    void aggregateItems(
+        ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink);
+
+    /** Returns the calls to views and the subqueries of sources, in the order of their rounds. */
+    List<SubqueryTrace> getTrace();
+  }
+}
