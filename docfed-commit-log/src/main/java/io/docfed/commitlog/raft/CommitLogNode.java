@@ -92,7 +92,7 @@ public final class CommitLogNode implements AutoCloseable {
 
       RecoveryGate gate = new RecoveryGate();
       RaftNetwork network = new RaftNetwork(peers, gate);
-      RaftStorage storage = new RaftStorage();
+      RaftStorage storage = new RaftStorage(this::stopOnFailure);
       RaftStateMachine stateMachine =
           new RaftStateMachine(store, snapshotIntervalBytes, createOwner(network));
       MemberOptions options = new MemberOptions(memberNames, directory, network);

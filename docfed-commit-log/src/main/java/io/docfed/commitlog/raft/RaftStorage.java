@@ -1,5 +1,16 @@
 package io.docfed.commitlog.raft;
 
+import java.util.List;
+import java.nio.file.Path;
+import org.rocksdb.RocksDB;
+import java.io.IOException;
+import org.rocksdb.RocksDBException;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+
+import java.util.function.Consumer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
@@ -8,6 +19,12 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import io.docfed.commitlog.protocol.RecoveryGate;
@@ -17,8 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** JRaft's own storage, with the term and the log's end readable without the node's lock. */
 final class RaftStorage extends DefaultJRaftServiceFactory {
-  private volatile long term;
+  private final Consumer<Throwable> failureListener;
+private volatile long term;
   private @Nullable LogStorage log;
+
+  /** The listener learns of every failed read of the log, such as a checksum mismatch. */
+  RaftStorage(Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
+  }
 
   /** Returns the current term. It rises before the member votes or accepts entries in a new one. */
   long getTerm() {
@@ -47,13 +70,50 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    LogStorage storage = super.createLogStorage(uri, options);
+    verifyChecksums(uri);
+    LogStorage storage =
+        new RocksDBLogStorage(uri, options) {
+          /** JRaft would only log the failure, and then treat the entry as absent. */
+          @Override
+          protected byte @Nullable [] getValueFromRocksDB(byte[] key) throws RocksDBException {
+            try {
+              return super.getValueFromRocksDB(key);
+            } catch (RocksDBException e) {
+              failureListener.accept(e);
+              throw e;
+            }
+          }
+        };
     log = storage;
     return storage;
   }
 
-  @Override
-  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+  /** JRaft finds the log's ends and its configuration with iterators whose errors it ignores. */
+  private static void verifyChecksums(String path) {
+    if (!Files.exists(Path.of(path, "CURRENT"))) {
+      return;
+    }
+    RocksDB.loadLibrary();
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (Options listOptions = new Options();
+        DBOptions options = new DBOptions();
+        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+      List<ColumnFamilyDescriptor> families =
+          RocksDB.listColumnFamilies(listOptions, path).stream()
+              .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
+              .toList();
+      try (RocksDB database = RocksDB.openReadOnly(options, path, families, handles)) {
+        handles.forEach(ColumnFamilyHandle::close);
+        database.verifyChecksum();
+      }
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(
+          "%s is corrupt, so empty the node's directory: %s".formatted(path, e.getMessage()),
+          new IOException(e));
+    }
+  }
+
+  @Override public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
     return new LocalRaftMetaStorage(uri, options) {
       @Override
       public boolean init(RaftMetaStorageOptions storageOptions) {

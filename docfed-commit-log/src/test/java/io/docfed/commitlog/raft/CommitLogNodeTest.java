@@ -1,5 +1,12 @@
 package io.docfed.commitlog.raft;
 
+import java.util.stream.LongStream;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.util.Comparator;
+
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.TestAmendments.createDeadline;
 import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
@@ -277,8 +284,60 @@ class CommitLogNodeTest {
     waitUntil(() -> cluster.getNode(0).getStatus().commitNumber() == 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.5, 0.9})
+  void flippedBitInTheRaftLogStopsTheStartAndNamesThePath(double offsetFraction) throws Exception {
+    Path tableFile = flushRaftLog();
+    cluster.stopNode(0);
+    flipBit(tableFile, offsetFraction);
+
+    assertThatThrownBy(() -> cluster.startNode(0)).hasMessageContaining(tableFile.toString());
+  }
+
   @Test
-  void failedWriteStopsOnlyThatNode() throws Exception {
+  void failedReadOfTheRaftLogIsReported() throws Exception {
+    Path tableFile = flushRaftLog();
+    cluster.stopNode(0);
+    List<Throwable> failures = new ArrayList<>();
+    RaftStorage factory = new RaftStorage(failures::add);
+    LogStorage storage = factory.createLogStorage(tableFile.getParent().toString(), new RaftOptions());
+    LogStorageOptions options = new LogStorageOptions();
+    options.setGroupId("test");
+options.setConfigurationManager(new ConfigurationManager());
+    options.setLogEntryCodecFactory(factory.createLogEntryCodecFactory());
+    assertThat(storage.init(options)).isTrue();
+
+    flipBit(tableFile, 0.5);
+    LongStream.rangeClosed(1, storage.getLastLogIndex()).forEach(storage::getEntry);
+    storage.shutdown();
+    assertThat(failures).isNotEmpty().allMatch(e -> e.getMessage().contains(tableFile.toString()));
+  }
+
+  /** Returns the table file into which a restart of node 0 has flushed its entries. */
+  private Path flushRaftLog() throws IOException {
+    Random random = new Random(1);
+    for (int i = 0; i < 10; i++) {
+      byte[] value = new byte[20_000];
+      random.nextBytes(value);
+      log.putMetadata("filler", value, createDeadline());
+    }
+    commitUpdate(log, "first", 1, "east");
+    waitUntil(() -> cluster.getNode(0).getStatus().commitNumber() == 1);
+    cluster.stopNode(0);
+    cluster.startNode(0);
+    return MoreFiles.listFiles(cluster.getDirectory(0).resolve("raft-log")).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .max(Comparator.comparingLong(file -> file.toFile().length()))
+        .orElseThrow();
+  }
+
+  private static void flipBit(Path file, double offsetFraction) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) (bytes.length * offsetFraction)] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  @Test void failedWriteStopsOnlyThatNode() throws Exception {
     // A file in the way of the snapshot directory fails writes as a full disk does.
     Path snapshots = cluster.getDirectory(0).resolve("raft-snapshot");
     MoreFiles.deleteRecursively(snapshots, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -32,7 +32,7 @@ class DurabilityTest {
   void appendSyncsBeforeItReturns() {
     MemberOptions options =
         new MemberOptions(List.of("log-0"), root, new RaftNetwork(Map.of(), new RecoveryGate()));
-    RaftStorage factory = new RaftStorage();
+    RaftStorage factory = new RaftStorage(failure -> {throw new AssertionError(failure);});
     LogStorage storage = factory.createLogStorage(options.getLogUri(), options.getRaftOptions());
     LogStorageOptions storageOptions = new LogStorageOptions();
     storageOptions.setConfigurationManager(new ConfigurationManager());
