@@ -1,5 +1,11 @@
 package io.docfed.source.client;
 
+import com.google.common.collect.Iterables;
+import java.util.Set;
+import io.docfed.source.wire.ImportDigest;
+import java.util.HashMap;
+import io.docfed.model.ErrorCode;
+
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
@@ -52,7 +58,7 @@ final class RemoteImport implements ShardImport {
   @Override
   public void generate(
       String generatorName, Map<String, String> parameters, LongConsumer progress) {
-    manifest = new GeneratedImport(generatorName, parameters).encode();
+    manifest = new GeneratedImport(generatorName, parameters, null).encode();
     ByteWriter request = new ByteWriter();
     request.writeString(importId);
     request.writeByteArray(manifest);
@@ -63,19 +69,31 @@ final class RemoteImport implements ShardImport {
           replica.peer.openStream(
               Lane.BULK, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
     }
-    try {
-      streams.forEach((replica, stream) -> awaitGeneration(replica, stream, progress));
+    Map<Replica, ImportDigest> digests = new HashMap<>();
+try { streams.forEach((replica, stream) -> awaitGeneration(replica, stream, progress, digests));
     } finally {
-      streams.values().forEach(ResponseStream::close);
+      streams.values().forEach(ResponseStream::close); }
+    digests.keySet().retainAll(liveReplicas);
+    Set<ImportDigest> distinctDigests = Set.copyOf(digests.values());
+    if (distinctDigests.size() > 1) {
+      discard();
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "the replicas of %s computed different documents with generator %s: install one release on all nodes"
+              .formatted(replicaSet.shard, generatorName));
     }
+    long checksum = Iterables.getOnlyElement(distinctDigests).checksum();
+    manifest = new GeneratedImport(generatorName, parameters, checksum).encode();
   }
 
-  private void awaitGeneration(Replica replica, ResponseStream stream, LongConsumer progress) {
+  private void awaitGeneration(Replica replica, ResponseStream stream, LongConsumer progress, Map<Replica, ImportDigest> digests) {
     try {
       for (byte[] item = ShardExport.readItem(stream);
           item != null;
           item = ShardExport.readItem(stream)) {
-        progress.accept(documentCount.accumulateAndGet(Longs.fromByteArray(item), Math::max));
+        ImportDigest digest = ImportDigest.decode(item);
+digests.put(replica, digest);
+progress.accept(documentCount.accumulateAndGet(digest.documentCount(), Math::max));
       }
     } catch (DocfedException failure) {
       liveReplicas.remove(replica);

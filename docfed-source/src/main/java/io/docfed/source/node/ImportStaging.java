@@ -1,5 +1,9 @@
 package io.docfed.source.node;
 
+import org.jspecify.annotations.Nullable;
+import io.docfed.source.wire.ImportDigest;
+import java.util.concurrent.atomic.LongAdder;
+
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -42,7 +46,7 @@ import java.util.regex.Pattern;
 final class ImportStaging {
   private static final String PREFIX = "import/";
 
-  /** The journal record of a finished import is its number of documents. */
+  /** The journal record of a finished import is its {@link ImportDigest}. */
   private static final byte[] UNFINISHED = {0};
 
   private static final Pattern IMPORT_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
@@ -68,6 +72,7 @@ final class ImportStaging {
   private static final class Unfinished {
     final Map<Long, Load> loads = new ConcurrentHashMap<>();
     final AtomicLong documentCount = new AtomicLong();
+final LongAdder checksum = new LongAdder();
     volatile long activityNanos = System.nanoTime();
   }
 
@@ -76,7 +81,7 @@ final class ImportStaging {
   private final Store store;
   private final VersionedStore versions;
   private final Map<String, Unfinished> unfinished = new ConcurrentHashMap<>();
-  private final Map<String, Long> finished = new ConcurrentHashMap<>();
+  private final Map<String, ImportDigest> finished = new ConcurrentHashMap<>();
 
   /** Held while an import is generated or discarded, so that a retry waits for the last attempt. */
   private final Object generationLock = new Object();
@@ -97,7 +102,7 @@ final class ImportStaging {
           if (Arrays.equals(value, UNFINISHED)) {
             abandoned.add(importId);
           } else {
-            finished.put(importId, Longs.fromByteArray(value));
+            finished.put(importId, ImportDigest.decode(value));
           }
         });
     abandoned.forEach(this::deleteStaged);
@@ -147,23 +152,21 @@ final class ImportStaging {
   }
 
   /**
-   * Stages a generated import on several threads, and returns its number of documents. A finished
+   * Stages a generated import on several threads, and returns its digest. A finished
    * attempt is kept, and an unfinished one is replaced.
    *
-   * @param progress receives the number so far, from any thread, and stops the work by throwing
+   * @param progress receives the document count so far, from any thread, and stops the work by throwing
    */
-  long generate(String importId, GeneratedImport recipe, LongConsumer progress) {
+  ImportDigest generate(String importId, GeneratedImport recipe, LongConsumer progress) {
     synchronized (generationLock) {
-      Long finishedCount = finished.get(importId);
-      if (finishedCount != null) {
-        return finishedCount;
-      }
+      ImportDigest digest = finished.get(importId);
+if (digest != null && digest.checksum() != 0) { return digest; }
       discard(importId);
       return runGenerator(importId, recipe, progress);
     }
   }
 
-  private long runGenerator(String importId, GeneratedImport recipe, LongConsumer progress) {
+  private ImportDigest runGenerator(String importId, GeneratedImport recipe, LongConsumer progress) {
     Unfinished staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.forName(recipe.generatorName());
     long idCount = generator.countDocuments(recipe.parameters());
@@ -186,6 +189,7 @@ final class ImportStaging {
                   lastId,
                   document -> {
                     load.add(document);
+staged.checksum.add(ImportDigest.hashDocument(schema, document));
                     long count = staged.documentCount.incrementAndGet();
                     if (count % PROGRESS_INTERVAL == 0) {
                       staged.activityNanos = System.nanoTime();
@@ -205,8 +209,7 @@ final class ImportStaging {
       // which the page cache needs. See journal/scaling.md.
       System.gc();
     }
-    return staged.documentCount.get();
-  }
+    return new ImportDigest(staged.documentCount.get(), staged.checksum.sum()); }
 
   private static void awaitPart(Future<Boolean> part) {
     try {
@@ -219,7 +222,8 @@ final class ImportStaging {
 
   /** Records durably that the import is complete, if this node has all of its documents. */
   void finish(String importId, long expectedDocumentCount) {
-    if (Objects.equals(finished.get(importId), expectedDocumentCount)) {
+    ImportDigest earlier = finished.get(importId);
+if (earlier != null && earlier.documentCount() == expectedDocumentCount) {
       return;
     }
     Unfinished staged = begin(importId);
@@ -232,11 +236,10 @@ final class ImportStaging {
         empty.finish();
       }
     }
-    versions.writeJournal(
-        new JournalUpdate(
-            Map.of(PREFIX + importId, Longs.toByteArray(expectedDocumentCount)), List.of()));
+    ImportDigest digest = new ImportDigest(expectedDocumentCount, staged.checksum.sum());
+versions.writeJournal(new JournalUpdate(Map.of(PREFIX + importId, digest.encode()), List.of()));
     store.sync();
-    finished.put(importId, expectedDocumentCount);
+    finished.put(importId, digest);
     unfinished.remove(importId);
   }
 
@@ -244,6 +247,10 @@ final class ImportStaging {
     return new DocfedException(
         ErrorCode.SOURCE_UNREACHABLE,
         "a node of %s missed a part of import %s".formatted(shard, importId));
+  }
+
+  @Nullable ImportDigest findFinished(String importId) {
+    return finished.get(importId);
   }
 
   /** Attaches a committed import, or returns false if this node did not finish staging it. */

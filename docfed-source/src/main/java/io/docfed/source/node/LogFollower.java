@@ -1,5 +1,9 @@
 package io.docfed.source.node;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.docfed.source.wire.ImportDigest;
+
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -46,7 +50,8 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final Adoption adoption;
   private final List<Peer> replicas;
   private final Deadline lifetime = Deadline.unlimited();
-  private LogPosition position = LogPosition.START;
+  private final Set<String> irreproducibleImportIds = new HashSet<>();
+private LogPosition position = LogPosition.START;
 
   /** The log's head as of a quorum read since the node began to recover. */
   private @Nullable Snapshot readySnapshot;
@@ -256,21 +261,31 @@ final class LogFollower implements Runnable, AutoCloseable {
           committed.number(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
       return true;
     }
-    return data.imports.tryAttach(committed.importId(), committed.position())
-        || tryRegenerate(data, committed);
+    byte[] manifest = committed.manifestsByShard().get(shard.name());
+    if (manifest != null && manifest.length > 0) {
+      stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
+    }
+    return data.imports.tryAttach(committed.importId(), committed.position());
   }
 
-  private boolean tryRegenerate(ShardData data, Commit.Import committed) {
-    byte[] manifest = committed.manifestsByShard().get(shard.name());
-    if (manifest == null || manifest.length == 0) {
-      return false;
+  /** Leaves the import staged only if this node holds, or can compute, the original documents. */
+  private void stageGeneratedImport(ShardData data, String importId, GeneratedImport recipe) {
+    ImportDigest staged = data.imports.findFinished(importId);
+    if (irreproducibleImportIds.contains(importId) || (staged != null && recipe.matches(staged))) {
+      return;
     }
-    String importId = committed.importId();
     enterRecovery("it is generating import " + importId + " again");
-    long documentCount =
-        data.imports.generate(importId, GeneratedImport.decode(manifest), _ -> lifetime.check());
-    data.imports.finish(importId, documentCount);
-    return data.imports.tryAttach(importId, committed.position());
+    data.imports.discard(importId);
+    ImportDigest digest = data.imports.generate(importId, recipe, _ -> lifetime.check());
+    if (recipe.matches(digest)) {
+      data.imports.finish(importId, digest.documentCount());
+    } else {
+      LOG.warn(
+          "Generator {} no longer computes the documents of import {}: the checksum is {}, expected {}",
+          recipe.generatorName(), importId, digest.checksum(), recipe.checksum());
+      data.imports.discard(importId);
+      irreproducibleImportIds.add(importId);
+    }
   }
 
   private void copyReplica(long minCommit, String documentOrigin) throws IOException {

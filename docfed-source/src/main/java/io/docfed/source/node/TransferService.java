@@ -94,7 +94,7 @@ final class TransferService implements AutoCloseable {
           storage.checkFreeSpace();
           sendNumber(call, documentCount);
         };
-    progress.accept(storage.call(data -> data.imports.generate(importId, recipe, progress)));
+    sendItem(call, storage.call(data -> data.imports.generate(importId, recipe, progress)).encode());
   }
 
   /**

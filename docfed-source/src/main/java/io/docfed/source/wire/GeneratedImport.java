@@ -1,5 +1,7 @@
 package io.docfed.source.wire;
 
+import org.jspecify.annotations.Nullable;
+
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.LinkedHashMap;
@@ -9,8 +11,19 @@ import java.util.Map;
  * The recipe of an import that each node computes for itself. Encoded, it is the import's manifest
  * in the commit log, from which a node with an empty disk computes the documents again. Any other
  * import has an empty manifest.
+ *
+ * @param checksum the {@link ImportDigest#checksum} of the shard's documents. Null until they have
+ *     been generated, and in the manifests of releases that recorded none
  */
-public record GeneratedImport(String generatorName, Map<String, String> parameters) {
+public record GeneratedImport(String generatorName, Map<String, String> parameters, @Nullable Long checksum) {
+  /** The checksum is encoded as the parameter with this name. */
+  private static final String CHECKSUM_NAME = "";
+
+  /** Returns whether documents with this digest are the import's, as far as it has recorded. */
+  public boolean matches(ImportDigest digest) {
+    return checksum == null || checksum == digest.checksum();
+  }
+
   public byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeString(generatorName);
@@ -19,7 +32,11 @@ public record GeneratedImport(String generatorName, Map<String, String> paramete
           output.writeString(name);
           output.writeString(value);
         });
-    return output.toByteArray();
+    if (checksum != null) {
+output.writeString(CHECKSUM_NAME);
+output.writeString(checksum.toString());
+}
+return output.toByteArray();
   }
 
   public static GeneratedImport decode(byte[] manifest) {
@@ -29,6 +46,7 @@ public record GeneratedImport(String generatorName, Map<String, String> paramete
     while (input.remaining() > 0) {
       parameters.put(input.readString(), input.readString());
     }
-    return new GeneratedImport(generatorName, parameters);
+    String checksum = parameters.remove(CHECKSUM_NAME);
+return new GeneratedImport(generatorName, parameters, checksum == null ? null : Long.valueOf(checksum));
   }
 }

@@ -1,5 +1,9 @@
 package io.docfed.source.node;
 
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.source.wire.SubqueryCodec;
+
 import static io.docfed.source.node.ShardCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,7 +182,30 @@ class SourceNodeTest {
   }
 
   @Test
-  void oldDiskAnswersNothingUntilItHasCaughtUp() throws Exception {
+  void replicaWhoseGeneratorHasChangedCopiesTheOriginalImport() throws Exception {
+    cluster = new ShardCluster(directory, 2);
+    Map<String, byte[]> manifests =
+        Map.of(cluster.shard.name(), stageGeneratedImport("original").finish());
+    cluster.log.commitImport("original", 0, manifests, _ -> false, Deadline.unlimited());
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of(1)),
+            List.of(RowProjection.of(Orders.SCHEMA.header(), Orders.SCHEMA.header().fields())),
+            null,
+            1 << 20);
+    byte[] expected = SubqueryCodec.encodeResult(cluster.execute(fetch));
+    cluster.emptyDisk(0);
+    OrderGenerator.SEED_OFFSET.set(1);
+    try {
+      restartAndAwait(0);
+    } finally {
+      OrderGenerator.SEED_OFFSET.set(0);
+    }
+    cluster.nodes[1].close();
+    assertThat(SubqueryCodec.encodeResult(cluster.execute(fetch))).isEqualTo(expected);
+  }
+
+  @Test void oldDiskAnswersNothingUntilItHasCaughtUp() throws Exception {
     var _ = stopNodeWithOldStore(20);
     cluster.logReachable = false;
     cluster.startNode(0);

@@ -1,5 +1,7 @@
 package io.docfed.source.testing;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
@@ -13,6 +15,9 @@ import java.util.stream.LongStream;
 /** Generates a few {@link Orders} for a source with one shard. */
 public final class OrderGenerator implements DocumentGenerator {
   public static final String NAME = "test-orders";
+
+  /** A test changes this to act as a release whose generator gives other documents. */
+  public static final AtomicLong SEED_OFFSET = new AtomicLong();
 
   @Override
   public String name() {
@@ -42,7 +47,7 @@ public final class OrderGenerator implements DocumentGenerator {
 
   private static List<Document> generateDocuments(long firstId, long lastId) {
     return LongStream.rangeClosed(firstId, lastId)
-        .mapToObj(id -> new Orders(new Random(id)).drawDocument(id, 4))
+        .mapToObj(id -> new Orders(new Random(id + SEED_OFFSET.get())).drawDocument(id, 4))
         .toList();
   }
 }
