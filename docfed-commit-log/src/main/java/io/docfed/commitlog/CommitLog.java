@@ -3,6 +3,7 @@ package io.docfed.commitlog;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,9 @@ public interface CommitLog extends AutoCloseable {
    */
   List<Commit.Amendment> readHistory(
       DocumentId id, long beforeNumber, int limit, Deadline deadline);
+
+  /** Returns, for each id, the number of the document's last amendment up to snapshot, or 0. */
+  long[] readVersions(IdList ids, long snapshot, Deadline deadline);
 
   /** Sets an entry of a small replicated map. A null value removes it. */
   void putMetadata(String key, byte @Nullable [] value, Deadline deadline);

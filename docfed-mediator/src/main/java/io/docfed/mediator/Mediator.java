@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
+import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
@@ -59,15 +60,15 @@ public final class Mediator implements AutoCloseable {
     commitLog.setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-    readers = new FederatedReaderFactory(federation, sources.reader());
+    SourceClient reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
+    readers = new FederatedReaderFactory(federation, reader);
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(
             federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
     warmUp = new WarmUp(federation, engine, readers::getStatistics);
     amendments =
-        new AmendmentCoordinator(
-            federation, sources.reader(), sources.writer(), commitLog, peers, _ -> null);
+        new AmendmentCoordinator(federation, reader, sources.writer(), commitLog, peers, _ -> null);
   }
 
   public Federation federation() {

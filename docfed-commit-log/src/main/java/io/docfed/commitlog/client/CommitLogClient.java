@@ -24,6 +24,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
@@ -235,6 +236,11 @@ final class CommitLogClient implements CommitLog {
     return connection.query(query, readHead(deadline).snapshot().number(), deadline).stream()
         .map(record -> (Commit.Amendment) toCommit(record))
         .toList();
+  }
+
+  @Override
+  public long[] readVersions(IdList ids, long snapshot, Deadline deadline) {
+    return connection.query(new Query.DocumentVersions(ids, snapshot), snapshot, deadline);
   }
 
   @Override

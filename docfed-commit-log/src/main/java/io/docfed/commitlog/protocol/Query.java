@@ -9,11 +9,13 @@ import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.CommitRecord;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A read of committed data, with an answer of type R. */
@@ -38,6 +40,7 @@ public sealed interface Query<R> {
       case 4 -> new ChunkContent(ChangePart.read(input));
       case 5 -> new Metadata();
       case 6 -> new ContainsPosition(LogPosition.read(input));
+      case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -170,6 +173,26 @@ public sealed interface Query<R> {
     @Override
     public List<CommitRecord> readAnswer(ByteReader input) {
       return readRecords(input);
+    }
+  }
+
+  /** For each id, the document's last amendment up to snapshot, or 0. */
+  record DocumentVersions(IdList ids, long snapshot) implements Query<long[]> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(20);
+      ids.write(output);
+      output.writeVarLong(snapshot);
+    }
+
+    @Override
+    public void writeAnswer(Archive archive, ByteWriter output) {
+      ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));
+    }
+
+    @Override
+    public long[] readAnswer(ByteReader input) {
+      return LongStream.generate(input::readVarLong).limit(ids.size()).toArray();
     }
   }
 

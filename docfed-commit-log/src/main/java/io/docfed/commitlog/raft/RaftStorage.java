@@ -1,16 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import java.util.List;
-import java.nio.file.Path;
-import org.rocksdb.RocksDB;
-import java.io.IOException;
-import org.rocksdb.RocksDBException;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-
-import java.util.function.Consumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
@@ -19,23 +8,32 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import io.docfed.commitlog.protocol.RecoveryGate;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
-import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
-import io.docfed.commitlog.protocol.RecoveryGate;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
-import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** JRaft's own storage, with the term and the log's end readable without the node's lock. */
 final class RaftStorage extends DefaultJRaftServiceFactory {
   private final Consumer<Throwable> failureListener;
-private volatile long term;
+  private volatile long term;
   private @Nullable LogStorage log;
 
   /** The listener learns of every failed read of the log, such as a checksum mismatch. */
@@ -113,7 +111,8 @@ private volatile long term;
     }
   }
 
-  @Override public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
     return new LocalRaftMetaStorage(uri, options) {
       @Override
       public boolean init(RaftMetaStorageOptions storageOptions) {

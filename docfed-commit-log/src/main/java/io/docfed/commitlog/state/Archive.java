@@ -118,6 +118,14 @@ public final class Archive {
     return scanNumbers(Table.DOCUMENT_COMMITS.createKey(id), 0, lastNumber, true, limit);
   }
 
+  /** Returns the number of a document's last amendment up to snapshot, or 0. */
+  public long findVersion(DocumentId id, long snapshot) {
+    long lastNumber = readNumber(Table.DOCUMENT_HEADS.createKey(id));
+    return lastNumber <= snapshot
+        ? lastNumber
+        : listHistory(id, snapshot + 1, 1).stream().findFirst().orElse(0L);
+  }
+
   /** Returns the commit number of amendmentId, or 0. */
   public long findAmendment(String amendmentId) {
     long number = readNumber(Table.AMENDMENTS.createKey(amendmentId));

@@ -1,20 +1,17 @@
 package io.docfed.commitlog.raft;
 
-import java.util.stream.LongStream;
-import com.alipay.sofa.jraft.option.LogStorageOptions;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.conf.ConfigurationManager;
-import com.alipay.sofa.jraft.storage.LogStorage;
-import java.util.Comparator;
-
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.TestAmendments.createDeadline;
 import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -42,6 +39,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,6 +51,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -300,10 +299,11 @@ class CommitLogNodeTest {
     cluster.stopNode(0);
     List<Throwable> failures = new ArrayList<>();
     RaftStorage factory = new RaftStorage(failures::add);
-    LogStorage storage = factory.createLogStorage(tableFile.getParent().toString(), new RaftOptions());
+    LogStorage storage =
+        factory.createLogStorage(tableFile.getParent().toString(), new RaftOptions());
     LogStorageOptions options = new LogStorageOptions();
     options.setGroupId("test");
-options.setConfigurationManager(new ConfigurationManager());
+    options.setConfigurationManager(new ConfigurationManager());
     options.setLogEntryCodecFactory(factory.createLogEntryCodecFactory());
     assertThat(storage.init(options)).isTrue();
 
@@ -337,7 +337,8 @@ options.setConfigurationManager(new ConfigurationManager());
     Files.write(file, bytes);
   }
 
-  @Test void failedWriteStopsOnlyThatNode() throws Exception {
+  @Test
+  void failedWriteStopsOnlyThatNode() throws Exception {
     // A file in the way of the snapshot directory fails writes as a full disk does.
     Path snapshots = cluster.getDirectory(0).resolve("raft-snapshot");
     MoreFiles.deleteRecursively(snapshots, RecursiveDeleteOption.ALLOW_INSECURE);

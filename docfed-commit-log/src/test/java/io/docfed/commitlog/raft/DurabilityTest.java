@@ -32,7 +32,11 @@ class DurabilityTest {
   void appendSyncsBeforeItReturns() {
     MemberOptions options =
         new MemberOptions(List.of("log-0"), root, new RaftNetwork(Map.of(), new RecoveryGate()));
-    RaftStorage factory = new RaftStorage(failure -> {throw new AssertionError(failure);});
+    RaftStorage factory =
+        new RaftStorage(
+            failure -> {
+              throw new AssertionError(failure);
+            });
     LogStorage storage = factory.createLogStorage(options.getLogUri(), options.getRaftOptions());
     LogStorageOptions storageOptions = new LogStorageOptions();
     storageOptions.setConfigurationManager(new ConfigurationManager());

@@ -150,7 +150,7 @@ final class ChangeReport {
     @Override
     public List<Commit.Amendment> readPage(long beforeVersion, int limit) {
       if (context.router().getHeaderGroups().size() == 1) {
-        // Every commit holds the whole header.
+        // Every commit holds the whole header, unless that is read-only and no commit changes it.
         undoneVersion = Math.min(undoneVersion, beforeVersion);
       }
       List<Commit.Amendment> page = new ArrayList<>();
@@ -174,13 +174,16 @@ final class ChangeReport {
     private boolean undoCommit(Commit.Amendment commit) {
       ChangeList changes = new ChangeList(schema);
       fillWindow(changes, Iterators.peekingIterator(commit.changes().iterator()));
-      ChangeList.Entry change = requireNonNull(changes.findHeader());
+      undoneVersion = commit.number();
+      ChangeList.Entry change = changes.findHeader();
+      if (change == null) {
+        return guard.permits(id, header);
+      }
       boolean isVisible = true;
       for (Row row : Stream.of(change.after, change.before).filter(Objects::nonNull).toList()) {
         header = new AmendmentRequest.Patch(List.copyOf(change.knownFields), row).applyTo(header);
         isVisible &= guard.permits(id, header);
       }
-      undoneVersion = commit.number();
       return isVisible;
     }
   }

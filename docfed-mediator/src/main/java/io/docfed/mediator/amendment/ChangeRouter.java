@@ -12,8 +12,10 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, from the sources' views, which sources a changed row leaves, stays at or enters. */
@@ -63,20 +65,49 @@ final class ChangeRouter {
     }
   }
 
-  /** A null header is that of a document that does not exist. */
-  void routeHeader(@Nullable Row before, @Nullable Row after, Sink sink) {
-    if (after != null) {
-      headerGroups.forEach(group -> DocumentValidator.checkHeaderGroup(group, after));
+  /**
+   * Routes a header's change, and returns the result. A null header is that of a document that does
+   * not exist.
+   */
+  @Nullable StoredHeader routeHeader(
+      @Nullable StoredHeader stored, @Nullable Row after, Sink sink) {
+    Row before = stored == null ? null : stored.row();
+    for (ViewGroup group : headerGroups) {
+      if (after != null && (before == null || !hasEqualValues(group.fields(), before, after))) {
+        DocumentValidator.checkHeaderGroup(group, after);
+      }
     }
+    Set<Source> sourcesWithoutRow =
+        new HashSet<>(stored == null ? Set.of() : stored.sourcesWithoutRow());
     for (Source source : headerSources) {
       Row sourceBefore = selectHeader(source, before);
       Row sourceAfter = selectHeader(source, after);
-      // The root takes part even if no field changes, because it holds the version.
-      boolean holdsVersion = sourceAfter != null && sourceAfter.get(Schema.VERSION_FIELD) != null;
-      if (holdsVersion || !Objects.equals(sourceBefore, sourceAfter)) {
-        emit(source, new RowChange(Schema.HEADER_INDEX, sourceBefore, sourceAfter), sink);
+      boolean isUnchanged =
+          sourceBefore == null || sourceAfter == null
+              ? Objects.equals(sourceBefore, sourceAfter)
+              : hasEqualValues(federation.schema().header().fields(), sourceBefore, sourceAfter);
+      // A writable root takes part even if no field changes, because it stores the version.
+      boolean storesVersion =
+          !source.readOnly()
+              && sourceAfter != null
+              && sourceAfter.get(Schema.VERSION_FIELD) != null;
+      if (storesVersion || !isUnchanged) {
+        Row storedRow = sourcesWithoutRow.remove(source) ? null : sourceBefore;
+        if (storedRow != null || sourceAfter != null) {
+          emit(source, new RowChange(Schema.HEADER_INDEX, storedRow, sourceAfter), sink);
+        }
       }
     }
+    return after == null ? null : new StoredHeader(after, sourcesWithoutRow);
+  }
+
+  /** Ignores {@code _version}. */
+  private static boolean hasEqualValues(List<Field> fields, Row left, Row right) {
+    return fields.stream()
+        .allMatch(
+            field ->
+                field.equals(Schema.VERSION_FIELD)
+                    || Objects.equals(left.get(field), right.get(field)));
   }
 
   /** Routes an item's change, in a document whose header changes as given. */

@@ -38,7 +38,7 @@ final class DocumentDraft {
   private final DocumentId id;
   private final Snapshot snapshot;
   private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
-  private @Nullable Row header;
+  private @Nullable StoredHeader stored;
   private Map<Fragment, Map<Object, Row>> items = Map.of();
 
   /** Reads the header. */
@@ -49,11 +49,11 @@ final class DocumentDraft {
     this.reader = reader;
     this.id = id;
     this.snapshot = snapshot;
-    header = reader.readHeader(id, snapshot);
+    stored = reader.readHeader(id, snapshot);
   }
 
   @Nullable Row getHeader() {
-    return header;
+    return stored == null ? null : stored.row();
   }
 
   /**
@@ -61,6 +61,7 @@ final class DocumentDraft {
    * it is, so nothing has to be read from a state that exists only in this draft.
    */
   boolean isInPlace(AmendmentRequest request) {
+    Row header = getHeader();
     if (header == null || !(request.operation() instanceof AmendmentRequest.Update update)) {
       return false;
     }
@@ -86,6 +87,7 @@ final class DocumentDraft {
                         .addAll(edits.keySet()));
       }
     }
+    Row header = getHeader();
     if (header != null) {
       items = reader.readItems(id, header, keys, snapshot);
     }
@@ -93,7 +95,7 @@ final class DocumentDraft {
 
   /** Returns whether {@link #readItems} needs one of the named sources for the request. */
   boolean needsAnySource(AmendmentRequest request, Collection<String> sourceNames) {
-    Row current = header;
+    Row current = getHeader();
     return current != null
         && request.operation() instanceof AmendmentRequest.Update update
         && update.edits().keySet().stream()
@@ -104,7 +106,7 @@ final class DocumentDraft {
   boolean isVisible(PolicyGuard guard) {
     // Read for an absent document too, so that an outage does not tell it from a hidden one.
     AmendmentRequest.Patch filterValues = readFilterValues(guard);
-    return header != null && guard.permits(id, filterValues.applyTo(header));
+    return stored != null && guard.permits(id, filterValues.applyTo(stored.row()));
   }
 
   /** Returns the values that the row filter needs from read-only parts of the header. */
@@ -125,7 +127,7 @@ final class DocumentDraft {
     if (!isVisible(guard)) {
       throw Refusals.notFound(schema, id);
     }
-    Object version = requireNonNull(header).get(Schema.VERSION_FIELD);
+    Object version = requireNonNull(getHeader()).get(Schema.VERSION_FIELD);
     if (request.expectedVersion() != null && !request.expectedVersion().equals(version)) {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
@@ -142,11 +144,11 @@ final class DocumentDraft {
       // Only a create that would otherwise commit may reveal that its id is taken.
       computeChanges(request, guard, (_, _) -> {});
       // Read-only rows without a header are hidden, and the new header would expose them.
-      if (reader.hasReadOnlyRows(id, snapshot) || header != null) {
+      if (reader.hasReadOnlyRows(id, snapshot) || stored != null) {
         throw Refusals.alreadyExists(schema, id);
       }
     }
-    header = computeChanges(request, guard, sink);
+    stored = computeChanges(request, guard, sink);
   }
 
   /** Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these. */
@@ -156,10 +158,11 @@ final class DocumentDraft {
 
   /** Returns the header after the request. */
   @CanIgnoreReturnValue
-  private @Nullable Row computeChanges(
+  private @Nullable StoredHeader computeChanges(
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     checkPreconditions(request, guard);
-    Row before = request.operation() instanceof AmendmentRequest.Create ? null : header;
+    StoredHeader previous = request.operation() instanceof AmendmentRequest.Create ? null : stored;
+    Row before = previous == null ? null : previous.row();
     Row after =
         switch (request.operation()) {
           case AmendmentRequest.Update update -> patchHeader(update.header());
@@ -169,7 +172,7 @@ final class DocumentDraft {
     if (before != null && after != null) {
       guard.checkResult(id, readFilterValues(guard).applyTo(after));
     }
-    router.routeHeader(before, after, sink);
+    StoredHeader result = router.routeHeader(previous, after, sink);
     RowChange headerChange = new RowChange(Schema.HEADER_INDEX, before, after);
     switch (request.operation()) {
       case AmendmentRequest.Update update -> applyEdits(update, headerChange, sink);
@@ -182,13 +185,13 @@ final class DocumentDraft {
                           headerChange, new RowChange(collection.index(), null, item), sink));
       case AmendmentRequest.Drop _ -> evictItems(headerChange, Map.of(), sink);
     }
-    return after;
+    return result;
   }
 
   private Row patchHeader(AmendmentRequest.Patch patch) {
     patch.fields().forEach(router::checkWritable);
     return patch
-        .applyTo(requireNonNull(header))
+        .applyTo(requireNonNull(getHeader()))
         .with(Schema.VERSION_FIELD, ShardChange.UNASSIGNED_VERSION);
   }
 

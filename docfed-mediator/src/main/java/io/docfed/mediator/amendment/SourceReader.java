@@ -24,11 +24,13 @@ import io.docfed.source.client.SourceClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -69,24 +71,25 @@ final class SourceReader {
     this.router = router;
   }
 
-  /**
-   * Returns the header without the fields of read-only parts, or null if it certainly is absent.
-   */
-  @Nullable Row readHeader(DocumentId id, Snapshot snapshot) {
-    Row header = null;
+  /** Returns the header, or null if it certainly is absent. */
+  @Nullable StoredHeader readHeader(DocumentId id, Snapshot snapshot) {
+    Row header = Row.of();
+    Set<Source> sourcesWithoutRow = new HashSet<>();
     for (ViewGroup group : router.getHeaderGroups()) {
       Row part = findHeaderPart(new HeaderPart(id, group), snapshot);
-      if (part == null && group.isRoot()) {
-        return null;
-      }
       if (part != null) {
         header =
-            header == null
+            group.isRoot()
                 ? part
                 : new AmendmentRequest.Patch(group.fields(), part).applyTo(header);
+      } else if (group.isRoot()) {
+        return null;
+      } else {
+        sourcesWithoutRow.addAll(group.sources());
       }
     }
-    return header;
+    sourcesWithoutRow.removeAll(federation.rootGroup().sources());
+    return new StoredHeader(header, sourcesWithoutRow);
   }
 
   /** Returns those of the header fields that {@link #readHeader} omits, with their values. */

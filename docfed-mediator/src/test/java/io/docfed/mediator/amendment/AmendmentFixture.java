@@ -16,6 +16,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
+import io.docfed.source.client.SourceClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,8 +57,10 @@ abstract class AmendmentFixture {
       "'create': {'region': 'N', 'total': 10, 'tags': [{'tag': 'b'}, {'tag': 'a'}],"
           + " 'items': [{'number': 1, 'shipped': '2019-01-01', 'price': 4}]}";
 
-  final CommitLog log = CommitLogs.createInMemory(FEDERATION);
-  final ReplayingSources sources = new ReplayingSources(log);
+  final Federation federation;
+  final CommitLog log;
+  final ReplayingSources sources;
+  final SourceClient reader;
   final AtomicInteger commitCallCount = new AtomicInteger();
   volatile Row hintedLocation;
   volatile AmendmentObserver observer = (_, _) -> {};
@@ -67,8 +70,20 @@ abstract class AmendmentFixture {
 
   volatile Predicate<String> losesResponse = _ -> false;
 
-  final AmendmentCoordinator coordinator = createCoordinator(AmendmentCoordinator.Peers.NONE);
+  final AmendmentCoordinator coordinator;
   private final AtomicInteger idCounter = new AtomicInteger();
+
+  AmendmentFixture() {
+    this(FEDERATION);
+  }
+
+  AmendmentFixture(Federation federation) {
+    this.federation = federation;
+    log = CommitLogs.createInMemory(federation);
+    sources = new ReplayingSources(log);
+    reader = VersionOverlay.wrap(federation, sources, log);
+    coordinator = createCoordinator(AmendmentCoordinator.Peers.NONE);
+  }
 
   final AmendmentCoordinator createCoordinator(AmendmentCoordinator.Peers peers) {
     Object faultyLog =
@@ -93,8 +108,8 @@ abstract class AmendmentFixture {
               }
             });
     return new AmendmentCoordinator(
-        FEDERATION,
-        sources,
+        federation,
+        reader,
         sources,
         (CommitLog) faultyLog,
         peers,
@@ -143,10 +158,10 @@ abstract class AmendmentFixture {
   /** Returns the rows of order 1 at a source, header first. */
   List<String> listRows(String sourceName) {
     DocumentId id = DocumentId.of(1);
-    Shard shard = FEDERATION.getShard(FEDERATION.findSource(sourceName), id);
+    Shard shard = federation.getShard(federation.findSource(sourceName), id);
     long snapshot = log.readSnapshot(Deadline.unlimited()).number();
     List<String> rows = new ArrayList<>();
-    for (Fragment fragment : FEDERATION.schema().fragments()) {
+    for (Fragment fragment : federation.schema().fragments()) {
       sources
           .readRows(shard, id, fragment, null, snapshot)
           .forEach(row -> rows.add(row.toString()));

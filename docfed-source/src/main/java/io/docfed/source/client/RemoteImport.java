@@ -1,15 +1,10 @@
 package io.docfed.source.client;
 
 import com.google.common.collect.Iterables;
-import java.util.Set;
-import io.docfed.source.wire.ImportDigest;
-import java.util.HashMap;
-import io.docfed.model.ErrorCode;
-
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Document;
 import io.docfed.rpc.Lane;
@@ -17,12 +12,15 @@ import io.docfed.rpc.ResponseStream;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
+import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoadChunk;
 import io.docfed.source.wire.SourceMethods;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,9 +68,11 @@ final class RemoteImport implements ShardImport {
               Lane.BULK, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
     }
     Map<Replica, ImportDigest> digests = new HashMap<>();
-try { streams.forEach((replica, stream) -> awaitGeneration(replica, stream, progress, digests));
+    try {
+      streams.forEach((replica, stream) -> awaitGeneration(replica, stream, progress, digests));
     } finally {
-      streams.values().forEach(ResponseStream::close); }
+      streams.values().forEach(ResponseStream::close);
+    }
     digests.keySet().retainAll(liveReplicas);
     Set<ImportDigest> distinctDigests = Set.copyOf(digests.values());
     if (distinctDigests.size() > 1) {
@@ -86,14 +86,18 @@ try { streams.forEach((replica, stream) -> awaitGeneration(replica, stream, prog
     manifest = new GeneratedImport(generatorName, parameters, checksum).encode();
   }
 
-  private void awaitGeneration(Replica replica, ResponseStream stream, LongConsumer progress, Map<Replica, ImportDigest> digests) {
+  private void awaitGeneration(
+      Replica replica,
+      ResponseStream stream,
+      LongConsumer progress,
+      Map<Replica, ImportDigest> digests) {
     try {
       for (byte[] item = ShardExport.readItem(stream);
           item != null;
           item = ShardExport.readItem(stream)) {
         ImportDigest digest = ImportDigest.decode(item);
-digests.put(replica, digest);
-progress.accept(documentCount.accumulateAndGet(digest.documentCount(), Math::max));
+        digests.put(replica, digest);
+        progress.accept(documentCount.accumulateAndGet(digest.documentCount(), Math::max));
       }
     } catch (DocfedException failure) {
       liveReplicas.remove(replica);

@@ -1,11 +1,6 @@
 package io.docfed.source.node;
 
-import org.jspecify.annotations.Nullable;
-import io.docfed.source.wire.ImportDigest;
-import java.util.concurrent.atomic.LongAdder;
-
 import com.google.common.base.Throwables;
-import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
@@ -20,6 +15,7 @@ import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.source.wire.GeneratedImport;
+import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoadChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,8 +30,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The imports that a shard has begun to stage and not yet attached. Thread-safe.
@@ -72,7 +70,7 @@ final class ImportStaging {
   private static final class Unfinished {
     final Map<Long, Load> loads = new ConcurrentHashMap<>();
     final AtomicLong documentCount = new AtomicLong();
-final LongAdder checksum = new LongAdder();
+    final LongAdder checksum = new LongAdder();
     volatile long activityNanos = System.nanoTime();
   }
 
@@ -152,21 +150,25 @@ final LongAdder checksum = new LongAdder();
   }
 
   /**
-   * Stages a generated import on several threads, and returns its digest. A finished
-   * attempt is kept, and an unfinished one is replaced.
+   * Stages a generated import on several threads, and returns its digest. A finished attempt is
+   * kept, and an unfinished one is replaced.
    *
-   * @param progress receives the document count so far, from any thread, and stops the work by throwing
+   * @param progress receives the document count so far, from any thread, and stops the work by
+   *     throwing
    */
   ImportDigest generate(String importId, GeneratedImport recipe, LongConsumer progress) {
     synchronized (generationLock) {
       ImportDigest digest = finished.get(importId);
-if (digest != null && digest.checksum() != 0) { return digest; }
+      if (digest != null && digest.checksum() != 0) {
+        return digest;
+      }
       discard(importId);
       return runGenerator(importId, recipe, progress);
     }
   }
 
-  private ImportDigest runGenerator(String importId, GeneratedImport recipe, LongConsumer progress) {
+  private ImportDigest runGenerator(
+      String importId, GeneratedImport recipe, LongConsumer progress) {
     Unfinished staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.forName(recipe.generatorName());
     long idCount = generator.countDocuments(recipe.parameters());
@@ -189,7 +191,7 @@ if (digest != null && digest.checksum() != 0) { return digest; }
                   lastId,
                   document -> {
                     load.add(document);
-staged.checksum.add(ImportDigest.hashDocument(schema, document));
+                    staged.checksum.add(ImportDigest.hashDocument(schema, document));
                     long count = staged.documentCount.incrementAndGet();
                     if (count % PROGRESS_INTERVAL == 0) {
                       staged.activityNanos = System.nanoTime();
@@ -209,7 +211,8 @@ staged.checksum.add(ImportDigest.hashDocument(schema, document));
       // which the page cache needs. See journal/scaling.md.
       System.gc();
     }
-    return new ImportDigest(staged.documentCount.get(), staged.checksum.sum()); }
+    return new ImportDigest(staged.documentCount.get(), staged.checksum.sum());
+  }
 
   private static void awaitPart(Future<Boolean> part) {
     try {
@@ -223,7 +226,7 @@ staged.checksum.add(ImportDigest.hashDocument(schema, document));
   /** Records durably that the import is complete, if this node has all of its documents. */
   void finish(String importId, long expectedDocumentCount) {
     ImportDigest earlier = finished.get(importId);
-if (earlier != null && earlier.documentCount() == expectedDocumentCount) {
+    if (earlier != null && earlier.documentCount() == expectedDocumentCount) {
       return;
     }
     Unfinished staged = begin(importId);
@@ -237,7 +240,7 @@ if (earlier != null && earlier.documentCount() == expectedDocumentCount) {
       }
     }
     ImportDigest digest = new ImportDigest(expectedDocumentCount, staged.checksum.sum());
-versions.writeJournal(new JournalUpdate(Map.of(PREFIX + importId, digest.encode()), List.of()));
+    versions.writeJournal(new JournalUpdate(Map.of(PREFIX + importId, digest.encode()), List.of()));
     store.sync();
     finished.put(importId, digest);
     unfinished.remove(importId);

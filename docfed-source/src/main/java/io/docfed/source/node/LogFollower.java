@@ -1,9 +1,5 @@
 package io.docfed.source.node;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.docfed.source.wire.ImportDigest;
-
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -19,9 +15,12 @@ import io.docfed.rpc.Peer;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.wire.GeneratedImport;
+import io.docfed.source.wire.ImportDigest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final List<Peer> replicas;
   private final Deadline lifetime = Deadline.unlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
-private LogPosition position = LogPosition.START;
+  private LogPosition position = LogPosition.START;
 
   /** The log's head as of a quorum read since the node began to recover. */
   private @Nullable Snapshot readySnapshot;
@@ -282,7 +281,10 @@ private LogPosition position = LogPosition.START;
     } else {
       LOG.warn(
           "Generator {} no longer computes the documents of import {}: the checksum is {}, expected {}",
-          recipe.generatorName(), importId, digest.checksum(), recipe.checksum());
+          recipe.generatorName(),
+          importId,
+          digest.checksum(),
+          recipe.checksum());
       data.imports.discard(importId);
       irreproducibleImportIds.add(importId);
     }

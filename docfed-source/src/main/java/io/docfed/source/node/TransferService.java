@@ -94,7 +94,8 @@ final class TransferService implements AutoCloseable {
           storage.checkFreeSpace();
           sendNumber(call, documentCount);
         };
-    sendItem(call, storage.call(data -> data.imports.generate(importId, recipe, progress)).encode());
+    sendItem(
+        call, storage.call(data -> data.imports.generate(importId, recipe, progress)).encode());
   }
 
   /**

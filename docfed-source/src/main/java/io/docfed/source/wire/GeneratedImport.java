@@ -1,11 +1,10 @@
 package io.docfed.source.wire;
 
-import org.jspecify.annotations.Nullable;
-
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recipe of an import that each node computes for itself. Encoded, it is the import's manifest
@@ -15,7 +14,8 @@ import java.util.Map;
  * @param checksum the {@link ImportDigest#checksum} of the shard's documents. Null until they have
  *     been generated, and in the manifests of releases that recorded none
  */
-public record GeneratedImport(String generatorName, Map<String, String> parameters, @Nullable Long checksum) {
+public record GeneratedImport(
+    String generatorName, Map<String, String> parameters, @Nullable Long checksum) {
   /** The checksum is encoded as the parameter with this name. */
   private static final String CHECKSUM_NAME = "";
 
@@ -33,10 +33,10 @@ public record GeneratedImport(String generatorName, Map<String, String> paramete
           output.writeString(value);
         });
     if (checksum != null) {
-output.writeString(CHECKSUM_NAME);
-output.writeString(checksum.toString());
-}
-return output.toByteArray();
+      output.writeString(CHECKSUM_NAME);
+      output.writeString(checksum.toString());
+    }
+    return output.toByteArray();
   }
 
   public static GeneratedImport decode(byte[] manifest) {
@@ -47,6 +47,7 @@ return output.toByteArray();
       parameters.put(input.readString(), input.readString());
     }
     String checksum = parameters.remove(CHECKSUM_NAME);
-return new GeneratedImport(generatorName, parameters, checksum == null ? null : Long.valueOf(checksum));
+    return new GeneratedImport(
+        generatorName, parameters, checksum == null ? null : Long.valueOf(checksum));
   }
 }

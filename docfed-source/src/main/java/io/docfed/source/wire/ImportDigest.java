@@ -1,11 +1,11 @@
 package io.docfed.source.wire;
 
-import com.google.common.primitives.Longs;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.docfed.model.schema.Schema;
-import java.nio.ByteBuffer;
-import io.docfed.model.value.Row;
 import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import java.nio.ByteBuffer;
 
 /**
  * Identifies the documents of one shard's import.
@@ -36,7 +36,8 @@ public record ImportDigest(long documentCount, long checksum) {
         for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
           Object value = row.get(fieldIndex);
           if (value != null) {
-            hash = mix(hash + fieldIndex) + (value instanceof Long number ? number : value.hashCode());
+            hash =
+                mix(hash + fieldIndex) + (value instanceof Long number ? number : value.hashCode());
           }
         }
       }

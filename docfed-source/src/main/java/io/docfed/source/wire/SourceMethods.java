@@ -25,7 +25,10 @@ public final class SourceMethods {
    */
   public static final int EXPORT = 106;
 
-  /** Request: the import id and a {@link GeneratedImport}. Each item is a count of documents, and the last is an {@link ImportDigest}. */
+  /**
+   * Request: the import id and a {@link GeneratedImport}. Each item is a count of documents, and
+   * the last is an {@link ImportDigest}.
+   */
   public static final int GENERATE_IMPORT = 107;
 
   /** A {@link #SUBQUERY} that a node also answers before it is ready, for another partition. */

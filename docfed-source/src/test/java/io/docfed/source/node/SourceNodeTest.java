@@ -1,9 +1,5 @@
 package io.docfed.source.node;
 
-import io.docfed.model.id.IdList;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.source.wire.SubqueryCodec;
-
 import static io.docfed.source.node.ShardCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +13,8 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Peer;
@@ -32,6 +30,7 @@ import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.OrderGenerator;
 import io.docfed.source.testing.Orders;
 import io.docfed.source.version.VersionedStore;
+import io.docfed.source.wire.SubqueryCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -205,7 +204,8 @@ class SourceNodeTest {
     assertThat(SubqueryCodec.encodeResult(cluster.execute(fetch))).isEqualTo(expected);
   }
 
-  @Test void oldDiskAnswersNothingUntilItHasCaughtUp() throws Exception {
+  @Test
+  void oldDiskAnswersNothingUntilItHasCaughtUp() throws Exception {
     var _ = stopNodeWithOldStore(20);
     cluster.logReachable = false;
     cluster.startNode(0);

@@ -1,7 +1,5 @@
 package io.docfed.source.testing;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
@@ -9,6 +7,7 @@ import io.docfed.model.value.Document;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 

@@ -1,0 +1,13 @@
+package io.docfed.mediator.amendment;
+
+import io.docfed.model.catalog.Source;
+import io.docfed.model.value.Row;
+import java.util.Set;
+
+/**
+ * A header without the fields of its read-only parts, other than the root.
+ *
+ * @param sourcesWithoutRow hold a part of the header, but no row of this document yet. That is the
+ *     state of a document that its owner created outside the engine
+ */
+record StoredHeader(Row row, Set<Source> sourcesWithoutRow) {}

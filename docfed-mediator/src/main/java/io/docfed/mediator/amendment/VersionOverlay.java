@@ -1,0 +1,140 @@
+package io.docfed.mediator.amendment;
+
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Output;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.RowCodec;
+import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.SourceClient.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Fills in {@code _version} for the headers of read-only sources. Those cannot store it, but the
+ * other fragments of their documents can be amended, so it comes from the commit log.
+ */
+public final class VersionOverlay implements SourceClient {
+  private static final Output VERSION_OUTPUT = new Output.HeaderValue(Schema.VERSION_FIELD);
+
+  private final SourceClient sources;
+  private final CommitLog log;
+  private final List<Shard> writableShards;
+
+  private VersionOverlay(SourceClient sources, CommitLog log, List<Shard> writableShards) {
+    this.sources = sources;
+    this.log = log;
+    this.writableShards = writableShards;
+  }
+
+  /** Returns {@code sources} itself if no document with a read-only header can be amended. */
+  public static SourceClient wrap(Federation federation, SourceClient sources, CommitLog log) {
+    List<Shard> writableShards =
+        federation.shards().stream().filter(shard -> !shard.source().readOnly()).toList();
+    return writableShards.isEmpty()
+            || federation.rootGroup().sources().stream().noneMatch(Source::readOnly)
+        ? sources
+        : new VersionOverlay(sources, log, writableShards);
+  }
+
+  @Override
+  public boolean isReachable(Shard shard) {
+    return sources.isReachable(shard);
+  }
+
+  @Override
+  public <R> CompletableFuture<Response<R>> send(
+      Shard shard, Subquery<R> subquery, CallOptions options) {
+    CompletableFuture<Response<R>> call = sources.send(shard, subquery, options);
+    if (!shard.source().readOnly()
+        || !readsVersion(subquery)
+        || writableShards.stream()
+            .allMatch(other -> options.snapshot().getLastCommit(other) == 0)) {
+      return call;
+    }
+    CompletableFuture<Response<R>> patched =
+        call.thenApplyAsync(
+            response ->
+                new Response<>(
+                    patchResult(subquery, response.result(), options), response.byteCount()),
+            Thread::startVirtualThread);
+    CompletableFuture<?> _ = patched.whenComplete((_, _) -> call.cancel(false));
+    return patched;
+  }
+
+  private static boolean readsVersion(Subquery<?> subquery) {
+    return switch (subquery) {
+      case Subquery.Find find -> find.outputs().contains(VERSION_OUTPUT);
+      case Subquery.Fetch fetch ->
+          fetch.projections().stream().anyMatch(VersionOverlay::hasVersion);
+      default -> false;
+    };
+  }
+
+  private static boolean hasVersion(RowProjection projection) {
+    return projection.fields().contains(Schema.VERSION_FIELD);
+  }
+
+  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
+  private <R> R patchResult(Subquery<R> subquery, R result, CallOptions options) {
+    return (R)
+        (subquery instanceof Subquery.Find find
+            ? patchFind(find, (FindResult) result, options)
+            : patchFetch((Subquery.Fetch) subquery, (FetchResult) result, options));
+  }
+
+  private FindResult patchFind(Subquery.Find find, FindResult stored, CallOptions options) {
+    Column versions = new Column(readVersions(stored.ids(), options));
+    return new FindResult(
+        stored.ids(),
+        IntStream.range(0, stored.columns().size())
+            .mapToObj(
+                i ->
+                    find.outputs().get(i).equals(VERSION_OUTPUT)
+                        ? versions
+                        : stored.columns().get(i))
+            .toList());
+  }
+
+  private FetchResult patchFetch(Subquery.Fetch fetch, FetchResult stored, CallOptions options) {
+    long[] versions = readVersions(stored.ids(), options);
+    FetchResult.Builder result = new FetchResult.Builder(fetch, stored.getByteCount() + 1024);
+    for (int documentIndex = 0; documentIndex < versions.length; documentIndex++) {
+      result.addDocument(stored.ids().get(documentIndex));
+      for (int i = 0; i < fetch.projections().size(); i++) {
+        RowProjection projection = fetch.projections().get(i);
+        if (hasVersion(projection)) {
+          for (Row header : stored.readRows(documentIndex, i, projection)) {
+            RowCodec.write(
+                result.data(),
+                projection.fields(),
+                header.with(Schema.VERSION_FIELD, versions[documentIndex]));
+          }
+        } else {
+          ByteReader block = stored.openBlock(documentIndex, i);
+          result.data().writeBytes(block.array(), block.position(), block.remaining());
+        }
+        result.endBlock(
+            stored.getRowCount(documentIndex, i), stored.getTotalCount(documentIndex, i));
+      }
+    }
+    return result.build();
+  }
+
+  private long[] readVersions(IdList ids, CallOptions options) {
+    return ids.isEmpty()
+        ? new long[0]
+        : log.readVersions(ids, options.snapshot().number(), options.deadline());
+  }
+}
