@@ -136,7 +136,6 @@ sources:
       required_binding: [dossier_id, hs_code]
     store:
       stored_sums: [duty]
-      composite_indexes: [[origin_country, hs_code]]
 
   lab:
     view: SELECT dossier_id, inspections FROM dossiers

@@ -28,6 +28,8 @@ final class Subqueries {
         Fragment items = Stores.SCHEMA.getCollection("line_items");
         shapes.put("256 KiB of a huge dossier", () -> new Subquery.Fetch(IdList.of(DocumentId.of(generator.listHugeIds()[0])), List.of(RowProjection.of(items, items.fields())), random.nextLong(490_000), 1 << 18));
         shapes.put("prefix, origin, id range, 2000", () -> find(Selection.of(commodity()).withRange(drawIdRange()), 2000));
+        shapes.put("prefix, value, 2000", () -> find(Selection.of(atom(commodity().filters().getFirst(), above("line_items.item_value"))), 2000));
+        shapes.put("prefix, 50", () -> find(Selection.of(atom(commodity().filters().getFirst())), 50));
         shapes.put("prefix, origin, 2000 ids", () -> find(Selection.of(commodity()).withIds(drawIds(2000)), 2000));
         shapes.put("sum of duty, 500 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(500)), Order.IDENTITY_DESCENDING, 500,
             List.of(new Output.ItemSum(Atom.of(Stores.SCHEMA.getCollection("line_items")), Stores.getField("line_items.duty")))));
@@ -35,6 +37,11 @@ final class Subqueries {
       case "lab" -> shapes.put("failed, radiological", () -> find(Selection.of(atom(equal("inspections.result", "FAILED"), equal("inspections.test_type", "RADIOLOGICAL"))), 2000));
       case "treasury" -> {
         shapes.put("unpaid duty, 500 ids", () -> find(Selection.of(unpaidDuty.get()).withIds(drawIds(500)), 500));
+        shapes.put("unpaid duty over T, 3000", () -> find(Selection.of(unpaidDuty.get()), 3000));
+        shapes.put("narrow amount range", () -> {
+          long amount = random.nextLong(10_000, 100_000);
+          return find(Selection.of(atom(new FieldFilter.Range(Stores.getField("payments.amount"), amount, amount + 1))), 3000);
+        });
         shapes.put("unpaid, id range, 2000", () -> find(Selection.of(atom(equal("payments.status", "UNPAID"))).withRange(drawIdRange()), 2000));
       }
       case "view-failed" -> {
@@ -47,6 +54,7 @@ final class Subqueries {
       default -> {
         shapes.put("trader_history", () -> new Subquery.Find(Selection.of(atom(window()), atom(equal("parties.trader_id", CodeLists.formatTraderId(drawZipf(generator.getTraderCount()))))), newest, 50, List.of()));
         shapes.put("carrier, value, 64", () -> find(Selection.of(atom(carrier(), above("declared_value"))), 64));
+        shapes.put("top 1000 values of a window", () -> new Subquery.Find(Selection.of(atom(window())), new Order(Stores.getField("declared_value"), true), 1000, List.of()));
         shapes.put("bounds of a window", () -> new Subquery.Bounds(Selection.of(atom(window()))));
         if (source.equals(Stores.VIEW_ALL)) {
           shapes.put("port of 50 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(50)), Order.IDENTITY_DESCENDING, 50, List.of(new Output.HeaderValue(Stores.getField("port")))));

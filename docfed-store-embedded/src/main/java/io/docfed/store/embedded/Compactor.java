@@ -3,6 +3,7 @@ package io.docfed.store.embedded;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
 import io.docfed.store.embedded.segment.Segment;
+import io.docfed.store.embedded.segment.SegmentReindexer;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DeltaDocument;
 import io.docfed.store.embedded.state.SegmentView;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,10 @@ final class Compactor implements AutoCloseable {
   private static final int CARRIED_ROW_RATIO = 16;
 
   private static final int MAX_CARRIED_DOCUMENTS = 16;
+
+  /** Covers the counters of one index. */
+  private static final long HEAP_BYTES_PER_REINDEXING_THREAD = 128 << 20;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final SegmentDirectory directory;
@@ -95,7 +102,11 @@ final class Compactor implements AutoCloseable {
   }
 
   void scheduleMerge() {
-    mergeThread.execute(() -> runLogged(() -> mergeRepeatedly(this::selectLongMerge)));
+    mergeThread.execute(
+        () -> {
+          reindexSegments();
+          runLogged(() -> mergeRepeatedly(this::selectLongMerge));
+        });
   }
 
   /** Flushes any change. */
@@ -117,18 +128,70 @@ final class Compactor implements AutoCloseable {
 
   /** Merges until the policy selects nothing more. */
   void mergeRepeatedly(UnaryOperator<List<SegmentView>> policy) throws IOException {
-    while (true) {
+    replaceRepeatedly(
+        policy,
+        inputs -> {
+          List<SegmentView> outputs = directory.open(directory.merge(inputs, () -> closed), 0);
+          try {
+            holder.completeMerge(inputs, outputs);
+          } finally {
+            SegmentDirectory.release(outputs);
+          }
+        });
+  }
+
+  /** Gives the segments of an older configuration their indexes, on all cores. */
+  private void reindexSegments() {
+    long threadCount =
+        Math.min(
+            streamReindexable(holder.peek().checkpoint().getSegments()).count(),
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REINDEXING_THREAD,
+                1,
+                Runtime.getRuntime().availableProcessors()));
+    Task task =
+        () ->
+            replaceRepeatedly(
+                segments -> streamReindexable(segments).limit(1).toList(),
+                inputs -> reindexSegment(inputs.getFirst().segment()));
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("store-reindex-", 0).daemon().factory())) {
+      for (int i = 0; i < threadCount; i++) {
+        threads.execute(() -> runLogged(task));
+      }
+    }
+  }
+
+  /** Begins with the largest ids, which searches in the default order read first. */
+  private Stream<SegmentView> streamReindexable(List<SegmentView> segments) {
+    return segments.reversed().stream()
+        .filter(view -> new SegmentReindexer(directory.schema(), view.segment()).isApplicable())
+        .filter(view -> 2 * view.segment().byteSize() < directory.path().toFile().getUsableSpace());
+  }
+
+  private void reindexSegment(Segment original) throws IOException {
+    Segment copy = directory.openSegment(directory.reindex(original), original.importPosition());
+    try {
+      holder.replaceSegment(original, copy);
+    } finally {
+      copy.release();
+    }
+  }
+
+  private interface Replacement {
+    void replaceSegments(List<SegmentView> inputs) throws IOException;
+  }
+
+  private void replaceRepeatedly(UnaryOperator<List<SegmentView>> policy, Replacement replacement)
+      throws IOException {
+    while (!closed) {
       List<SegmentView> inputs = claimInputs(policy);
       if (inputs.isEmpty()) {
         return;
       }
       try {
-        List<SegmentView> outputs = directory.open(directory.merge(inputs, () -> closed), 0);
-        try {
-          holder.completeMerge(inputs, outputs);
-        } finally {
-          SegmentDirectory.release(outputs);
-        }
+        replacement.replaceSegments(inputs);
         manifest.sync();
         SegmentDirectory.delete(inputs.stream().map(view -> view.segment().path()).toList());
       } finally {

@@ -1,8 +1,10 @@
 package io.docfed.store.embedded;
 
+import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.id.DocumentId;
 import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
+import io.docfed.store.embedded.segment.SegmentReindexer;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import io.docfed.store.embedded.state.SegmentView;
@@ -77,6 +79,27 @@ record SegmentDirectory(
    */
   List<Path> merge(List<SegmentView> inputs, BooleanSupplier cancelled) throws IOException {
     return writeSegments(writer -> copyLiveDocuments(inputs, cancelled, writer));
+  }
+
+  /** Writes a copy of the segment with the configured indexes, and returns its file. */
+  Path reindex(Segment segment) throws IOException {
+    Path file = SegmentWriter.createSegmentPath(path);
+    try {
+      validator.runRead(
+          () -> {
+            Files.deleteIfExists(file);
+            new SegmentReindexer(schema, segment)
+                .writeCopy(file, settings.segmentLimits().maxHeapBytes(), durable);
+            return file;
+          });
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+    if (durable) {
+      DurableFiles.syncFile(path);
+    }
+    return file;
   }
 
   private void copyLiveDocuments(

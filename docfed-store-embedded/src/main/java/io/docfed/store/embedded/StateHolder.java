@@ -191,6 +191,24 @@ final class StateHolder implements AutoCloseable {
         });
   }
 
+  /** Replaces a segment with a copy in which every document has the same ordinal. */
+  void replaceSegment(Segment original, Segment copy) {
+    runLocked(
+        () ->
+            install(
+                manifest.beginBatch(),
+                current.checkpoint().getSegments().stream()
+                    .map(
+                        view ->
+                            view.segment().equals(original)
+                                ? new SegmentView(copy, view.shadowed())
+                                : view)
+                    .toList(),
+                log,
+                current.position(),
+                current.lastSequenceNumber()));
+  }
+
   @Override
   public void close() {
     runLocked(

@@ -34,6 +34,7 @@ import io.docfed.source.store.conformance.RandomDocuments;
 import io.docfed.source.store.conformance.ReferenceStore;
 import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
+import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -265,6 +267,48 @@ class EmbeddedStoreTest {
         exerciser.checkContent(store);
         exerciser.checkSubqueries(store, 100);
         exerciser.applyWrites(store, 50);
+      }
+    }
+  }
+
+  @Test
+  void addsIndexesWithoutChangingDocumentsOrTheirImports() throws IOException {
+    Capabilities all = source.capabilities();
+    Source unindexed =
+        new Source(
+            source.name(),
+            source.views(),
+            new Capabilities(all.filters(), all.topKFields(), true, true, 1000, false, Set.of()),
+            false,
+            1,
+            1,
+            new StoreConfig(
+                StoreConfig.EMBEDDED_TYPE, List.of(), source.store().storedSums(), Map.of()));
+    StoreSettings settings =
+        new StoreSettings(
+            16,
+            3,
+            2048,
+            new SegmentWriter.Limits(200, 1 << 30, 1 << 24),
+            0,
+            SmallSegmentsConformanceTest.SETTINGS.validation());
+    try (Store store =
+        EmbeddedStore.open(new StoreSchema(schema, unindexed), directory, true, settings)) {
+      exerciser.importDocuments(store, 0.9);
+      exerciser.applyWrites(store, 30);
+    }
+    List<Path> oldFiles = listSegments();
+    for (int restart = 0; restart < 2; restart++) {
+      try (Store store =
+          EmbeddedStore.open(new StoreSchema(schema, source), directory, true, settings)) {
+        Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+        do {
+          deadline.check();
+          exerciser.applyWrites(store, 1);
+          exerciser.checkSubqueries(store, 1);
+        } while (oldFiles.stream().anyMatch(Files::exists));
+        exerciser.checkContent(store);
+        exerciser.checkSubqueries(store, 100);
       }
     }
   }

@@ -4,6 +4,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.state.Delta;
+import io.docfed.store.embedded.state.Signature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class DeltaSearch extends SourceSearch {
   private final Delta delta;
   private final List<PreparedAtom> atoms;
-  private final long[] requiredBits;
+  private final Signature.Condition condition;
 
   DeltaSearch(
       Delta delta,
@@ -19,11 +20,11 @@ final class DeltaSearch extends SourceSearch {
       @Nullable IdList ids,
       ReadContext context,
       List<PreparedAtom> atoms,
-      long[] requiredBits) {
+      Signature.Condition condition) {
     super(delta, range, ids, context);
     this.delta = delta;
     this.atoms = atoms;
-    this.requiredBits = requiredBits;
+    this.condition = condition;
   }
 
   @Override
@@ -72,7 +73,7 @@ final class DeltaSearch extends SourceSearch {
   }
 
   private boolean matches(int ordinal) {
-    if (!delta.hasBits(ordinal, requiredBits)) {
+    if (!delta.mayMatch(ordinal, condition)) {
       return false;
     }
     for (PreparedAtom atom : atoms) {

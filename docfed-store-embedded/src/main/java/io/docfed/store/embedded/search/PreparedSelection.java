@@ -4,24 +4,20 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Selection;
-import io.docfed.store.embedded.segment.StoreSchema;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.SegmentView;
-import io.docfed.store.embedded.state.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A selection, with the work done that is the same for every source. For one thread. */
 final class PreparedSelection {
-  private final StoreSchema schema;
   private final Selection selection;
   private final ReadContext context;
   private final List<PreparedAtom> atoms;
 
-  PreparedSelection(StoreSchema schema, Selection selection, ReadContext context) {
-    this.schema = schema;
+  PreparedSelection(Selection selection, ReadContext context) {
     this.selection = selection;
     this.context = context;
     atoms = new ArrayList<>(selection.atoms().size());
@@ -55,7 +51,7 @@ final class PreparedSelection {
                   ids,
                   context,
                   atoms,
-                  Signature.getRequiredBits(schema, selection.atoms()));
+                  delta.createCondition(selection.atoms()));
         };
     return search.from < search.to ? search : null;
   }

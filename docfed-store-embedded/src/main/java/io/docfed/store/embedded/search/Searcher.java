@@ -25,7 +25,7 @@ public final class Searcher {
   public Searcher(StoreState state, Selection selection, ReadContext context) {
     this.state = state;
     this.context = context;
-    this.selection = new PreparedSelection(state.schema(), selection, context);
+    this.selection = new PreparedSelection(selection, context);
   }
 
   public FindResult find(Order order, int limit, List<Output> outputs) {
@@ -35,7 +35,7 @@ public final class Searcher {
             ? Hits.EMPTY
             : order.field() == null
                 ? findByIdentity(sources, order.descending(), limit)
-                : new TopKSearch(order, limit).find(sources, selection);
+                : new TopKSearch(sources, order, limit).find(selection);
     List<Column> columns = new ArrayList<>(outputs.size());
     for (Output output : outputs) {
       columns.add(readColumn(sources, hits, output));

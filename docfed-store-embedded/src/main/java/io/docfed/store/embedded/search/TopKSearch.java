@@ -1,7 +1,5 @@
 package io.docfed.store.embedded.search;
 
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
@@ -12,8 +10,6 @@ import io.docfed.store.embedded.segment.ZoneMap;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.SegmentView;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -30,30 +26,26 @@ final class TopKSearch {
    */
   private static final int MIN_SPLIT_CANDIDATES = 128;
 
-  private record Candidate(boolean isNull, long value, DocumentId id, long location) {}
-
   /** A part of one source in which no value comes before bound. */
   private record Zone(
       int sourceNumber, SourceSearch search, ZoneMap zoneMap, int level, int number, long bound) {}
 
   private final Order order;
   private final Field field;
-  private final int limit;
+  private final List<DocumentSource> sources;
 
-  /** The head is the last of the best candidates so far. */
-  private final PriorityQueue<Candidate> best;
-
+  private final TopHits best;
   private final PriorityQueue<Zone> zones;
 
-  TopKSearch(Order order, int limit) {
+  TopKSearch(List<DocumentSource> sources, Order order, int limit) {
+    this.sources = sources;
     this.order = order;
-    this.limit = limit;
     field = Objects.requireNonNull(order.field());
-    best = new PriorityQueue<>((first, second) -> compareCandidates(second, first));
+    best = new TopHits(sources, order.descending(), limit);
     zones = new PriorityQueue<>((left, right) -> compareValues(left.bound(), right.bound()));
   }
 
-  Hits find(List<DocumentSource> sources, PreparedSelection selection) {
+  Hits find(PreparedSelection selection) {
     List<Runnable> unorderedScans = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       int sourceNumber = i;
@@ -72,20 +64,12 @@ final class TopKSearch {
         unorderedScans.add(() -> scan(sourceNumber, search, search.from, search.to));
       }
     }
-    while (!zones.isEmpty() && !isExcluded(zones.peek().bound())) {
+    while (!zones.isEmpty() && !best.excludes(zones.peek().bound())) {
       visit(zones.remove());
     }
     unorderedScans.forEach(Runnable::run);
 
-    Candidate[] candidates = best.toArray(new Candidate[0]);
-    Arrays.sort(candidates, Comparator.comparing(Candidate::id));
-    IdList.Builder ids = new IdList.Builder(candidates.length);
-    long[] locations = new long[candidates.length];
-    for (int i = 0; i < candidates.length; i++) {
-      ids.add(candidates[i].id());
-      locations[i] = candidates[i].location();
-    }
-    return new Hits(ids.build(), locations);
+    return best.toHits();
   }
 
   private void visit(Zone zone) {
@@ -107,7 +91,7 @@ final class TopKSearch {
   private void addZone(
       int sourceNumber, SourceSearch search, ZoneMap zoneMap, int level, int number) {
     long bound = order.descending() ? zoneMap.getMax(level, number) : zoneMap.getMin(level, number);
-    if (!isExcluded(bound)) {
+    if (!best.excludes(bound)) {
       zones.add(new Zone(sourceNumber, search, zoneMap, level, number, bound));
     }
   }
@@ -123,59 +107,28 @@ final class TopKSearch {
         (ordinals, count) -> {
           for (int i = 0; i < count; i++) {
             int ordinal = ordinals[i];
-            if (column == null || !isExcluded(column.getLong(ordinal))) {
-              Long value =
-                  (Long)
-                      (column != null
-                          ? column.get(ordinal)
-                          : source.getRows(ordinal, Schema.HEADER_INDEX).getHeaderValue(field));
-              offer(
-                  new Candidate(
-                      value == null,
-                      value == null ? 0 : value,
-                      source.getId(ordinal),
-                      Hits.getLocation(sourceNumber, ordinal)));
+            long location = Hits.getLocation(sourceNumber, ordinal);
+            if (column != null) {
+              best.offer(column.getLong(ordinal), location);
+            } else if (source.getRows(ordinal, Schema.HEADER_INDEX).getHeaderValue(field)
+                instanceof Long value) {
+              best.offer(value, location);
+            } else {
+              best.offerNull(location);
             }
           }
           return true;
         });
   }
 
-  private void offer(Candidate candidate) {
-    if (best.size() == limit) {
-      if (compareCandidates(candidate, best.element()) > 0) {
-        return;
-      }
-      best.remove();
-    }
-    best.add(candidate);
-  }
-
-  /** Returns whether the result is full of documents that come before every one with the value. */
-  private boolean isExcluded(long value) {
-    return best.size() == limit
-        && (best.element().isNull()
-            ? order.descending()
-            : compareValues(value, best.element().value()) > 0);
-  }
-
   private int filterByValue(NumberColumn column, int[] ordinals, int count) {
-    if (best.size() < limit || best.element().isNull()) {
+    if (!best.isFull()) {
       return count;
     }
-    long last = best.element().value();
+    long last = best.getThreshold();
     return order.descending()
         ? column.filterRange(ordinals, count, last, Long.MAX_VALUE)
         : column.filterRange(ordinals, count, Long.MIN_VALUE, last);
-  }
-
-  /** Implements {@link Order#compare} without boxing. */
-  private int compareCandidates(Candidate left, Candidate right) {
-    int comparison =
-        left.isNull() == right.isNull()
-            ? compareValues(left.value(), right.value())
-            : left.isNull() == order.descending() ? -1 : 1;
-    return comparison != 0 ? comparison : right.id().compareTo(left.id());
   }
 
   private int compareValues(long left, long right) {

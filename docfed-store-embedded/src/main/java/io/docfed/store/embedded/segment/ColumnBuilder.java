@@ -10,9 +10,6 @@ sealed interface ColumnBuilder permits NumberColumnBuilder, StringColumnBuilder 
 
   SegmentLayout.ColumnLayout getLayout();
 
-  /** Returns the number of keys that suits an index part on this column alone. */
-  long getPreferredKeyCount(int rowCount);
-
   void beginWrite(StoredColumn column);
 
   void write(int row, ByteReader input);

@@ -15,6 +15,7 @@ final class DictionaryColumn implements StoredColumn {
   private final StringTable dictionary;
   private final BitField codes;
 
+  private final boolean hasNulls;
   private final boolean cachesStrings;
 
   /** The decoded strings of a small dictionary. Threads that race store equal lists. */
@@ -22,6 +23,7 @@ final class DictionaryColumn implements StoredColumn {
 
   DictionaryColumn(SegmentLayout.Dictionary layout, RowAllocator rows, SectionAllocator sections) {
     dictionary = new StringTable(layout.values(), sections);
+    hasNulls = layout.hasNulls();
     cachesStrings =
         dictionary.size() <= MAX_CACHED_STRINGS && layout.values().byteCount() <= MAX_CACHED_BYTES;
     codes =
@@ -43,8 +45,13 @@ final class DictionaryColumn implements StoredColumn {
   }
 
   @Override
+  public boolean hasNulls() {
+    return hasNulls;
+  }
+
+  @Override
   public boolean isNull(int row) {
-    return codes.get(row) == dictionary.size();
+    return hasNulls && codes.get(row) == dictionary.size();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.docfed.store.embedded.segment;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyMapping {
   private static final int SAMPLES_PER_KEY = 16;
+  private static final int ROWS_PER_SAMPLE = 64;
   private static final int MAX_SAMPLE_SIZE = 1 << 18;
+  private static final int MAX_TAIL_KEY_COUNT = 12;
+  private static final int MAX_RANGE_KEYS = 1024;
 
   private final StoredColumn column;
   private final int keyCount;
   private final long min;
+  private final long max;
   private final int shift;
   private final boolean exact;
 
@@ -34,10 +39,11 @@ final class KeyMapping {
           case DictionaryColumn strings -> Math.max(0, strings.dictionary().size() - 1);
           case TextColumn _ -> Integer.MAX_VALUE;
         };
+    max = min + span;
     exact = Long.compareUnsigned(span, keyCount) < 0;
     quantiles =
         !exact && column instanceof NumberColumn
-            ? sections.allocateArray(keyCount - 1L, min, min + span)
+            ? sections.allocateArray(keyCount - 1L, min, max)
             : null;
     int requiredShift = 0;
     while (quantiles == null && span >>> requiredShift >= keyCount) {
@@ -69,44 +75,99 @@ final class KeyMapping {
         : quantiles.findLowerBound(0, keyCount - 1, indexValue + 1);
   }
 
-  /** Returns the ascending keys that the filter may match. */
-  IntArrayList getKeys(ColumnFilter filter) {
-    IntArrayList keys = new IntArrayList();
-    if (filter.points() == null) {
-      for (int key = getKey(filter.min()), last = getKey(filter.max()); key <= last; key++) {
-        keys.add(key);
+  /** Returns the ascending keys that the filter may match: all keys if it is null. */
+  int[] getKeys(@Nullable ColumnFilter filter) {
+    if (filter == null || filter.points() == null) {
+      int firstKey = filter == null ? 0 : getKey(filter.min());
+      int[] keys = new int[countKeys(filter)];
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = firstKey + i;
       }
       return keys;
     }
+    IntArrayList keys = new IntArrayList(filter.points().length);
     for (long point : filter.points()) {
       int key = getKey(point);
       if (keys.isEmpty() || keys.getInt(keys.size() - 1) != key) {
         keys.add(key);
       }
     }
-    return keys;
+    return keys.toIntArray();
   }
 
-  /** Returns an upper bound of the size of {@link #getKeys}. */
-  int countKeys(ColumnFilter filter) {
+  /** Returns an upper bound of the length of {@link #getKeys}. */
+  int countKeys(@Nullable ColumnFilter filter) {
+    if (filter == null) {
+      return keyCount;
+    }
     return filter.points() == null
         ? getKey(filter.max()) - getKey(filter.min()) + 1
         : filter.points().length;
   }
 
-  void build(int rowCount) {
+  /** Returns whether the filter is a range that a coarser index or a scan serves better. */
+  boolean isTooWide(ColumnFilter filter) {
+    return column instanceof NumberColumn
+        && filter.points() == null
+        && keyCount > MAX_RANGE_KEYS
+        && countKeys(filter) > MAX_RANGE_KEYS;
+  }
+
+  /** Returns whether every value of one of {@link #getKeys} matches the filter. */
+  boolean matchesWholeKey(@Nullable ColumnFilter filter, boolean isFirstKey, boolean isLastKey) {
+    return filter == null
+        || exact
+        || (filter.points() == null
+            && !(column instanceof TextColumn)
+            && (!isFirstKey || filter.min() <= min)
+            && (!isLastKey || filter.max() >= max));
+  }
+
+  /** Chooses the quantiles, and returns the function from a non-null row to its key. */
+  IntUnaryOperator build(int rowCount) {
     if (quantiles == null) {
-      return;
+      return row -> getKey(column.getIndexValue(row));
     }
-    int sampleSize = Math.min(rowCount, Math.min(MAX_SAMPLE_SIZE, keyCount * SAMPLES_PER_KEY));
+    int sampleSize =
+        Math.clamp(
+            (long) keyCount * SAMPLES_PER_KEY + rowCount / ROWS_PER_SAMPLE,
+            1,
+            Math.min(rowCount, MAX_SAMPLE_SIZE));
     long[] sample =
         new SplittableRandom(rowCount)
             .ints(sampleSize, 0, rowCount)
             .mapToLong(column::getIndexValue)
             .sorted()
             .toArray();
+    long[] bounds = new long[keyCount - 1];
     for (int key = 1; key < keyCount; key++) {
-      quantiles.set(key - 1, sample[(int) ((long) key * sampleSize / keyCount)]);
+      bounds[key - 1] = sample[Math.min(sampleSize - 1, (int) (getRank(key) * sampleSize))];
+      quantiles.set(key - 1, bounds[key - 1]);
     }
+    return row -> countAtMost(bounds, column.getIndexValue(row));
+  }
+
+  /**
+   * Returns the fraction of the rows below a key. The keys at both ends shrink geometrically, so
+   * that the lists for a threshold in a tail hold little more than its matches.
+   */
+  private double getRank(int key) {
+    int tailKeyCount = Math.min(MAX_TAIL_KEY_COUNT, keyCount / 4);
+    double ratio = tailKeyCount < MAX_TAIL_KEY_COUNT ? 4 : 2;
+    double bodyShare = 1.0 / (keyCount - 2 * tailKeyCount);
+    if (key <= tailKeyCount) {
+      return bodyShare / Math.pow(ratio, tailKeyCount + 1 - key);
+    }
+    return key >= keyCount - tailKeyCount
+        ? 1 - bodyShare / Math.pow(ratio, key + tailKeyCount + 1 - keyCount)
+        : bodyShare * (key - tailKeyCount);
+  }
+
+  private static int countAtMost(long[] ascending, long value) {
+    int base = 0;
+    for (int length = ascending.length; length > 1; length -= length / 2) {
+      base += ascending[base + length / 2 - 1] <= value ? length / 2 : 0;
+    }
+    return ascending.length > 0 && ascending[base] <= value ? base + 1 : base;
   }
 }

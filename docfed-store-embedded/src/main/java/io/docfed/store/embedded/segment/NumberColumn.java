@@ -36,6 +36,7 @@ public final class NumberColumn implements StoredColumn {
     zoneMap = layout.hasZoneMap() ? new ZoneMap(rowCount, min, max, sections) : null;
   }
 
+  @Override
   public boolean hasNulls() {
     return hasNulls;
   }

@@ -2,21 +2,16 @@ package io.docfed.store.embedded.segment;
 
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Field;
-import io.docfed.model.subquery.FieldFilter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link NumberColumn}, and finds the bounds of its sums by document. */
 final class NumberColumnBuilder implements ColumnBuilder {
-  /** A range merges one list for each key that it covers, so more keys would slow wide ranges. */
-  private static final int RANGE_KEY_COUNT = 64;
-
-  private static final int ROWS_PER_EQUALITY_KEY = 16;
-
   private final Field field;
   private final StoreSchema schema;
   private final BoundsBuilder bounds = new BoundsBuilder();
   private final BoundsBuilder sumBounds = new BoundsBuilder();
+  private final OrderSample order = new OrderSample();
   private boolean hasNulls;
   private boolean sumOverflows;
   private long documentSum;
@@ -35,6 +30,7 @@ final class NumberColumnBuilder implements ColumnBuilder {
     }
     long value = input.readSignedVarLong();
     bounds.add(value);
+    order.add(value);
     long sum = documentSum + value;
     sumOverflows |= ((documentSum ^ sum) & (value ^ sum)) < 0;
     documentSum = sum;
@@ -58,14 +54,8 @@ final class NumberColumnBuilder implements ColumnBuilder {
         field.index(), hasNulls, bounds.build(), schema.needsZoneMap(field));
   }
 
-  @Override
-  public long getPreferredKeyCount(int rowCount) {
-    long span = bounds.build().max() - bounds.build().min();
-    long limit =
-        schema.supports(field, FieldFilter.Operator.EQUALITY)
-            ? Math.max(RANGE_KEY_COUNT, rowCount / ROWS_PER_EQUALITY_KEY)
-            : RANGE_KEY_COUNT;
-    return Long.compareUnsigned(span, limit) < 0 ? span + 1 : limit;
+  boolean isClustered() {
+    return order.isClustered();
   }
 
   @Override

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +31,11 @@ final class PostingIndex {
 
   /** Sorts the rows by counting. Rows with a null in an indexed field are left out. */
   void build() {
-    for (KeyMapping part : parts) {
-      part.build(rowCount);
-    }
+    IntUnaryOperator[] digits = new IntUnaryOperator[parts.length];
+    Arrays.setAll(digits, i -> parts[i].build(rowCount));
     int[] positions = new int[keyCount + 1];
     for (int row = 0; row < rowCount; row++) {
-      positions[getKey(row) + 1]++;
+      positions[getKey(digits, row) + 1]++;
     }
     positions[0] = 0;
     for (int key = 1; key <= keyCount; key++) {
@@ -43,7 +43,7 @@ final class PostingIndex {
       listStarts.set(key, positions[key]);
     }
     for (int row = 0; row < rowCount; row++) {
-      int key = getKey(row);
+      int key = getKey(digits, row);
       if (key >= 0) {
         postings.set(positions[key]++, row);
       }
@@ -51,81 +51,142 @@ final class PostingIndex {
   }
 
   /**
-   * Returns the lists that cover the matching rows, or null unless every indexed field has a filter
-   * and at most maxListCount lists result.
+   * Returns how this index serves the filters, or null if it cannot. A part without a filter
+   * contributes all its keys.
    */
-  @Nullable PostingLists findLists(ColumnFilter[] filters, long maxListCount) {
-    ColumnFilter[] partFilters = new ColumnFilter[parts.length];
+  @Nullable Lookup planLookup(ColumnFilter[] filters) {
+    @Nullable ColumnFilter[] partFilters = new ColumnFilter[parts.length];
+    long filterMask = 0;
+    for (int i = 0; i < parts.length; i++) {
+      for (int index = 0; index < filters.length; index++) {
+        ColumnFilter narrowest = partFilters[i];
+        if (filters[index].column() == parts[i].column()) {
+          filterMask |= 1L << index;
+          if (narrowest == null
+              || parts[i].countKeys(filters[index]) < parts[i].countKeys(narrowest)) {
+            partFilters[i] = filters[index];
+          }
+        }
+      }
+      ColumnFilter filter = partFilters[i];
+      if (filter == null ? parts[i].column().hasNulls() : parts[i].isTooWide(filter)) {
+        return null;
+      }
+    }
     long listCount = 1;
-    for (int i = 0; i < parts.length; i++) {
-      ColumnFilter filter = findNarrowestFilter(filters, parts[i]);
-      if (filter == null) {
-        return null;
-      }
-      partFilters[i] = filter;
-      listCount *= parts[i].countKeys(filter);
-      if (listCount > Math.min(maxListCount, MAX_MERGED_LISTS)) {
-        return null;
-      }
+    for (int i = 0; i < parts.length && filterMask != 0 && listCount <= MAX_MERGED_LISTS; i++) {
+      listCount *= parts[i].countKeys(partFilters[i]);
     }
-    IntArrayList bounds = new IntArrayList(2 * (int) listCount);
-    addLists(partFilters, 0, 0, bounds);
-    List<RowPredicate> residuals = new ArrayList<>(filters.length);
-    for (ColumnFilter filter : filters) {
-      if (!isExactFor(filter, partFilters)) {
-        residuals.add(filter.predicate());
-      }
-    }
-    return new PostingLists(postings, rowCount, bounds, residuals.toArray(new RowPredicate[0]));
+    return filterMask == 0 || listCount > MAX_MERGED_LISTS
+        ? null
+        : new Lookup(filters, partFilters, filterMask, (int) listCount);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isExactFor(ColumnFilter filter, ColumnFilter[] partFilters) {
-    for (int i = 0; i < parts.length; i++) {
-      if (partFilters[i] == filter && parts[i].isExact()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static @Nullable ColumnFilter findNarrowestFilter(
-      ColumnFilter[] filters, KeyMapping part) {
-    ColumnFilter narrowest = null;
-    for (ColumnFilter filter : filters) {
-      if (filter.column() == part.column()
-          && (narrowest == null || part.countKeys(filter) < part.countKeys(narrowest))) {
-        narrowest = filter;
-      }
-    }
-    return narrowest;
-  }
-
-  private void addLists(ColumnFilter[] partFilters, int partIndex, int key, IntArrayList bounds) {
-    if (partIndex == parts.length) {
-      int start = listStarts.getInt(key);
-      int end = listStarts.getInt(key + 1);
-      if (start < end) {
-        bounds.add(start);
-        bounds.add(end);
-      }
-      return;
-    }
-    KeyMapping part = parts[partIndex];
-    IntArrayList digits = part.getKeys(partFilters[partIndex]);
-    for (int i = 0; i < digits.size(); i++) {
-      addLists(partFilters, partIndex + 1, key * part.keyCount() + digits.getInt(i), bounds);
-    }
-  }
-
-  private int getKey(int row) {
+  private int getKey(IntUnaryOperator[] digits, int row) {
     int key = 0;
-    for (KeyMapping part : parts) {
-      if (part.column().isNull(row)) {
+    for (int i = 0; i < parts.length; i++) {
+      if (parts[i].column().isNull(row)) {
         return -1;
       }
-      key = key * part.keyCount() + part.getKey(part.column().getIndexValue(row));
+      key = key * parts[i].keyCount() + digits[i].applyAsInt(row);
     }
     return key;
+  }
+
+  /** The keys that a conjunction of filters selects. */
+  final class Lookup {
+    private final ColumnFilter[] filters;
+    private final @Nullable ColumnFilter[] partFilters;
+    private final long filterMask;
+    private final int listCount;
+
+    private Lookup(
+        ColumnFilter[] filters,
+        @Nullable ColumnFilter[] partFilters,
+        long filterMask,
+        int listCount) {
+      this.filters = filters;
+      this.partFilters = partFilters;
+      this.filterMask = filterMask;
+      this.listCount = listCount;
+    }
+
+    int listCount() {
+      return listCount;
+    }
+
+    /** Returns whether this lookup applies a filter that the other does not, or has finer keys. */
+    boolean mayImproveOn(Lookup other) {
+      if ((filterMask & ~other.filterMask) != 0) {
+        return true;
+      }
+      for (int i = 0; i < parts.length; i++) {
+        if (partFilters[i] != null && parts[i].keyCount() > other.getKeyCount(parts[i].column())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private int getKeyCount(StoredColumn column) {
+      for (KeyMapping part : parts) {
+        if (part.column() == column) {
+          return part.keyCount();
+        }
+      }
+      return 0;
+    }
+
+    /** Returns the lists that cover the matching rows. */
+    PostingLists readLists() {
+      List<RowPredicate> residuals = new ArrayList<>(filters.length);
+      boolean hasUnindexedFilter = false;
+      for (ColumnFilter filter : filters) {
+        int partIndex = findPart(filter);
+        hasUnindexedFilter |= partIndex < 0;
+        if (partIndex < 0 || !parts[partIndex].isExact()) {
+          residuals.add(filter.predicate());
+        }
+      }
+      int[][] digits = new int[parts.length][];
+      Arrays.setAll(digits, i -> parts[i].getKeys(partFilters[i]));
+      IntArrayList lists = new IntArrayList(PostingLists.INTS_PER_LIST * listCount);
+      addLists(digits, 0, 0, hasUnindexedFilter, lists);
+      return new PostingLists(postings, rowCount, lists, residuals.toArray(new RowPredicate[0]));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int findPart(ColumnFilter filter) {
+      int index = parts.length - 1;
+      while (index >= 0 && partFilters[index] != filter) {
+        index--;
+      }
+      return index;
+    }
+
+    private void addLists(
+        int[][] digits, int partIndex, int key, boolean needsTest, IntArrayList lists) {
+      if (partIndex == parts.length) {
+        int start = listStarts.getInt(key);
+        int end = listStarts.getInt(key + 1);
+        if (start < end) {
+          lists.add(start);
+          lists.add(end);
+          lists.add(needsTest ? 1 : 0);
+        }
+        return;
+      }
+      KeyMapping part = parts[partIndex];
+      int[] keys = digits[partIndex];
+      for (int i = 0; i < keys.length; i++) {
+        addLists(
+            digits,
+            partIndex + 1,
+            key * part.keyCount() + keys[i],
+            needsTest
+                || !part.matchesWholeKey(partFilters[partIndex], i == 0, i == keys.length - 1),
+            lists);
+      }
+    }
   }
 }

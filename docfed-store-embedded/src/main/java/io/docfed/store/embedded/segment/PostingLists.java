@@ -5,35 +5,51 @@ import it.unimi.dsi.fastutil.longs.LongHeaps;
 
 /** The disjoint posting lists that one lookup selected. Costs are in postings read. */
 final class PostingLists {
+  static final int INTS_PER_LIST = 3;
+
   /** The cost of positioning one short list. */
   static final int MIN_LIST_COST = 16;
 
   /** The cost of each further step of that search, whose cache misses do not overlap. */
   private static final int SEARCH_STEP_COST = 3;
 
-  private static final int RESIDUAL_COST = 2;
+  /** The test of a listed row, which is seldom in a CPU cache. */
+  private static final int RESIDUAL_COST = 4;
+
+  /** Receives a batch of rows. Returns false to stop the scan. */
+  interface Sink {
+    /**
+     * @param testMask has the bit of each row that must still satisfy the residuals
+     */
+    boolean accept(int[] rows, int count, long testMask);
+  }
 
   private final PackedArray postings;
   private final int tableRowCount;
-  private final IntArrayList bounds;
+  private final int[] lists;
+  private final int listCount;
   private final RowPredicate[] residuals;
   private final int postingCount;
+  private final int testedPostingCount;
 
   /**
-   * @param bounds each list's start and end in postings
-   * @param residuals the predicates that a listed row must still satisfy
+   * @param lists each list's start and end in postings, and 1 if its rows need the residuals
    */
   PostingLists(
-      PackedArray postings, int tableRowCount, IntArrayList bounds, RowPredicate[] residuals) {
+      PackedArray postings, int tableRowCount, IntArrayList lists, RowPredicate[] residuals) {
     this.postings = postings;
     this.tableRowCount = tableRowCount;
-    this.bounds = bounds;
+    this.lists = lists.elements();
     this.residuals = residuals;
+    listCount = lists.size() / INTS_PER_LIST;
     int count = 0;
-    for (int i = 0; i < bounds.size(); i += 2) {
-      count += bounds.getInt(i + 1) - bounds.getInt(i);
+    int testedCount = 0;
+    for (int list = 0; list < listCount; list++) {
+      count += getEnd(list) - getStart(list);
+      testedCount += (getEnd(list) - getStart(list)) * getTestBit(list);
     }
     postingCount = count;
+    testedPostingCount = testedCount;
   }
 
   RowPredicate[] residuals() {
@@ -46,18 +62,16 @@ final class PostingLists {
 
   /** Returns the cost of reading the given fraction of the postings. */
   double estimateCost(double fraction) {
-    int listCount = bounds.size() / 2;
     return listCount == 0
         ? 0
         : (double) listCount * (MIN_LIST_COST + SEARCH_STEP_COST * log2(postingCount / listCount))
-            + postingCount
-                * fraction
-                * (1 + log2(listCount) / 2.0 + (residuals.length > 0 ? RESIDUAL_COST : 0));
+            + fraction
+                * (postingCount * (1 + log2(listCount) / 2.0)
+                    + (double) testedPostingCount * RESIDUAL_COST);
   }
 
   /** Passes on the listed rows in from..to. Returns false if the sink stopped the scan. */
-  boolean scan(int from, int to, boolean descending, BatchSink sink) {
-    int listCount = bounds.size() / 2;
+  boolean scan(int from, int to, boolean descending, Sink sink) {
     int step = descending ? -1 : 1;
     // A descending scan negates its rows, so that every scan ascends to stopRow.
     int stopRow = descending ? 1 - from : to;
@@ -66,13 +80,12 @@ final class PostingLists {
     // An entry is a list's next row above the list's number.
     long[] heap = new long[listCount];
     int heapSize = 0;
+    int firstRow = descending ? to : from;
     for (int list = 0; list < listCount; list++) {
-      int start = bounds.getInt(2 * list);
-      int end = bounds.getInt(2 * list + 1);
-      int row = descending ? to : from;
-      int position =
-          postings.findLowerBoundNear(
-              start, end, start + (int) ((long) (end - start) * row / tableRowCount), row);
+      int start = getStart(list);
+      int end = getEnd(list);
+      int guess = start + (int) ((long) (end - start) * firstRow / tableRowCount);
+      int position = postings.findLowerBoundNear(start, end, guess, firstRow);
       positions[list] = descending ? position - 1 : position;
       stops[list] = descending ? start - 1 : end;
       if (positions[list] != stops[list]) {
@@ -83,8 +96,10 @@ final class PostingLists {
     int[] batch = new int[BatchSink.BATCH_SIZE];
     while (heapSize > 1) {
       int count = 0;
+      long testMask = 0;
       while (heapSize > 1 && count < batch.length && heap[0] >> Integer.SIZE < stopRow) {
         int list = (int) heap[0];
+        testMask |= (long) getTestBit(list) << count;
         batch[count++] = (int) (heap[0] >> Integer.SIZE) * step;
         positions[list] += step;
         heap[0] =
@@ -93,16 +108,19 @@ final class PostingLists {
                 : (postings.get(positions[list]) * step) << Integer.SIZE | list;
         LongHeaps.downHeap(heap, heapSize, 0, null);
       }
-      if (count == 0 || !sink.accept(batch, count)) {
+      if (count == 0 || !sink.accept(batch, count, testMask)) {
         return count == 0;
       }
     }
-    return heapSize == 0
-        || scanList(positions[(int) heap[0]], stops[(int) heap[0]], step, stopRow, batch, sink);
+    if (heapSize == 0) {
+      return true;
+    }
+    int list = (int) heap[0];
+    return scanList(positions[list], stops[list], step, stopRow, -getTestBit(list), batch, sink);
   }
 
   private boolean scanList(
-      int start, int stop, int step, int stopRow, int[] batch, BatchSink sink) {
+      int start, int stop, int step, int stopRow, long testMask, int[] batch, Sink sink) {
     int position = start;
     int count = batch.length;
     while (count == batch.length) {
@@ -118,11 +136,23 @@ final class PostingLists {
         }
       }
       position += count * step;
-      if (count > 0 && !sink.accept(batch, count)) {
+      if (count > 0 && !sink.accept(batch, count, testMask)) {
         return false;
       }
     }
     return true;
+  }
+
+  private int getStart(int list) {
+    return lists[INTS_PER_LIST * list];
+  }
+
+  private int getEnd(int list) {
+    return lists[INTS_PER_LIST * list + 1];
+  }
+
+  private int getTestBit(int list) {
+    return lists[INTS_PER_LIST * list + 2];
   }
 
   private static int log2(int value) {

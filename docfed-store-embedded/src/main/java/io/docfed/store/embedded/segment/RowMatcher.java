@@ -3,6 +3,7 @@ package io.docfed.store.embedded.segment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ public final class RowMatcher {
 
   /** Fewer rows than this are tested one by one, without zone maps or postings. */
   static final int MIN_SCAN_ROWS = 256;
+
+  private static final Comparator<PostingIndex.Lookup> BY_LIST_COUNT =
+      Comparator.comparingInt(PostingIndex.Lookup::listCount);
 
   private final Table table;
   private final Prefetcher prefetcher;
@@ -132,7 +136,8 @@ public final class RowMatcher {
           from,
           to,
           descending,
-          (rows, count) -> sink.accept(rows, filterScattered(selected.residuals(), rows, count)));
+          (rows, count, testMask) ->
+              sink.accept(rows, filterMasked(selected.residuals(), rows, count, testMask)));
     }
     int[] rows = new int[BatchSink.BATCH_SIZE];
     int start = from;
@@ -239,6 +244,28 @@ public final class RowMatcher {
     return matchCount;
   }
 
+  /** Filters the rows whose bit is in testMask, and keeps the others. */
+  private int filterMasked(RowPredicate[] tests, int[] rows, int count, long testMask) {
+    if (testMask == 0 || Long.bitCount(testMask) >= count) {
+      return testMask == 0 ? count : filterScattered(tests, rows, count);
+    }
+    int[] tested = new int[Long.bitCount(testMask)];
+    long remainingMask = testMask;
+    for (int i = 0; i < tested.length; i++, remainingMask &= remainingMask - 1) {
+      tested[i] = rows[Long.numberOfTrailingZeros(remainingMask)];
+    }
+    int passedCount = filterScattered(tests, tested, tested.length);
+    int matchCount = 0;
+    for (int i = 0, next = 0; i < count; i++) {
+      boolean passed = next < passedCount && tested[next] == rows[i];
+      next += passed ? 1 : 0;
+      if (passed || ((testMask >>> i) & 1) == 0) {
+        rows[matchCount++] = rows[i];
+      }
+    }
+    return matchCount;
+  }
+
   private static int filter(RowPredicate[] predicates, int[] rows, int count) {
     int matchCount = count;
     for (RowPredicate predicate : predicates) {
@@ -265,16 +292,24 @@ public final class RowMatcher {
   private List<PostingLists> getCandidates() {
     if (candidates == null) {
       candidates = new ArrayList<>(2);
-      double bestCost = table.rowCount() + PostingLists.MIN_LIST_COST;
+      List<PostingIndex.Lookup> lookups = new ArrayList<>();
       for (int i = 0; !unsatisfiable && i < table.indexes().size(); i++) {
-        PostingLists lists =
-            table
-                .indexes()
-                .get(i)
-                .findLists(filters, 1 + (long) bestCost / PostingLists.MIN_LIST_COST);
-        if (lists != null) {
-          candidates.add(lists);
-          bestCost = Math.min(bestCost, lists.estimateCost(1));
+        PostingIndex.Lookup lookup = table.indexes().get(i).planLookup(filters);
+        if (lookup != null) {
+          lookups.add(lookup);
+        }
+      }
+      lookups.sort(BY_LIST_COUNT);
+      double bestCost = table.rowCount() + PostingLists.MIN_LIST_COST;
+      for (int i = 0; i < lookups.size(); i++) {
+        PostingIndex.Lookup lookup = lookups.get(i);
+        boolean isUseful = lookup.listCount() <= 1 + bestCost / PostingLists.MIN_LIST_COST;
+        for (int earlier = 0; isUseful && earlier < i; earlier++) {
+          isUseful = lookup.mayImproveOn(lookups.get(earlier));
+        }
+        if (isUseful) {
+          candidates.add(lookup.readLists());
+          bestCost = Math.min(bestCost, candidates.getLast().estimateCost(1));
         }
       }
     }

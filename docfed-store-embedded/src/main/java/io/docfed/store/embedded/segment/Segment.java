@@ -141,6 +141,14 @@ public final class Segment {
     return layout.tables().stream().mapToLong(SegmentLayout.TableLayout::rowCount).sum();
   }
 
+  SegmentLayout layout() {
+    return layout;
+  }
+
+  SegmentData data() {
+    return data;
+  }
+
   public IdIndex ids() {
     return data.ids();
   }

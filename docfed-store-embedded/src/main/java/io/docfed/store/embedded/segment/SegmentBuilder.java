@@ -38,25 +38,22 @@ final class SegmentBuilder {
             importPositions.build(),
             Arrays.stream(tables)
                 .filter(table -> !table.isEmpty())
-                .map(TableBuilder::getLayout)
+                .map(table -> table.getLayout(order.length))
                 .toList());
-    SectionAllocator measured = SectionAllocator.createUnbacked();
-    var _ = SegmentData.allocate(schema.schema(), layout, 0, measured);
     SegmentFile.write(
         path,
+        schema.schema(),
         layout,
-        measured.size(),
         durable,
-        memory -> {
-          SegmentData data =
-              SegmentData.allocate(schema.schema(), layout, 0, new SectionAllocator(memory));
+        data -> {
           for (TableBuilder table : tables) {
             table.beginWrite(data);
           }
           spool.read(order, new WritePass(data));
           for (Table table : data.tables()) {
             if (table != null) {
-              table.buildIndexes(order.length);
+              table.buildSummaries();
+              table.buildIndexes();
             }
           }
         });

@@ -4,7 +4,12 @@ import io.docfed.model.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The structures of a segment, over its bytes. */
-record SegmentData(IdIndex ids, PackedArray importPositions, @Nullable Table[] tables) {
+record SegmentData(
+    Memory memory,
+    long byteCount,
+    IdIndex ids,
+    PackedArray importPositions,
+    @Nullable Table[] tables) {
   /**
    * @param importPosition is added to each document's import position, and replaces a {@code
    *     _version} of 0
@@ -27,6 +32,6 @@ record SegmentData(IdIndex ids, PackedArray importPositions, @Nullable Table[] t
           new Table(
               schema.getFragment(table.fragmentIndex()), table, count, importPosition, sections);
     }
-    return new SegmentData(ids, importPositions, tables);
+    return new SegmentData(sections.memory(), sections.size(), ids, importPositions, tables);
   }
 }

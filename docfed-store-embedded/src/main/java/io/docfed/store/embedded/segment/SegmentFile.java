@@ -1,6 +1,7 @@
 package io.docfed.store.embedded.segment;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -34,7 +35,7 @@ final class SegmentFile {
 
   /** Fills the zeroed sections of a new file. */
   interface SectionWriter {
-    void write(Memory memory) throws IOException;
+    void write(SegmentData data) throws IOException;
   }
 
   /** The verified end of a file. */
@@ -44,8 +45,10 @@ final class SegmentFile {
 
   /** Creates the file, lets the writer fill its zeroed sections, and makes it read-only. */
   static void write(
-      Path path, SegmentLayout layout, long sectionBytes, boolean durable, SectionWriter writer)
+      Path path, Schema schema, SegmentLayout layout, boolean durable, SectionWriter writer)
       throws IOException {
+    long sectionBytes =
+        SegmentData.allocate(schema, layout, 0, SectionAllocator.createUnbacked()).byteCount();
     byte[] footer = encodeFooter(layout, sectionBytes);
     long footerOffset = getFooterOffset(sectionBytes);
     long size = footerOffset + footer.length;
@@ -64,7 +67,9 @@ final class SegmentFile {
       }
       MemorySegment file = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena);
       WriteChecksum written = new WriteChecksum();
-      writer.write(new Memory(file, null, written));
+      writer.write(
+          SegmentData.allocate(
+              schema, layout, 0, new SectionAllocator(new Memory(file, null, written))));
       new BlockChecksums(path, file, sectionBytes).writeTable(written);
       file.asSlice(footerOffset).copyFrom(MemorySegment.ofArray(footer));
       // Fails on a file system without permissions, where the store must still work.

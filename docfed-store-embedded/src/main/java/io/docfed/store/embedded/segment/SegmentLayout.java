@@ -55,6 +55,8 @@ record SegmentLayout(
   })
   sealed interface ColumnLayout {
     int fieldIndex();
+
+    boolean hasNulls();
   }
 
   /** Describes a {@link NumberColumn}. */

@@ -45,6 +45,10 @@ public final class SegmentWriter implements AutoCloseable {
     this.durable = durable;
   }
 
+  public static Path createSegmentPath(Path directory) {
+    return directory.resolve(UUID.randomUUID() + ".segment");
+  }
+
   public static DocfedException createDuplicateIdException(DocumentId id) {
     return new DocfedException(ErrorCode.INVALID_REQUEST, "duplicate id " + id);
   }
@@ -121,7 +125,7 @@ public final class SegmentWriter implements AutoCloseable {
     }
     try (DocumentSpool complete = spool) {
       spool = null;
-      paths.add(directory.resolve(UUID.randomUUID() + ".segment"));
+      paths.add(createSegmentPath(directory));
       new SegmentBuilder(schema, limits.maxHeapBytes())
           .build(complete, getFill(complete), paths.getLast(), durable);
     }

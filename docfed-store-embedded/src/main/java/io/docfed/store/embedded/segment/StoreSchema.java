@@ -1,14 +1,14 @@
 package io.docfed.store.embedded.segment;
 
+import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What one store holds and indexes, derived from its source's configuration. */
 public record StoreSchema(Schema schema, Source source) {
@@ -34,25 +34,16 @@ public record StoreSchema(Schema schema, Source source) {
     return source.store().storedSums().contains(field);
   }
 
-  /** Returns the fields of each index. */
-  List<List<Field>> getIndexes(FragmentView view) {
-    Stream<List<Field>> singleFields =
-        view.fields().stream()
-            .filter(
-                field ->
-                    supports(field, FieldFilter.Operator.EQUALITY)
-                        || supports(field, FieldFilter.Operator.PREFIX))
-            // Without a binding no subquery could start from the index.
-            .filter(
-                field ->
-                    source.capabilities().scan()
-                        || source.capabilities().bindingFields().contains(field))
-            .map(List::of);
-    return Stream.concat(
-            singleFields,
-            source.store().compositeIndexes().stream().filter(view.fields()::containsAll))
-        .distinct()
+  /** Returns the fields of all views that accept the operator. */
+  public List<Field> listFields(FieldFilter.Operator operator) {
+    return views().stream()
+        .flatMap(view -> view.fields().stream())
+        .filter(field -> supports(field, operator))
         .toList();
+  }
+
+  List<List<Field>> getCompositeIndexes(FragmentView view) {
+    return source.store().compositeIndexes().stream().filter(view.fields()::containsAll).toList();
   }
 
   /**
@@ -60,15 +51,17 @@ public record StoreSchema(Schema schema, Source source) {
    * sums.
    */
   public String getConfiguration() {
-    return views().stream()
-        .map(
-            view ->
-                "%s indexes=%s zones=%s sums=%s"
-                    .formatted(
-                        view.fragment().name(),
-                        getIndexes(view),
-                        view.fields().stream().filter(this::needsZoneMap).toList(),
-                        view.fields().stream().filter(this::needsStoredSum).toList()))
-        .collect(Collectors.joining("; "));
+    List<Field> fields = views().stream().flatMap(view -> view.fields().stream()).toList();
+    Capabilities capabilities = source.capabilities();
+    return "rules=%d filters=%s bindings=%s indexes=%s zones=%s sums=%s"
+        .formatted(
+            IndexPlanner.VERSION,
+            Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
+            capabilities.scan()
+                ? "none"
+                : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
+            views().stream().map(this::getCompositeIndexes).toList(),
+            fields.stream().filter(this::needsZoneMap).toList(),
+            fields.stream().filter(this::needsStoredSum).toList());
   }
 }

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One field of a table's rows. */
 public sealed interface StoredColumn permits NumberColumn, DictionaryColumn, TextColumn {
+  boolean hasNulls();
+
   boolean isNull(int row);
 
   /** Returns the stored value. */

@@ -88,15 +88,6 @@ final class StringColumnBuilder implements ColumnBuilder {
   }
 
   @Override
-  public long getPreferredKeyCount(int rowCount) {
-    return Math.max(
-        1,
-        getLayout() instanceof SegmentLayout.Dictionary dictionary
-            ? dictionary.values().count()
-            : Long.highestOneBit(valueCount));
-  }
-
-  @Override
   public void beginWrite(StoredColumn target) {
     column = target;
     codes =

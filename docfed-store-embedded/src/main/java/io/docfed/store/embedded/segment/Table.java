@@ -20,8 +20,15 @@ public final class Table {
   /** Rows store their document's ordinal as a distance from that of their block's first row. */
   static final int BLOCK_BITS = 6;
 
+  /**
+   * A short search in the first rows of documents is cheaper than a read of a row, which may be on
+   * disk. Part of the format: rows store no distance if none exceeds this.
+   */
+  static final int MAX_SEARCHED_ORDINAL_DELTA = 24;
+
   private final Fragment fragment;
   private final int rowCount;
+  private final int documentCount;
   private final boolean oneRowPerDocument;
   private final PackedArray firstRows;
   private final PackedArray blockOrdinals;
@@ -30,6 +37,8 @@ public final class Table {
   private final StoredColumn[] columns;
   private final @Nullable PackedArray[] sums;
   private final List<PostingIndex> indexes = new ArrayList<>();
+  private final long indexesStart;
+  private final long indexesEnd;
 
   /**
    * @param importPosition becomes the header's {@code _version} if that is 0 in every row
@@ -41,6 +50,7 @@ public final class Table {
       long importPosition,
       SectionAllocator sections) {
     this.fragment = fragment;
+    this.documentCount = documentCount;
     rowCount = layout.rowCount();
     oneRowPerDocument = layout.oneRowPerDocument();
     firstRows = sections.allocateArray(oneRowPerDocument ? 0 : documentCount + 1L, rowCount);
@@ -58,6 +68,7 @@ public final class Table {
     rowSection = rows.getSection();
     ordinalDeltas = allocateRow(fragment, layout, importPosition, rows, sections, columns);
 
+    indexesStart = sections.size();
     for (List<SegmentLayout.IndexPart> parts : layout.indexes()) {
       KeyMapping[] mappings =
           parts.stream()
@@ -65,6 +76,7 @@ public final class Table {
               .toArray(KeyMapping[]::new);
       indexes.add(new PostingIndex(mappings, rowCount, sections));
     }
+    indexesEnd = sections.size();
     sums = new PackedArray[columns.length];
     for (SegmentLayout.Sum sum : layout.sums()) {
       sums[sum.fieldIndex()] =
@@ -124,10 +136,8 @@ public final class Table {
     if (ordinalDeltas.mask() != 0) {
       return ordinal + (int) ordinalDeltas.get(row);
     }
-    while (firstRows.get(ordinal + 1) <= row) {
-      ordinal++;
-    }
-    return ordinal;
+    int limit = Math.min(documentCount, ordinal + MAX_SEARCHED_ORDINAL_DELTA + 1);
+    return firstRows.findLowerBound(ordinal + 1, limit, row + 1L) - 1;
   }
 
   /** A field that the segment does not hold reads as null. */
@@ -185,6 +195,15 @@ public final class Table {
     return -low - 1;
   }
 
+  /** Returns the offset in the file of the first index. */
+  long indexesStart() {
+    return indexesStart;
+  }
+
+  long indexesEnd() {
+    return indexesEnd;
+  }
+
   List<PostingIndex> indexes() {
     return indexes;
   }
@@ -215,8 +234,8 @@ public final class Table {
     }
   }
 
-  /** Computes the zone maps, sums and indexes from the rows. */
-  void buildIndexes(int documentCount) {
+  /** Computes the zone maps and sums from the rows. */
+  void buildSummaries() {
     for (int fieldIndex = 0; fieldIndex < columns.length; fieldIndex++) {
       if (columns[fieldIndex] instanceof NumberColumn column) {
         if (column.zoneMap() != null) {
@@ -232,6 +251,9 @@ public final class Table {
         }
       }
     }
+  }
+
+  void buildIndexes() {
     indexes.forEach(PostingIndex::build);
   }
 }

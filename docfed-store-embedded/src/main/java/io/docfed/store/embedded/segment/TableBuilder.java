@@ -2,7 +2,6 @@ package io.docfed.store.embedded.segment;
 
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.io.ByteReader;
-import io.docfed.model.schema.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,13 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees one view's rows twice: first to choose the layout, then to write them. */
 final class TableBuilder {
-  private static final int MIN_INDEX_KEY_LIMIT = 1 << 12;
-
-  /**
-   * A short search in the first rows of documents is cheaper than a read of a row, which may be on
-   * disk.
-   */
-  private static final int MAX_SEARCHED_ORDINAL_DELTA = 24;
 
   private final FragmentView view;
   private final StoreSchema schema;
@@ -71,7 +63,7 @@ final class TableBuilder {
     }
   }
 
-  SegmentLayout.TableLayout getLayout() {
+  SegmentLayout.TableLayout getLayout(int documentCount) {
     List<SegmentLayout.Sum> sums = new ArrayList<>();
     for (ColumnBuilder column : columns) {
       SegmentLayout.Sum sum =
@@ -80,13 +72,20 @@ final class TableBuilder {
         sums.add(sum);
       }
     }
+    List<SegmentLayout.ColumnLayout> layouts =
+        Arrays.stream(columns).map(ColumnBuilder::getLayout).toList();
     return new SegmentLayout.TableLayout(
         view.fragment().index(),
         rowCount,
         oneRowPerDocument,
-        oneRowPerDocument || maxOrdinalDelta <= MAX_SEARCHED_ORDINAL_DELTA ? 0 : maxOrdinalDelta,
-        Arrays.stream(columns).map(ColumnBuilder::getLayout).toList(),
-        schema.getIndexes(view).stream().map(this::planIndex).toList(),
+        oneRowPerDocument || maxOrdinalDelta <= Table.MAX_SEARCHED_ORDINAL_DELTA
+            ? 0
+            : maxOrdinalDelta,
+        layouts,
+        new IndexPlanner(schema, view, layouts, rowCount, documentCount, maxHeapBytes)
+            .planIndexes(
+                field ->
+                    ((NumberColumnBuilder) columns[view.fields().indexOf(field)]).isClustered()),
         sums);
   }
 
@@ -109,24 +108,5 @@ final class TableBuilder {
     if (table != null) {
       table.setEndRow(ordinal, writtenRowCount);
     }
-  }
-
-  /**
-   * Keeps the directory of lists no larger than the postings, by giving later fields coarser keys.
-   */
-  private List<SegmentLayout.IndexPart> planIndex(List<Field> fields) {
-    long remainingKeyCount =
-        Math.max(MIN_INDEX_KEY_LIMIT, Math.min(rowCount, maxHeapBytes / Integer.BYTES));
-    List<SegmentLayout.IndexPart> parts = new ArrayList<>();
-    for (Field field : fields) {
-      int keyCount =
-          (int)
-              Math.min(
-                  remainingKeyCount,
-                  columns[view.fields().indexOf(field)].getPreferredKeyCount(rowCount));
-      parts.add(new SegmentLayout.IndexPart(field.index(), keyCount));
-      remainingKeyCount /= keyCount;
-    }
-    return parts;
   }
 }

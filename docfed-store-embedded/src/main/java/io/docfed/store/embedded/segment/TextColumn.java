@@ -41,6 +41,11 @@ final class TextColumn implements StoredColumn {
   }
 
   @Override
+  public boolean hasNulls() {
+    return nullFlags.mask() != 0;
+  }
+
+  @Override
   public boolean isNull(int row) {
     return nullFlags.get(row) != 0;
   }

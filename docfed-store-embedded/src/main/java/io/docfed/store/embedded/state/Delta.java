@@ -3,8 +3,10 @@ package io.docfed.store.embedded.state;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +14,24 @@ import org.jspecify.annotations.Nullable;
  * write.
  */
 public final class Delta implements DocumentSource {
-  static final Delta EMPTY = new Delta(IdList.EMPTY, new DeltaDocument[0], new long[0], 0);
-
+  private final Signature signature;
   private final IdList ids;
   private final IdRange idRange;
   private final DeltaDocument[] documents;
   private final long[] signatures;
   private final long heapRowCount;
 
-  private Delta(IdList ids, DeltaDocument[] documents, long[] signatures, long heapRowCount) {
+  Delta(StoreSchema schema) {
+    this(new Signature(schema), IdList.EMPTY, new DeltaDocument[0], new long[0], 0);
+  }
+
+  private Delta(
+      Signature signature,
+      IdList ids,
+      DeltaDocument[] documents,
+      long[] signatures,
+      long heapRowCount) {
+    this.signature = signature;
     this.ids = ids;
     this.documents = documents;
     this.signatures = signatures;
@@ -36,15 +47,13 @@ public final class Delta implements DocumentSource {
     return documents[ordinal];
   }
 
-  /**
-   * Returns false only if the document cannot match the atoms of {@link Signature#getRequiredBits}.
-   */
-  public boolean hasBits(int ordinal, long[] requiredBits) {
-    long missing = 0;
-    for (int i = 0; i < Signature.WORD_COUNT; i++) {
-      missing |= requiredBits[i] & ~signatures[ordinal * Signature.WORD_COUNT + i];
-    }
-    return missing == 0;
+  public Signature.Condition createCondition(List<Atom> atoms) {
+    return signature.createCondition(atoms);
+  }
+
+  /** Returns false only if the document cannot match the condition's atoms. */
+  public boolean mayMatch(int ordinal, Signature.Condition condition) {
+    return condition.isSatisfied(signatures, ordinal * signature.getWordCount());
   }
 
   @Nullable DeltaDocument find(DocumentId id) {
@@ -53,14 +62,14 @@ public final class Delta implements DocumentSource {
   }
 
   /** Adds or replaces documents, given in identity order, and removes the empty ones. */
-  Delta with(StoreSchema schema, Collection<DeltaDocument> changed) {
+  Delta with(Collection<DeltaDocument> changed) {
     int newSize = documents.length;
     for (DeltaDocument document : changed) {
       newSize += (document.isEmpty() ? 0 : 1) - (ids.contains(document.id()) ? 1 : 0);
     }
     IdList.Builder newIds = new IdList.Builder(newSize);
     DeltaDocument[] newDocuments = new DeltaDocument[newSize];
-    long[] newSignatures = new long[newSize * Signature.WORD_COUNT];
+    long[] newSignatures = new long[newSize * signature.getWordCount()];
     long newRowCount = heapRowCount;
     int next = 0;
     for (DeltaDocument document : changed) {
@@ -71,13 +80,13 @@ public final class Delta implements DocumentSource {
       newRowCount -= found >= 0 ? documents[found].getHeapRowCount() : 0;
       if (!document.isEmpty()) {
         newDocuments[newIds.size()] = document;
-        Signature.write(schema, document, newSignatures, newIds.size() * Signature.WORD_COUNT);
+        signature.write(document, newSignatures, newIds.size() * signature.getWordCount());
         newIds.add(document.id());
         newRowCount += document.getHeapRowCount();
       }
     }
     copyRange(next, documents.length, newIds, newDocuments, newSignatures);
-    return new Delta(newIds.build(), newDocuments, newSignatures, newRowCount);
+    return new Delta(signature, newIds.build(), newDocuments, newSignatures, newRowCount);
   }
 
   private void copyRange(
@@ -85,10 +94,10 @@ public final class Delta implements DocumentSource {
     System.arraycopy(documents, from, newDocuments, newIds.size(), to - from);
     System.arraycopy(
         signatures,
-        from * Signature.WORD_COUNT,
+        from * signature.getWordCount(),
         newSignatures,
-        newIds.size() * Signature.WORD_COUNT,
-        (to - from) * Signature.WORD_COUNT);
+        newIds.size() * signature.getWordCount(),
+        (to - from) * signature.getWordCount());
     for (int ordinal = from; ordinal < to; ordinal++) {
       newIds.add(ids, ordinal);
     }

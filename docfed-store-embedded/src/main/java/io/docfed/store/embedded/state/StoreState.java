@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta delta) {
   public static StoreState of(StoreSchema schema, List<SegmentView> segments) {
     return new StoreState(
-        schema, segments.stream().sorted(SegmentView.BY_FIRST_ID).toList(), Delta.EMPTY);
+        schema, segments.stream().sorted(SegmentView.BY_FIRST_ID).toList(), new Delta(schema));
   }
 
   /** Returns the non-empty sources, in the order that most likely fills a page early. */
@@ -60,7 +60,7 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
       }
       changed.put(change.id(), document.apply(change));
     }
-    return new StoreState(schema, newSegments, delta.with(schema, changed.values()));
+    return new StoreState(schema, newSegments, delta.with(changed.values()));
   }
 
   /** Returns the change that turns a segment's live version of the document into the given one. */
