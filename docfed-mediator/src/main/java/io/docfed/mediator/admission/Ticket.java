@@ -22,6 +22,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   static final long BULK_SOURCE_BYTES = 8 << 20;
   static final long BULK_OUTPUT_BYTES = 8 << 20;
   static final long BULK_PROCESSED_IDS = 4_000_000;
+  static final long BULK_COMPUTED_SLICES = 100;
   static final long BULK_SUBQUERIES = 2000;
   static final long BULK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_QUEUE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -71,6 +72,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   public boolean beforeWork(QueryContext context) {
     if (context.getBytesFromSources() > BULK_SOURCE_BYTES
         || context.getProcessedIdCount() > BULK_PROCESSED_IDS
+        || context.getComputedSliceCount() > BULK_COMPUTED_SLICES
         || context.getSubqueryCount() > BULK_SUBQUERIES) {
       moveToBulkLane();
     }

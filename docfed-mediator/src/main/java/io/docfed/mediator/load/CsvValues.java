@@ -73,6 +73,7 @@ record CsvValues(
           case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
           case DATE, TIMESTAMP -> normalizeDate(field.name(), cell.strip());
+          default -> throw type.createNotStoredError();
         });
   }
 

@@ -8,19 +8,26 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Encodes cursors as signed text that is valid only for one user and policy. A cursor is not
  * encrypted: it holds only the user's own request and values from a row that the user may read.
  */
 final class CursorCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int MIN_COMPRESSED_BYTES = 4096;
   private static final int SIGNATURE_BYTES = 32;
 
   private final HashFunction hmac;
@@ -37,9 +44,23 @@ final class CursorCodec {
     output.writeByte(FORMAT_VERSION);
     output.writeString(user.name());
     output.writeByteArray(hashPolicy(user.policy()));
-    cursor.write(output);
+    ByteWriter content = new ByteWriter();
+    cursor.write(content);
+    byte[] bytes = content.toByteArray();
+    boolean isCompressed = bytes.length >= MIN_COMPRESSED_BYTES;
+    output.writeBoolean(isCompressed);
+    output.writeByteArray(
+        isCompressed ? readFully(new DeflaterInputStream(new ByteArrayInputStream(bytes))) : bytes);
     output.writeBytes(hmac.hashBytes(output.array(), 0, output.size()).asBytes());
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+    String text = Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+    if (text.length() > QueryService.MAX_CURSOR_LENGTH) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement and its parameters need a cursor of more than "
+              + QueryService.MAX_CURSOR_LENGTH
+              + " characters; ask for one large page");
+    }
+    return text;
   }
 
   /** Checks the signature before it decodes anything else. */
@@ -67,7 +88,21 @@ final class CursorCodec {
           ErrorCode.FORBIDDEN,
           "the access policy has changed since the cursor was issued; run the query again");
     }
-    return Cursor.read(input);
+    boolean isCompressed = input.readBoolean();
+    byte[] content = input.readByteArray();
+    return Cursor.read(
+        new ByteReader(
+            isCompressed
+                ? readFully(new InflaterInputStream(new ByteArrayInputStream(content)))
+                : content));
+  }
+
+  private static byte[] readFully(InputStream stream) {
+    try (stream) {
+      return stream.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static DocfedException createInvalidError() {

@@ -7,6 +7,7 @@ import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DocumentLoader extends AbstractIterator<@Nullable Object[]> {
   private static final int MAX_BATCH_SIZE = 256;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final PeekingIterator<@Nullable Object[]> tuples;
   private final DocumentReader reader;
@@ -72,11 +74,13 @@ final class DocumentLoader extends AbstractIterator<@Nullable Object[]> {
    */
   private boolean readBatch() {
     LinkedHashSet<DocumentId> ids = new LinkedHashSet<>();
-    while (batch.size() < batchSize && tuples.hasNext()) {
+    long batchBytes = 0;
+    while (batch.size() < batchSize && batchBytes < MAX_BATCH_BYTES && tuples.hasNext()) {
       DocumentId id = getId(tuples.peek());
       if (!ids.add(id) && !id.equals(ids.getLast())) {
         break;
       }
+      batchBytes += SqlValues.estimateTupleBytes(tuples.peek());
       batch.add(tuples.next());
     }
     if (ids.isEmpty()) {

@@ -2,6 +2,7 @@ package io.docfed.mediator.query;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import io.docfed.model.expression.SqlValues;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Sorts tuples in bounded memory, by merging sorted runs from disk. For one use. */
 final class ExternalSorter {
   private static final int MERGE_WIDTH = 32;
+  private static final int MIN_MERGE_WIDTH = 4;
   private static final int MIN_TRIM_SIZE = 256;
 
   private final OperatorContext context;
@@ -22,6 +24,7 @@ final class ExternalSorter {
 
   private final List<@Nullable Object[]> buffer = new ArrayList<>();
   private long bufferBytes;
+  private long maxTupleBytes;
 
   /** The last of limit tuples already seen. Nothing after it can be in the result. */
   private @Nullable Object @Nullable [] threshold;
@@ -34,11 +37,13 @@ final class ExternalSorter {
   }
 
   void add(@Nullable Object[] tuple) {
+    long tupleBytes = context.countTuple(tuple);
     if (threshold != null && order.compare(tuple, threshold) > 0) {
       return;
     }
     buffer.add(tuple);
-    setBufferBytes(bufferBytes + Tuples.estimateBytes(tuple));
+    maxTupleBytes = Math.max(maxTupleBytes, tupleBytes);
+    setBufferBytes(bufferBytes + tupleBytes);
     if (bufferBytes > context.getOperatorMemoryBytes()) {
       sortBuffer();
       addRun(0, context.spill(buffer.iterator()));
@@ -46,7 +51,7 @@ final class ExternalSorter {
       setBufferBytes(0);
     } else if (buffer.size() >= Math.max(MIN_TRIM_SIZE, 2L * limit)) {
       sortBuffer();
-      setBufferBytes(buffer.stream().mapToLong(Tuples::estimateBytes).sum());
+      setBufferBytes(buffer.stream().mapToLong(SqlValues::estimateTupleBytes).sum());
     }
   }
 
@@ -54,6 +59,7 @@ final class ExternalSorter {
   Iterator<@Nullable Object[]> finish() {
     sortBuffer();
     List<SpillFile> runs = runsByLevel.stream().flatMap(List::stream).toList();
+    setBufferBytes(bufferBytes + runs.size() * maxTupleBytes);
     Iterator<@Nullable Object[]> merged = merge(runs, buffer);
     return new AbstractIterator<>() {
       @Override
@@ -83,8 +89,13 @@ final class ExternalSorter {
     }
     List<SpillFile> runs = runsByLevel.get(level);
     runs.add(run);
-    if (runs.size() == MERGE_WIDTH) {
+    // A merge holds one tuple of each run, so large tuples merge fewer runs at a time.
+    long mergeBytes = runs.size() * maxTupleBytes;
+    if (runs.size() == MERGE_WIDTH
+        || (runs.size() >= MIN_MERGE_WIDTH && mergeBytes > context.getOperatorMemoryBytes())) {
+      context.changeMemory(mergeBytes);
       SpillFile merged = context.spill(merge(runs, List.of()));
+      context.changeMemory(-mergeBytes);
       runs.forEach(context::delete);
       runs.clear();
       addRun(level + 1, merged);

@@ -2,8 +2,10 @@ package io.docfed.mediator.query;
 
 import com.google.common.collect.AbstractIterator;
 import io.docfed.model.expression.Accumulator;
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.UnknownValue;
 import io.docfed.planner.logical.Grouping;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hash aggregation in bounded memory. For one use.
  *
- * <p>Once the table is full it admits no new group and no new DISTINCT value. Those go to an
- * external sort as (keys, aggregate index, value), and are aggregated at the end in key order,
+ * <p>Once the table is full it admits no new group, no new DISTINCT value and no text. Those go to
+ * an external sort as (keys, aggregate index, value), and are aggregated at the end in key order,
  * together with the group's state in the table. So no accumulator is ever written to disk.
  */
 final class GroupTable {
@@ -34,6 +36,7 @@ final class GroupTable {
   private final Map<List<@Nullable Object>, Group> groups = new HashMap<>();
   private final ExternalSorter overflow;
   private long tableBytes;
+  private boolean hasBeenFull;
 
   GroupTable(OperatorContext context, int keyCount, List<Grouping.Aggregate> aggregates) {
     this.context = context;
@@ -47,13 +50,13 @@ final class GroupTable {
 
   /** Adds a row: the keys, then each aggregate's argument. A missing argument counts as NULL. */
   void add(@Nullable Object[] row) {
+    long rowBytes = context.countTuple(row);
     List<@Nullable Object> key = getHashKey(row);
     Group group = groups.get(key);
     if (group == null && !isFull()) {
       group = new Group(row);
       groups.put(key, group);
-      addTableBytes(
-          GROUP_BYTES + Tuples.estimateBytes(row) + (long) ACCUMULATOR_BYTES * aggregates.size());
+      addTableBytes(GROUP_BYTES + rowBytes + (long) ACCUMULATOR_BYTES * aggregates.size());
     }
     if (group == null) {
       addOverflow(row, -1, null);
@@ -61,7 +64,7 @@ final class GroupTable {
     for (int i = 0; i < aggregates.size(); i++) {
       Object value = row[keyCount + i];
       if (value != null
-          && !(value instanceof MissingValue)
+          && !(value instanceof UnknownValue)
           && (group == null || !group.tryAdd(i, value))) {
         addOverflow(row, i, value);
       }
@@ -98,12 +101,14 @@ final class GroupTable {
     Group group = stored == null ? new Group(entry) : stored;
     Comparator<@Nullable Object[]> order = TupleOrder.ascending(keyCount + 2);
     boolean isDuplicate = false;
+    long initialBytes = tableBytes;
     while (true) {
       int index = Math.toIntExact((Long) Objects.requireNonNull(entry[keyCount]));
       if (index >= 0 && !(isDuplicate && aggregates.get(index).distinct())) {
-        group.accumulators[index].add(entry[keyCount + 1]);
+        group.accumulate(index, entry[keyCount + 1]);
       }
       if (!entries.hasNext()) {
+        addTableBytes(initialBytes - tableBytes);
         return Collections.<@Nullable Object[]>singleton(group.toTuple()).iterator();
       }
       @Nullable Object[] previous = entry;
@@ -123,18 +128,15 @@ final class GroupTable {
   private List<@Nullable Object> getHashKey(@Nullable Object[] row) {
     @Nullable Object[] key = new Object[keyCount];
     for (int i = 0; i < keyCount; i++) {
-      key[i] = normalize(row[i]);
+      key[i] = SqlValues.toHashKey(row[i]);
     }
     return Arrays.asList(key);
   }
 
-  /** Makes 1.0 and 1.00 equal. */
-  private static @Nullable Object normalize(@Nullable Object value) {
-    return value instanceof BigDecimal number ? number.stripTrailingZeros() : value;
-  }
-
   private boolean isFull() {
-    return tableBytes > context.getOperatorMemoryBytes();
+    // A full table stays full, or a DISTINCT value could enter both the table and the overflow.
+    hasBeenFull |= tableBytes > context.getOperatorMemoryBytes();
+    return hasBeenFull;
   }
 
   private void addTableBytes(long byteCount) {
@@ -154,11 +156,11 @@ final class GroupTable {
           i -> new Accumulator(aggregates.get(i).function(), aggregates.get(i).slot().type()));
     }
 
-    /** Returns false if the value is a new DISTINCT value for which the table has no room. */
+    /** Returns false if the value needs memory for which the table has no room. */
     boolean tryAdd(int index, Object value) {
       if (aggregates.get(index).distinct()) {
         Set<@Nullable Object> seen = distinctValues.computeIfAbsent(index, _ -> new HashSet<>());
-        Object normalized = normalize(value);
+        Object normalized = SqlValues.toHashKey(value);
         if (seen.contains(normalized)) {
           return true;
         }
@@ -166,10 +168,27 @@ final class GroupTable {
           return false;
         }
         seen.add(normalized);
-        addTableBytes(SET_ENTRY_BYTES + Tuples.estimateValueBytes(value));
+        addTableBytes(SET_ENTRY_BYTES + SqlValues.estimateBytes(value));
+      } else if (isFull() && isRetained(aggregates.get(index), value)) {
+        return false;
       }
-      accumulators[index].add(value);
+      accumulate(index, value);
       return true;
+    }
+
+    /**
+     * Short values of min and max are covered by ACCUMULATOR_BYTES, since each replaces another.
+     */
+    private static boolean isRetained(Grouping.Aggregate aggregate, Object value) {
+      return aggregate.function() == AggregateFunction.STRING_AGG
+          || (aggregate.function() != AggregateFunction.COUNT
+              && SqlValues.estimateBytes(value) > 2 * ACCUMULATOR_BYTES);
+    }
+
+    void accumulate(int index, @Nullable Object value) {
+      long previousBytes = accumulators[index].estimateVariableBytes();
+      accumulators[index].add(value);
+      addTableBytes(accumulators[index].estimateVariableBytes() - previousBytes);
     }
 
     @Nullable Object[] toTuple() {

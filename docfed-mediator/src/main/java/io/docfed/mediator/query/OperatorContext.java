@@ -4,6 +4,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.UnknownValue;
+import io.docfed.model.expression.WorkMeter;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
@@ -12,21 +15,33 @@ import org.jspecify.annotations.Nullable;
 /** The memory, spill files and scheduling of one query's operators. For one thread at a time. */
 final class OperatorContext implements AutoCloseable {
   private static final long RESERVATION_BYTES = 256 << 10;
-  private static final int ROWS_PER_SLICE = 1024;
+  private static final int WORK_PER_ROW = 256;
 
   private final QueryContext query;
   private final SpillSettings settings;
   private final boolean allowPartial;
+  private final WorkMeter meter;
   private final Set<SpillFile> openFiles = new HashSet<>();
   private long usedBytes;
   private long reservedBytes;
   private long spilledBytes;
-  private int rowCount;
 
   OperatorContext(QueryContext query, SpillSettings settings, boolean allowPartial) {
     this.query = query;
     this.settings = settings;
     this.allowPartial = allowPartial;
+    this.meter =
+        new WorkMeter(
+            query.deadline(),
+            () -> {
+              query.recordComputedSlice();
+              query.governor().beforeWork(query);
+            },
+            this::changeMemory);
+  }
+
+  WorkMeter meter() {
+    return meter;
   }
 
   long getOperatorMemoryBytes() {
@@ -35,22 +50,27 @@ final class OperatorContext implements AutoCloseable {
 
   /** Counts a unit of work, so that a long computation sees its deadline and yields its lane. */
   void countRow() {
-    if (++rowCount % ROWS_PER_SLICE == 0) {
-      query.deadline().check();
-      query.governor().beforeWork(query);
-    }
+    meter.addWork(WORK_PER_ROW);
+  }
+
+  /** Like {@link #countRow}, for a tuple that is compared, hashed or copied. Returns its size. */
+  @CanIgnoreReturnValue
+  long countTuple(@Nullable Object[] tuple) {
+    long byteCount = SqlValues.estimateTupleBytes(tuple);
+    meter.addWork(WORK_PER_ROW + byteCount);
+    return byteCount;
   }
 
   /**
    * Marks the answer as partial, or rethrows the failure if that is not allowed or not its cause.
    */
   @CanIgnoreReturnValue
-  MissingValue tolerate(DocfedException failure) {
+  UnknownValue tolerate(DocfedException failure) {
     if (!allowPartial || failure.code() != ErrorCode.SOURCE_UNREACHABLE) {
       throw failure;
     }
     query.recordUnreachable(failure.unreachableSources());
-    return new MissingValue(failure.unreachableSources());
+    return new UnknownValue(failure.unreachableSources());
   }
 
   /** Accounts for a change in heap use. The governor is told only of large steps. */
@@ -71,8 +91,9 @@ final class OperatorContext implements AutoCloseable {
     SpillFile file = new SpillFile(settings.directory());
     openFiles.add(file);
     while (tuples.hasNext()) {
-      countRow();
-      spilledBytes += file.append(tuples.next());
+      @Nullable Object[] tuple = tuples.next();
+      countTuple(tuple);
+      spilledBytes += file.append(tuple);
       if (spilledBytes > settings.maxSpillBytes()) {
         throw new DocfedException(
             ErrorCode.LIMIT_EXCEEDED,

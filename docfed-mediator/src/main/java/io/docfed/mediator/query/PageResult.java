@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.json.JsonSink;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -46,6 +47,10 @@ final class PageResult implements QueryResult {
 
   @Override
   public boolean next() {
+    return context.meter().runMetered(this::advance);
+  }
+
+  private boolean advance() {
     if (tuples == null) {
       tuples = pipeline.open();
     }
@@ -73,7 +78,7 @@ final class PageResult implements QueryResult {
   public @Nullable Object getValue(int columnIndex) {
     Object value =
         query.rowFormat().getValue(getCurrent(), columnIndex, request.numbersAsStrings());
-    return value instanceof MissingValue ? null : value;
+    return value instanceof UnknownValue ? null : value;
   }
 
   @Override

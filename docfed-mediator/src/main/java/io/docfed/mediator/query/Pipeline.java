@@ -7,7 +7,6 @@ import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.ComparisonOperator;
@@ -18,6 +17,9 @@ import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Interpreter;
+import io.docfed.model.expression.RowValue;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Field;
 import io.docfed.planner.logical.Expressions;
@@ -37,6 +39,8 @@ final class Pipeline {
   /** Beyond this, one scan and an external sort cost less than the reader's repeated top-k. */
   private static final long MAX_FIELD_ORDER_ROW_COUNT = 20_000;
 
+  private static final int MAX_ROW_BYTES = 32 << 20;
+
   private final PreparedQuery query;
   private final SelectPlan plan;
   private final QueryRequest request;
@@ -54,11 +58,7 @@ final class Pipeline {
   private final ScanOrder scanOrder;
 
   /** What a pipeline reads from and runs in. The pipeline writes group values into its slots. */
-  record Environment(
-      DocumentReader reader,
-      OperatorContext context,
-      @Nullable Object[] slots,
-      Deadline deadline) {}
+  record Environment(DocumentReader reader, OperatorContext context, @Nullable Object[] slots) {}
 
   /** The position is null for the first page. */
   Pipeline(
@@ -72,11 +72,16 @@ final class Pipeline {
     this.reader = environment.reader();
     this.context = environment.context();
     this.slots = environment.slots();
-    this.values = new EvaluationContext(slots, environment.deadline());
+    this.values = new EvaluationContext(slots);
     this.resumeKey = position == null ? null : position.lastSortKey();
     query.fallibleConstants().forEach(constant -> Interpreter.evaluate(constant, values));
     long limit = evaluateRowCount("LIMIT", plan.limit(), Long.MAX_VALUE);
-    offset = position == null ? evaluateRowCount("OFFSET", plan.offset(), 0) : 0;
+    offset =
+        resumeKey != null
+            ? 0
+            : LongMath.saturatedAdd(
+                evaluateRowCount("OFFSET", plan.offset(), 0),
+                position == null ? 0 : position.rowCount());
     remainingCount = position == null ? limit : limit - position.rowCount();
     neededCount =
         LongMath.saturatedAdd(offset, isPaged() ? request.pageSize() + 1 : remainingCount);
@@ -117,7 +122,7 @@ final class Pipeline {
 
   /** Returns how the sources compute the first grouping, or null if it reads its rows. */
   @Nullable SourceGrouping findSourceGrouping() {
-    return SourceGrouping.tryCreate(plan, reader);
+    return SourceGrouping.tryCreate(plan, reader, request.allowPartial());
   }
 
   /** Returns the tuples of the page, followed by one more if there is a further page. */
@@ -274,7 +279,7 @@ final class Pipeline {
     for (Grouping grouping : plan.groupings()) {
       Iterator<@Nullable Object[]> groups =
           rows == null && sourceGrouping != null
-              ? sourceGrouping.computeGroups(reader, context)
+              ? sourceGrouping.computeGroups(context)
               : group(rows == null ? openJoinedRows() : rows, grouping);
       rows = bindGroups(groups, grouping);
     }
@@ -316,19 +321,26 @@ final class Pipeline {
 
   /**
    * Evaluates the expressions for each row. In a partial answer an unknown value is a {@link
-   * MissingValue}, and a row is omitted if one of its first keyCount values is unknown.
+   * UnknownValue}, and a row is omitted if one of its first keyCount values is unknown.
    */
   private Iterator<@Nullable Object[]> project(
       BooleanSupplier rows, List<Expression> expressions, int keyCount) {
     return new AbstractIterator<>() {
+      private long textBytes;
+
       @Override
       protected @Nullable Object @Nullable [] computeNext() {
         while (rows.getAsBoolean()) {
+          context.changeMemory(-textBytes);
+          textBytes = 0;
           @Nullable Object[] tuple = new Object[expressions.size()];
           boolean hasKeys = true;
           for (int i = 0; i < tuple.length && hasKeys; i++) {
             try {
               tuple[i] = Interpreter.evaluate(expressions.get(i), values);
+              if (tuple[i] instanceof String || tuple[i] instanceof RowValue) {
+                charge(SqlValues.estimateBytes(tuple[i]));
+              }
             } catch (DocfedException e) {
               tuple[i] = context.tolerate(e);
               hasKeys = i >= keyCount;
@@ -339,6 +351,17 @@ final class Pipeline {
           }
         }
         return endOfData();
+      }
+
+      private void charge(long byteCount) {
+        textBytes += byteCount;
+        if (textBytes > MAX_ROW_BYTES) {
+          throw new DocfedException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the columns and keys of one row exceed " + MAX_ROW_BYTES / 2 + " characters");
+        }
+        context.changeMemory(byteCount);
+        context.meter().addWork(byteCount);
       }
     };
   }

@@ -25,6 +25,7 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,11 @@ public final class QueryEngine implements QueryService {
 
   @Override
   public QueryResult execute(QueryRequest request, Principal user, QueryContext context) {
-    return startPage(request, null, user, context);
+    return startPage(
+        request.time().now() == null ? request.withCurrentTime(Instant.now()) : request,
+        null,
+        user,
+        context);
   }
 
   @Override
@@ -131,6 +136,19 @@ public final class QueryEngine implements QueryService {
       Cursor.@Nullable Position position,
       Principal user,
       QueryContext context) {
+    OperatorContext operators =
+        new OperatorContext(context, spillSettings, original.allowPartial());
+    return operators
+        .meter()
+        .runMetered(() -> openPage(original, position, user, context, operators));
+  }
+
+  private QueryResult openPage(
+      QueryRequest original,
+      Cursor.@Nullable Position position,
+      Principal user,
+      QueryContext context,
+      OperatorContext operators) {
     long startNanos = System.nanoTime();
     List<@Nullable DataType> types =
         original.parameterTypes().isEmpty()
@@ -138,7 +156,9 @@ public final class QueryEngine implements QueryService {
             : original.parameterTypes();
     PlanCache.Entry entry = plans.get(original.sql(), types, user.policy());
     PreparedQuery query = entry.query();
-    if (position != null && position.lastSortKey().length != query.plan().sortKeys().size()) {
+    if (position != null
+        && position.lastSortKey() != null
+        && position.lastSortKey().length != query.plan().sortKeys().size()) {
       throw CursorCodec.createInvalidError();
     }
     @Nullable Object[] slots = entry.bind(original.parameters());
@@ -164,19 +184,15 @@ public final class QueryEngine implements QueryService {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);
     }
-    OperatorContext operators = new OperatorContext(context, spillSettings, request.allowPartial());
+
     Pipeline pipeline =
-        new Pipeline(
-            query,
-            request,
-            position,
-            new Pipeline.Environment(reader, operators, slots, context.deadline()));
+        new Pipeline(query, request, position, new Pipeline.Environment(reader, operators, slots));
     PageResult.Summarizer summarizer =
         (rowCount, lastSortKey) -> {
           String nextCursor = null;
           if (lastSortKey != null) {
             Cursor.Position end =
-                new Cursor.Position(
+                Cursor.Position.create(
                     rowCount + (position == null ? 0 : position.rowCount()), lastSortKey);
             nextCursor =
                 cursors.encode(

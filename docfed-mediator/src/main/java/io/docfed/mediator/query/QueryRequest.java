@@ -3,6 +3,8 @@ package io.docfed.mediator.query;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement and the options of all its pages. The timeout is that of the {@link QueryContext}.
  *
- * @param parameters SQL values: Boolean, Long, BigDecimal, String, LocalDate, LocalDateTime or
- *     null. A String is converted to the type that the statement expects
+ * @param parameters SQL values: Boolean, Long, BigDecimal, String, Double, LocalDate,
+ *     LocalDateTime, Interval, null, or a List of those for an array. A String is converted to the
+ *     type that the statement expects
  * @param parameterTypes as passed to {@link QueryService#describe}, so that the columns have the
  *     described types. If the list is empty, each parameter is typed like a literal of its value
  * @param pageSize the most rows of one page, or {@link #UNPAGED}
@@ -28,7 +31,8 @@ public record QueryRequest(
     int maxCollectionSize,
     boolean numbersAsStrings,
     boolean useViews,
-    @Nullable Long snapshot) {
+    @Nullable Long snapshot,
+    SessionTime time) {
   public static final long DEFAULT_PAGE_SIZE = 1000;
   public static final long UNPAGED = Long.MAX_VALUE;
 
@@ -42,6 +46,30 @@ public record QueryRequest(
           ErrorCode.INVALID_REQUEST,
           "max_collection_size must not be negative, but is " + maxCollectionSize);
     }
+  }
+
+  /** Creates a request in UTC, at the time when it starts. */
+  public QueryRequest(
+      String sql,
+      List<@Nullable Object> parameters,
+      List<@Nullable DataType> parameterTypes,
+      long pageSize,
+      boolean allowPartial,
+      int maxCollectionSize,
+      boolean numbersAsStrings,
+      boolean useViews,
+      @Nullable Long snapshot) {
+    this(
+        sql,
+        parameters,
+        parameterTypes,
+        pageSize,
+        allowPartial,
+        maxCollectionSize,
+        numbersAsStrings,
+        useViews,
+        snapshot,
+        SessionTime.DEFAULT);
   }
 
   /** Returns a request for all rows in one page, at the latest snapshot. */
@@ -68,7 +96,8 @@ public record QueryRequest(
         maxCollectionSize,
         numbersAsStrings,
         useViews,
-        snapshot);
+        snapshot,
+        time);
   }
 
   public QueryRequest withAllowPartial(boolean allowed) {
@@ -81,7 +110,8 @@ public record QueryRequest(
         maxCollectionSize,
         numbersAsStrings,
         useViews,
-        snapshot);
+        snapshot,
+        time);
   }
 
   public QueryRequest withSnapshot(long number) {
@@ -94,6 +124,30 @@ public record QueryRequest(
         maxCollectionSize,
         numbersAsStrings,
         useViews,
-        number);
+        number,
+        time);
+  }
+
+  public QueryRequest withTimeZone(ZoneId zone) {
+    return withTime(new SessionTime(zone, time.now()));
+  }
+
+  /** Fixes the value of now(), as a transaction does for all its statements. */
+  public QueryRequest withCurrentTime(Instant now) {
+    return withTime(new SessionTime(time.zone(), now));
+  }
+
+  private QueryRequest withTime(SessionTime newTime) {
+    return new QueryRequest(
+        sql,
+        parameters,
+        parameterTypes,
+        pageSize,
+        allowPartial,
+        maxCollectionSize,
+        numbersAsStrings,
+        useViews,
+        snapshot,
+        newTime);
   }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * the error has a position.
  */
 public interface QueryService {
+  /** The longest cursor. It holds any request of 1 MiB, in base 64, with a position. */
+  int MAX_CURSOR_LENGTH = 2_000_000;
+
   /**
    * Analyzes a statement without running it.
    *

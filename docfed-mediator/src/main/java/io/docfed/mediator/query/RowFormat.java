@@ -6,6 +6,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
@@ -55,7 +56,7 @@ final class RowFormat {
     }
   }
 
-  /** Returns a SQL value, a {@link MissingValue} or a {@link QueryResult.JsonValue}. */
+  /** Returns a SQL value, a {@link UnknownValue} or a {@link QueryResult.JsonValue}. */
   @Nullable Object getValue(@Nullable Object[] tuple, int columnIndex, boolean numbersAsStrings) {
     return switch (columns.get(columnIndex)) {
       case OutputColumn.Scalar scalar ->
@@ -68,7 +69,7 @@ final class RowFormat {
         yield missingSources.isEmpty()
             ? (QueryResult.JsonValue)
                 sink -> document.writeCollection(items.collection(), sink, numbersAsStrings)
-            : new MissingValue(missingSources);
+            : new UnknownValue(missingSources);
       }
     };
   }
@@ -86,7 +87,7 @@ final class RowFormat {
       output.writeByte(i == 0 ? '{' : ',');
       output.writeBytes(keys[i]);
       switch (getValue(tuple, i, numbersAsStrings)) {
-        case MissingValue value -> {
+        case UnknownValue value -> {
           JsonValues.writeNull(output);
           missing = beginEntry(missing, keys[i]);
           writeStrings(missing, value.sources());
@@ -163,7 +164,7 @@ final class RowFormat {
       if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
-      return new MissingValue(e.unreachableSources());
+      return new UnknownValue(e.unreachableSources());
     }
   }
 

@@ -38,7 +38,10 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
     if (firstKey instanceof Identity) {
       return new ScanOrder(new Order(null, first.descending()), countItemKeys(plan, 1), true);
     }
+    // The reader holds a fixed number of sort values, which bounds its memory only if they are
+    // short.
     if (!(firstKey instanceof HeaderField(Field field))
+        || field.type().isText()
         || (field.nullable() && first.nullsFirst() != first.descending())) {
       return UNSORTED;
     }
@@ -48,9 +51,8 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
         && PlanOptimizer.resolveSlot(second.expression(), plan.groupings()) instanceof Identity) {
       return new ScanOrder(order, countItemKeys(plan, 2), true);
     }
-    // Every tie of the last value must be read, and text and flags tend to have many.
-    boolean hasFewTies = !field.type().isText() && !field.type().equals(DataType.BOOLEAN);
-    return hasFewTies ? new ScanOrder(order, 1, false) : UNSORTED;
+    // Every tie of the last value must be read, and flags have many.
+    return field.type().equals(DataType.BOOLEAN) ? UNSORTED : new ScanOrder(order, 1, false);
   }
 
   /** Returns whether every group lies within one document, so that the grouping can stream. */

@@ -1,61 +1,80 @@
 package io.docfed.mediator.query;
 
+import com.google.common.collect.Iterators;
 import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.model.expression.Accumulator;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.Expression.ItemAggregate;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.SelectPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a plan's first grouping from partial results of the sources, so that its rows are never
- * fetched. That needs header fields as its keys, and either counts of documents, or counts and sums
- * over one inner join.
+ * Computes a plan's first grouping from the reader's partial results, so that its rows are never
+ * assembled. That needs header fields as its keys, and either aggregates of header fields, or
+ * counts, sums and averages over one inner join.
  */
 final class SourceGrouping {
-  private final Expression filter;
+  private static final Set<AggregateFunction> DECOMPOSABLE_FUNCTIONS =
+      Set.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.SUM,
+          AggregateFunction.MIN,
+          AggregateFunction.MAX,
+          AggregateFunction.AVG);
+
   private final Grouping grouping;
   private final List<Field> keyFields;
 
-  /** Null if the grouping counts documents. */
-  private final @Nullable ItemAggregation itemAggregation;
+  /** The grouping's aggregates, with each average replaced by a sum and a count. */
+  private final List<Grouping.Aggregate> partials;
+
+  private final String operationName;
+  private final Consumer<ItemAggregation.Sink> source;
 
   private SourceGrouping(
-      Expression filter,
-      Grouping grouping,
-      List<Field> keyFields,
-      @Nullable ItemAggregation itemAggregation) {
-    this.filter = filter;
+      Grouping grouping, String operationName, Consumer<ItemAggregation.Sink> source) {
     this.grouping = grouping;
-    this.keyFields = keyFields;
-    this.itemAggregation = itemAggregation;
+    this.keyFields = listKeyFields(grouping);
+    this.partials = listPartials(grouping);
+    this.operationName = operationName;
+    this.source = source;
   }
 
   /** Returns null if the plan's first grouping needs its rows. */
-  static @Nullable SourceGrouping tryCreate(SelectPlan plan, DocumentReader reader) {
+  static @Nullable SourceGrouping tryCreate(
+      SelectPlan plan, DocumentReader reader, boolean allowPartial) {
     Expression filter = plan.filter();
     if (filter == null || plan.groupings().isEmpty()) {
       return null;
     }
     Grouping grouping = plan.groupings().getFirst();
-    if (!grouping.keys().stream().allMatch(key -> key.expression() instanceof HeaderField)) {
+    if (!grouping.keys().stream().allMatch(key -> key.expression() instanceof HeaderField)
+        || !grouping.aggregates().stream()
+            .allMatch(
+                aggregate ->
+                    !aggregate.distinct()
+                        && DECOMPOSABLE_FUNCTIONS.contains(aggregate.function()))) {
       return null;
     }
-    List<Field> keyFields =
-        grouping.keys().stream().map(key -> ((HeaderField) key.expression()).field()).toList();
     if (plan.joins().isEmpty()) {
-      return grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount)
-          ? new SourceGrouping(filter, grouping, keyFields, null)
-          : null;
+      return tryAggregateHeaders(filter, grouping, reader, allowPartial);
     }
     ItemJoin join = plan.joins().getFirst();
     if (plan.joins().size() > 1 || join.outer()) {
@@ -64,65 +83,96 @@ final class SourceGrouping {
     ItemAggregation aggregation =
         new ItemAggregation(
             filter,
-            keyFields.stream().distinct().sorted(Comparator.comparingInt(Field::index)).toList(),
-            grouping.aggregates().stream()
+            listKeyFields(grouping).stream()
+                .distinct()
+                .sorted(Comparator.comparingInt(Field::index))
+                .toList(),
+            listPartials(grouping).stream()
                 .map(
-                    aggregate ->
+                    partial ->
                         new ItemAggregate(
-                            aggregate.function(),
-                            aggregate.distinct(),
+                            partial.function(),
+                            false,
                             join.variable(),
-                            aggregate.argument(),
+                            partial.argument(),
                             join.condition(),
-                            aggregate.slot().type()))
+                            partial.slot().type()))
                 .toList());
     return reader.canAggregateItems(aggregation)
-        ? new SourceGrouping(filter, grouping, keyFields, aggregation)
+        ? new SourceGrouping(
+            grouping, "aggregate items", sink -> reader.aggregateItems(aggregation, sink))
         : null;
   }
 
   /** Returns the operation's name in a plan. */
   String getOperationName() {
-    return itemAggregation == null ? "count" : "aggregate items";
+    return operationName;
   }
 
   /** Returns each group's keys and results. */
-  Iterator<@Nullable Object[]> computeGroups(DocumentReader reader, OperatorContext context) {
-    List<Grouping.Aggregate> sums =
-        grouping.aggregates().stream()
-            .map(
-                aggregate ->
-                    new Grouping.Aggregate(
-                        AggregateFunction.SUM, false, aggregate.argument(), aggregate.slot()))
-            .toList();
-    GroupTable table = new GroupTable(context, keyFields.size(), sums);
-    if (keyFields.isEmpty()) {
-      // The count of no rows is 0, but the sum of no counts is NULL.
-      table.add(createCounts(0));
-    }
-    if (itemAggregation != null) {
-      reader.aggregateItems(
-          itemAggregation, (header, values) -> table.add(createTuple(header, values)));
-    } else if (keyFields.isEmpty()) {
-      table.add(createCounts(reader.count(filter)));
-    } else {
-      reader.countBy(
-          filter,
-          keyFields,
-          (header, count) -> table.add(createTuple(header, createCounts(count))));
-    }
-    return table.finish();
+  Iterator<@Nullable Object[]> computeGroups(OperatorContext context) {
+    GroupTable table =
+        new GroupTable(
+            context,
+            keyFields.size(),
+            partials.stream()
+                .map(
+                    partial ->
+                        partial.function() == AggregateFunction.COUNT
+                            ? new Grouping.Aggregate(
+                                AggregateFunction.SUM, false, partial.argument(), partial.slot())
+                            : partial)
+                .toList());
+    source.accept((header, values) -> table.add(createTuple(header, values)));
+    return Iterators.transform(table.finish(), this::combinePartials);
   }
 
-  /** Returns the count for each COUNT aggregate, and NULL for the others. */
-  private @Nullable Object[] createCounts(long count) {
-    @Nullable Object[] values = new Object[grouping.aggregates().size()];
-    for (int i = 0; i < values.length; i++) {
-      if (grouping.aggregates().get(i).function() == AggregateFunction.COUNT) {
-        values[i] = count;
+  /** A partial answer leaves out an unknown argument, but keeps the rest of its row. */
+  private static @Nullable SourceGrouping tryAggregateHeaders(
+      Expression filter, Grouping grouping, DocumentReader reader, boolean allowPartial) {
+    List<HeaderAggregation.Aggregate> aggregates = new ArrayList<>();
+    for (Grouping.Aggregate partial : listPartials(grouping)) {
+      Field field = partial.argument() instanceof HeaderField header ? header.field() : null;
+      if (!partial.isRowCount() && (field == null || allowPartial)) {
+        return null;
       }
+      aggregates.add(new HeaderAggregation.Aggregate(partial.function(), field));
     }
-    return values;
+    HeaderAggregation aggregation =
+        new HeaderAggregation(filter, listKeyFields(grouping), aggregates);
+    boolean isCount = grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount);
+    return new SourceGrouping(
+        grouping,
+        isCount ? "count" : "aggregate headers",
+        sink -> {
+          if (isCount && grouping.keys().isEmpty()) {
+            Object[] counts = new Object[aggregates.size()];
+            Arrays.fill(counts, reader.count(filter));
+            sink.accept(Row.of(), counts);
+          } else {
+            reader.aggregateHeaders(aggregation, sink);
+          }
+        });
+  }
+
+  private static List<Field> listKeyFields(Grouping grouping) {
+    return grouping.keys().stream().map(key -> ((HeaderField) key.expression()).field()).toList();
+  }
+
+  private static List<Grouping.Aggregate> listPartials(Grouping grouping) {
+    List<Grouping.Aggregate> partials = new ArrayList<>();
+    for (Grouping.Aggregate aggregate : grouping.aggregates()) {
+      if (aggregate.function() != AggregateFunction.AVG) {
+        partials.add(aggregate);
+        continue;
+      }
+      Expression argument = aggregate.argument();
+      Parameter count = new Parameter(aggregate.slot().index(), DataType.BIGINT);
+      partials.add(
+          new Grouping.Aggregate(AggregateFunction.SUM, false, argument, aggregate.slot()));
+      partials.add(new Grouping.Aggregate(AggregateFunction.COUNT, false, argument, count));
+    }
+    return partials;
   }
 
   private @Nullable Object[] createTuple(Row header, @Nullable Object[] values) {
@@ -132,5 +182,23 @@ final class SourceGrouping {
     }
     System.arraycopy(values, 0, tuple, keyFields.size(), values.length);
     return tuple;
+  }
+
+  private @Nullable Object[] combinePartials(@Nullable Object[] totals) {
+    @Nullable Object[] group = Arrays.copyOf(totals, grouping.getSlots().size());
+    int totalIndex = keyFields.size();
+    int groupIndex = keyFields.size();
+    for (Grouping.Aggregate aggregate : grouping.aggregates()) {
+      Object total = totals[totalIndex++];
+      group[groupIndex++] =
+          switch (aggregate.function()) {
+            // The count of no rows is 0, but the sum of no counts is NULL.
+            case COUNT -> total == null ? (Object) 0L : total;
+            case AVG ->
+                Accumulator.computeAverage(total, totals[totalIndex++], aggregate.slot().type());
+            default -> total;
+          };
+    }
+    return group;
   }
 }

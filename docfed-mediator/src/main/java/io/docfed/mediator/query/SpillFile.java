@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import io.docfed.mediator.io.RecordSpool;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValueCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -24,7 +25,7 @@ final class SpillFile implements AutoCloseable {
   int append(@Nullable Object[] tuple) {
     long previousByteCount = getByteCount();
     try {
-      tuples.appendRecord(output -> Tuples.write(output, tuple));
+      tuples.appendRecord(output -> SqlValueCodec.writeAll(output, tuple));
     } catch (IOException e) {
       throw createError(e);
     }
@@ -52,7 +53,7 @@ final class SpillFile implements AutoCloseable {
       @Override
       protected @Nullable Object @Nullable [] computeNext() {
         try {
-          return remainingCount-- == 0 ? endOfData() : reader.readRecord(Tuples::read);
+          return remainingCount-- == 0 ? endOfData() : reader.readRecord(SqlValueCodec::readAll);
         } catch (IOException e) {
           throw createError(e);
         }

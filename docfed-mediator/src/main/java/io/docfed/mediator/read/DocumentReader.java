@@ -2,11 +2,8 @@ package io.docfed.mediator.read;
 
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.Field;
-import io.docfed.model.value.Row;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Reads documents across sources at one snapshot, for one query.
@@ -31,10 +28,10 @@ public interface DocumentReader {
   long count(Expression filter);
 
   /**
-   * Counts the matching documents for each combination of header values. The consumer gets a header
-   * row with those fields set, and may get the same combination many times.
+   * Computes partial aggregates of the matching documents. The sink may get the same combination of
+   * key values many times, and gets none without a document.
    */
-  void countBy(Expression filter, List<Field> fields, ObjLongConsumer<Row> consumer);
+  void aggregateHeaders(HeaderAggregation aggregation, ItemAggregation.Sink sink);
 
   /** Returns whether the sources compute all the aggregates, so that no item is fetched. */
   boolean canAggregateItems(ItemAggregation aggregation);

@@ -20,6 +20,7 @@ public final class QueryContext {
   private long subqueryCount;
   private long bytesFromSources;
   private long processedIdCount;
+  private long computedSliceCount;
 
   public QueryContext(long queryId, Deadline deadline, ResourceGovernor governor) {
     this(queryId, deadline, governor, _ -> {});
@@ -78,6 +79,15 @@ public final class QueryContext {
   /** Records ids that were sent to or received from a source or a cached view. */
   public synchronized void recordProcessedIds(int idCount) {
     processedIdCount += idCount;
+  }
+
+  /** Records about a millisecond of evaluation, sorting or grouping in the mediator. */
+  public synchronized void recordComputedSlice() {
+    computedSliceCount++;
+  }
+
+  public synchronized long getComputedSliceCount() {
+    return computedSliceCount;
   }
 
   /** Marks the answer as partial. */

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request for the documents that match a filter.
  *
- * @param order by identity or by any header field. An order by a field holds expectedCount sort
- *     keys in memory, and searches again for each further batch
+ * @param order by identity or by a header field that is not text. An order by a field holds
+ *     expectedCount sort keys in memory, and searches again for each further batch
  * @param after resumes after this document, in the order
  * @param expectedCount how many documents the caller will probably consume, or Long.MAX_VALUE for
  *     all. It sizes the work and limits nothing

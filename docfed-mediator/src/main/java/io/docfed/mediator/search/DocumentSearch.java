@@ -1,14 +1,12 @@
 package io.docfed.mediator.search;
 
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdList;
-import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Order;
-import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
-import java.util.List;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +35,9 @@ public interface DocumentSearch {
 
   long count(Condition condition);
 
-  /** See {@link io.docfed.mediator.read.DocumentReader#countBy}. */
-  void countBy(Condition condition, List<Field> fields, ObjLongConsumer<Row> consumer);
+  /** See {@link io.docfed.mediator.read.DocumentReader#aggregateHeaders}. */
+  void aggregateHeaders(
+      HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink);
 
   /** Describes how the search would start, with the expected number of matches. */
   PlanStep explain(Request request);

@@ -9,6 +9,7 @@ import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
@@ -21,16 +22,13 @@ import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -126,8 +124,8 @@ final class FederatedReader implements DocumentReader {
   }
 
   @Override
-  public void countBy(Expression filter, List<Field> fields, ObjLongConsumer<Row> consumer) {
-    search.countBy(normalize(filter), fields, consumer);
+  public void aggregateHeaders(HeaderAggregation aggregation, ItemAggregation.Sink sink) {
+    search.aggregateHeaders(aggregation, normalize(aggregation.filter()), sink);
   }
 
   @Override

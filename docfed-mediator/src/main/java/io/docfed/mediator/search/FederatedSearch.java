@@ -2,21 +2,19 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.Lists;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Order;
-import io.docfed.model.value.Row;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.ViewRewriter;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 
 /** Searches the sources by semijoin reduction. For one thread. */
 public final class FederatedSearch implements DocumentSearch {
@@ -95,8 +93,9 @@ public final class FederatedSearch implements DocumentSearch {
   }
 
   @Override
-  public void countBy(Condition condition, List<Field> fields, ObjLongConsumer<Row> consumer) {
-    new GroupCounter(condition, fields, narrower, consumer).count(context);
+  public void aggregateHeaders(
+      HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
+    new HeaderAggregator(aggregation, sink, context).aggregate(condition, narrower);
   }
 
   /** A partial answer needs the items, to tell which of its groups and values are certain. */

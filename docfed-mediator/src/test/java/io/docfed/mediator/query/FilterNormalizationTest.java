@@ -91,7 +91,7 @@ class FilterNormalizationTest {
         .containsExactly(
             "{'region':'r1','count':2}", "{'region':'r0','count':1}", "{'region':'r2','count':1}");
     assertThat(orders.readers.requests)
-        .containsExactly("count EXISTS (SELECT 1 FROM notes)", "countBy id < 5");
+        .containsExactly("count EXISTS (SELECT 1 FROM notes)", "aggregateHeaders id < 5");
   }
 
   @ParameterizedTest

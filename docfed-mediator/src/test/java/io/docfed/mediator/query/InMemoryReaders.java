@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.DocumentReaderFactory;
+import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
@@ -17,6 +18,7 @@ import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Accumulator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.ItemField;
@@ -41,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** Reads documents from a list with the interpreter, and records what it was asked for. */
@@ -134,9 +135,23 @@ final class InMemoryReaders implements DocumentReaderFactory {
     }
 
     @Override
-    public void countBy(Expression filter, List<Field> fields, ObjLongConsumer<Row> consumer) {
-      findMatches("countBy", filter)
-          .forEach(document -> consumer.accept(document.header().project(fields), 1));
+    public void aggregateHeaders(HeaderAggregation aggregation, ItemAggregation.Sink sink) {
+      findMatches("aggregateHeaders", aggregation.filter())
+          .map(Document::header)
+          .forEach(
+              header ->
+                  sink.accept(
+                      header.project(aggregation.keyFields()),
+                      aggregation.aggregates().stream()
+                          .map(aggregate -> aggregateRow(aggregate, header))
+                          .toArray()));
+    }
+
+    private static Object aggregateRow(HeaderAggregation.Aggregate aggregate, Row header) {
+      Accumulator accumulator = new Accumulator(aggregate.function(), aggregate.getType());
+      Field field = aggregate.field();
+      accumulator.add(field == null ? true : field.type().toSqlValue(header.get(field)));
+      return accumulator.getResult();
     }
 
     @Override

@@ -6,5 +6,17 @@ public enum AggregateFunction {
   SUM,
   MIN,
   MAX,
-  AVG
+  AVG,
+  BOOL_OR,
+  BOOL_AND,
+  STDDEV_SAMP,
+  STDDEV_POP,
+  VAR_SAMP,
+  VAR_POP,
+  /** The argument is a row of the sort keys, the text and the separator. */
+  STRING_AGG,
+  /** The argument is a row of sort keys and a value. The result is the first row's value. */
+  FIRST_VALUE,
+  /** Like FIRST_VALUE, but a second row is an error, as in a scalar subquery. */
+  ONLY_VALUE
 }

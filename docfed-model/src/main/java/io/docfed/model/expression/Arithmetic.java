@@ -4,13 +4,14 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.schema.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDateTime;
 
-/** Integer and exact decimal arithmetic, with PostgreSQL's result scales and overflow checks. */
+/** Arithmetic on numbers and intervals, with PostgreSQL's result scales and overflow checks. */
 final class Arithmetic {
   /** The most digits of a DECIMAL value on either side of its point. */
   static final int MAX_DIGITS = 1000;
 
-  private static final int MIN_QUOTIENT_DIGITS = 16;
+  static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int DIGITS_PER_GROUP = 4;
 
   private Arithmetic() {}
@@ -24,14 +25,34 @@ final class Arithmetic {
       return checkDigits(applyToDecimals(operator, toDecimal(left), toDecimal(right)));
     }
     try {
-      return checkRange(applyToIntegers(operator, (Long) left, (Long) right), type);
+      return switch (type.kind()) {
+        case REAL, DOUBLE ->
+            FloatingPoint.apply(
+                operator, ((Number) left).doubleValue(), ((Number) right).doubleValue(), type);
+        case INTERVAL -> applyToIntervals(operator, left, right);
+        default -> checkRange(applyToIntegers(operator, (Long) left, (Long) right), type);
+      };
     } catch (ArithmeticException _) {
       throw createRangeError(type);
     }
   }
 
+  static Object negate(Object value, DataType type) {
+    return type.isFloatingPoint()
+        ? FloatingPoint.convert(-((Number) value).doubleValue(), type)
+        : apply(
+            ScalarFunction.SUBTRACT,
+            value instanceof Interval ? Interval.ZERO : (Object) 0L,
+            value,
+            type);
+  }
+
   static BigDecimal toDecimal(Object number) {
-    return number instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) number;
+    return number instanceof BigDecimal exact
+        ? exact
+        : number instanceof Long integer
+            ? BigDecimal.valueOf(integer)
+            : FloatingPoint.toDecimal((Number) number);
   }
 
   static BigDecimal round(Object number, long scale, RoundingMode mode) {
@@ -39,8 +60,18 @@ final class Arithmetic {
         toDecimal(number).setScale(Math.clamp(scale, -MAX_DIGITS, MAX_DIGITS), mode));
   }
 
-  /** Converts a number to a numeric type, rounding ties away from zero. */
+  /** Converts a number to a numeric type, rounding exact ties away from zero. */
   static Object convert(Object number, DataType type) {
+    if (type.isFloatingPoint()) {
+      return FloatingPoint.convert((Number) number, type);
+    }
+    if (type.kind() != DataType.Kind.DECIMAL && FloatingPoint.isInstance(number)) {
+      double rounded = Math.rint(((Number) number).doubleValue());
+      if (!(rounded >= -0x1p63 && rounded < 0x1p63)) {
+        throw createRangeError(type);
+      }
+      return checkRange((long) rounded, type);
+    }
     if (type.kind() != DataType.Kind.DECIMAL) {
       try {
         return checkRange(
@@ -70,6 +101,19 @@ final class Arithmetic {
           "a DECIMAL value exceeds " + MAX_DIGITS + " digits before or after its point");
     }
     return value.scale() < 0 ? value.setScale(0) : value;
+  }
+
+  /** Subtracts two times, adds or subtracts two intervals, or scales an interval by a number. */
+  private static Interval applyToIntervals(ScalarFunction operator, Object left, Object right) {
+    if (left instanceof LocalDateTime end) {
+      return Interval.between((LocalDateTime) right, end);
+    }
+    if (right instanceof Interval other) {
+      return ((Interval) left).plus(operator == ScalarFunction.ADD ? other : other.negate());
+    }
+    double factor = ((Number) right).doubleValue();
+    return ((Interval) left)
+        .scale(value -> operator == ScalarFunction.MULTIPLY ? value * factor : value / factor);
   }
 
   private static long applyToIntegers(ScalarFunction operator, long left, long right) {
@@ -104,12 +148,18 @@ final class Arithmetic {
     if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
       weight--;
     }
-    int minScale = Math.max(dividend.scale(), divisor.scale());
-    return Math.clamp(MIN_QUOTIENT_DIGITS - (long) weight * DIGITS_PER_GROUP, minScale, MAX_DIGITS);
+    return Math.max(
+        chooseScale(MIN_SIGNIFICANT_DIGITS - (long) weight * DIGITS_PER_GROUP, dividend),
+        Math.min(divisor.scale(), MAX_DIGITS));
+  }
+
+  /** Returns the preferred scale of a result, raised to at least that of its operand. */
+  static int chooseScale(long preferredScale, BigDecimal operand) {
+    return Math.clamp(Math.max(preferredScale, operand.scale()), 0, MAX_DIGITS);
   }
 
   /** Returns the exponent of the leading digit in base 10,000. */
-  private static int getWeight(BigDecimal value) {
+  static int getWeight(BigDecimal value) {
     return value.signum() == 0
         ? 0
         : Math.floorDiv(value.precision() - value.scale() - 1, DIGITS_PER_GROUP);
@@ -126,7 +176,7 @@ final class Arithmetic {
     return value;
   }
 
-  private static DocfedException createRangeError(DataType type) {
+  static DocfedException createRangeError(DataType type) {
     return SqlValues.createDataError("value out of range for type " + type);
   }
 }

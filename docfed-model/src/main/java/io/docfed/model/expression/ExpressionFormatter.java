@@ -86,6 +86,14 @@ public final class ExpressionFormatter {
       case DIVIDE -> joinOperands(arguments, " / ");
       case MODULO -> joinOperands(arguments, " % ");
       case CONCATENATE -> joinOperands(arguments, " || ");
+      case ADD_INTERVAL -> "(" + joinOperands(arguments.subList(0, 2), " + ") + ")";
+      case MATCH_REGEX ->
+          "("
+              + joinOperands(
+                  arguments.subList(0, 2),
+                  arguments.getLast().equals(Expression.TRUE) ? " ~* " : " ~ ")
+              + ")";
+      case ROW -> "(" + formatList(arguments.subList(1, arguments.size())) + ")";
       case NEGATE -> "-(" + format(arguments.getFirst()) + ")";
       case CAST -> "CAST(" + format(arguments.getFirst()) + " AS " + call.type() + ")";
       case CASE -> {

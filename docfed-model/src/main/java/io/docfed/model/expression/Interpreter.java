@@ -17,12 +17,11 @@ import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Not;
 import io.docfed.model.expression.Expression.Or;
 import io.docfed.model.expression.Expression.Parameter;
-import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
-import java.math.RoundingMode;
+import java.math.BigDecimal;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,9 +33,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Data at an unreachable source is unknown, which differs from NULL: reading it throws
  * SOURCE_UNREACHABLE. AND, OR and EXISTS rethrow that only if their known operands do not decide
  * the result. Data errors, such as division by zero, throw INVALID_QUERY.
+ *
+ * <p>All work, and every large value that is held, is reported to the context's {@link WorkMeter}.
  */
 public final class Interpreter {
   private static final int MIN_LITERAL_SET_SIZE = 16;
+  private static final int WORK_PER_NODE = 16;
+  private static final int WORK_PER_DIGIT = 16;
+  private static final int SET_ENTRY_BYTES = 48;
 
   private Interpreter() {}
 
@@ -47,6 +51,7 @@ public final class Interpreter {
 
   /** Returns the expression's SQL value. */
   public static @Nullable Object evaluate(Expression expression, EvaluationContext context) {
+    context.meter().addWork(WORK_PER_NODE);
     return switch (expression) {
       case Literal literal -> literal.value();
       case Parameter parameter -> context.getParameter(parameter.index());
@@ -62,11 +67,7 @@ public final class Interpreter {
       case Not not -> evaluate(not.operand(), context) instanceof Boolean value ? !value : null;
       case Comparison comparison -> evaluateComparison(comparison, context);
       case InList list -> evaluateInList(list, context);
-      case Like like ->
-          (evaluate(like.operand(), context) instanceof String text
-                  && evaluate(like.pattern(), context) instanceof String pattern)
-              ? TextFunctions.matchesLike(text, pattern, like.ignoreCase())
-              : null;
+      case Like like -> evaluateLike(like, context);
       case IsNull test -> evaluate(test.operand(), context) == null;
       case Exists exists -> evaluateExists(exists, context);
       case ItemAggregate aggregate -> evaluateAggregate(aggregate, context);
@@ -105,8 +106,28 @@ public final class Interpreter {
   private static @Nullable Boolean evaluateComparison(
       Comparison comparison, EvaluationContext context) {
     Object left = evaluate(comparison.left(), context);
-    Object right = left == null ? null : evaluate(comparison.right(), context);
+    Object right = left == null ? null : evaluateAfter(left, comparison.right(), context);
     return right == null ? null : comparison.operator().test(SqlValues.compare(left, right));
+  }
+
+  private static @Nullable Boolean evaluateLike(Like like, EvaluationContext context) {
+    return (evaluate(like.operand(), context) instanceof String text
+            && evaluateAfter(text, like.pattern(), context) instanceof String pattern)
+        ? context
+            .compile(like, pattern, source -> new LikePattern(source, like.ignoreCase()))
+            .matches(text, context.meter())
+        : null;
+  }
+
+  /** Evaluates an expression while the caller holds the value of an earlier operand. */
+  private static @Nullable Object evaluateAfter(
+      @Nullable Object heldValue, Expression expression, EvaluationContext context) {
+    long heldBytes = context.retain(heldValue);
+    try {
+      return evaluate(expression, context);
+    } finally {
+      context.release(heldBytes);
+    }
   }
 
   private static @Nullable Boolean evaluateInList(InList list, EvaluationContext context) {
@@ -117,11 +138,12 @@ public final class Interpreter {
     Set<Object> literals =
         list.values().size() < MIN_LITERAL_SET_SIZE ? null : context.findLiteralSet(list);
     if (literals != null) {
+      context.meter().addWork(4 * SqlValues.estimateBytes(operand));
       return literals.contains(operand);
     }
     boolean hasNull = false;
     for (Expression element : list.values()) {
-      Object value = evaluate(element, context);
+      Object value = evaluateAfter(operand, element, context);
       if (value == null) {
         hasNull = true;
       } else if (SqlValues.compare(operand, value) == 0) {
@@ -153,16 +175,29 @@ public final class Interpreter {
       ItemAggregate aggregate, EvaluationContext context) {
     Accumulator accumulator = new Accumulator(aggregate.function(), aggregate.type());
     Set<Object> seenValues = aggregate.distinct() ? new TreeSet<>(SqlValues::compare) : null;
-    for (Row item : context.getDocument().getItems(aggregate.variable().collection())) {
-      context.setItem(aggregate.variable(), item);
-      if (isTrue(aggregate.condition(), context)) {
-        Object value = evaluate(aggregate.argument(), context);
+    long heldBytes = 0;
+    try {
+      for (Row item : context.getDocument().getItems(aggregate.variable().collection())) {
+        context.setItem(aggregate.variable(), item);
+        Object value =
+            isTrue(aggregate.condition(), context) ? evaluate(aggregate.argument(), context) : null;
         if (value != null && (seenValues == null || seenValues.add(value))) {
+          long valueBytes = SqlValues.estimateBytes(value);
+          long previousBytes = accumulator.estimateVariableBytes();
           accumulator.add(value);
+          long growth =
+              accumulator.estimateVariableBytes()
+                  - previousBytes
+                  + (seenValues == null ? 0 : SET_ENTRY_BYTES + valueBytes);
+          heldBytes += growth;
+          context.meter().changeMemory(growth);
+          context.meter().addWork(valueBytes);
         }
       }
+      return accumulator.getResult();
+    } finally {
+      context.release(heldBytes);
     }
-    return accumulator.getResult();
   }
 
   private static @Nullable Object evaluateCall(Call call, EvaluationContext context) {
@@ -192,25 +227,16 @@ public final class Interpreter {
                     ? AggregateFunction.MIN
                     : AggregateFunction.MAX,
                 call.type());
-        arguments.forEach(argument -> extreme.add(evaluate(argument, context)));
+        arguments.forEach(
+            argument -> extreme.add(evaluateAfter(extreme.getResult(), argument, context)));
         yield extreme.getResult();
       }
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> evaluateArithmetic(call, context);
-      default -> {
-        Object[] values = new Object[arguments.size()];
-        for (int i = 0; i < values.length; i++) {
-          Object value = evaluate(arguments.get(i), context);
-          if (value == null) {
-            yield null;
-          }
-          values[i] = value;
-        }
-        yield applyStrict(call.function(), values, call.type());
-      }
+      default -> evaluateFunction(call, context);
     };
   }
 
-  /** Strict too, but needs no array of arguments, because aggregates evaluate it for every row. */
+  /** Strict, but needs no array of arguments, because aggregates evaluate it for every row. */
   private static @Nullable Object evaluateArithmetic(Call call, EvaluationContext context) {
     Object left = evaluate(call.children().get(0), context);
     Object right = left == null ? null : evaluate(call.children().get(1), context);
@@ -219,37 +245,47 @@ public final class Interpreter {
     }
     return left instanceof LocalDate || right instanceof LocalDate
         ? TimeFunctions.applyToDate(call.function(), left, right)
-        : Arithmetic.apply(call.function(), left, right, call.type());
+        : countResult(Arithmetic.apply(call.function(), left, right, call.type()), context);
   }
 
-  /** Applies a function that is NULL if any argument is. */
-  private static Object applyStrict(ScalarFunction function, Object[] values, DataType type) {
-    Object first = values[0];
-    return switch (function) {
-      case NEGATE -> Arithmetic.apply(ScalarFunction.SUBTRACT, 0L, first, type);
-      case ABS ->
-          SqlValues.compare(first, 0L) < 0
-              ? Arithmetic.apply(ScalarFunction.SUBTRACT, 0L, first, type)
-              : first;
-      case ROUND ->
-          Arithmetic.round(first, values.length > 1 ? (Long) values[1] : 0, RoundingMode.HALF_UP);
-      case FLOOR -> Arithmetic.round(first, 0, RoundingMode.FLOOR);
-      case CEIL -> Arithmetic.round(first, 0, RoundingMode.CEILING);
-      case CAST -> SqlValues.cast(first, type);
-      case LOWER -> TextFunctions.mapCodePoints((String) first, Character::toLowerCase);
-      case UPPER -> TextFunctions.mapCodePoints((String) first, Character::toUpperCase);
-      case SUBSTRING ->
-          TextFunctions.substring(
-              (String) first, (Long) values[1], values.length > 2 ? (Long) values[2] : null);
-      case CONCATENATE -> TextFunctions.concatenate((String) first, (String) values[1]);
-      case LENGTH -> TextFunctions.countCodePoints((String) first);
-      case TRIM -> TextFunctions.trimSpaces((String) first);
-      case DATE_TRUNC -> TimeFunctions.truncate((String) first, (LocalDateTime) values[1]);
-      case EXTRACT -> TimeFunctions.extract((String) first, (LocalDateTime) values[1]);
-      case ADD_INTERVAL ->
-          TimeFunctions.addInterval((LocalDateTime) first, (Long) values[1], (Long) values[2]);
-      case CASE, COALESCE, GREATEST, LEAST, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
-          throw new IllegalArgumentException(function + " has its own branch in evaluateCall");
-    };
+  /** Evaluates the arguments from left to right. A strict function stops at the first NULL. */
+  private static @Nullable Object evaluateFunction(Call call, EvaluationContext context) {
+    ScalarFunction function = call.function();
+    boolean isStrict = function != ScalarFunction.ROW && function != ScalarFunction.CONCAT_WS;
+    Object[] values = new Object[call.children().size()];
+    long heldBytes = 0;
+    try {
+      for (int i = 0; i < values.length; i++) {
+        Object value = evaluate(call.children().get(i), context);
+        if (value != null) {
+          values[i] = value;
+          heldBytes += context.retain(value);
+        } else if (isStrict || i == 0) {
+          return null;
+        }
+      }
+      return countResult(
+          switch (function) {
+            case ROW ->
+                new RowValue(Arrays.asList(values).subList(1, values.length), (Long) values[0]);
+            case CONCAT_WS ->
+                TextFunctions.join(
+                    (String) values[0], Arrays.asList(values).subList(1, values.length));
+            default -> StrictFunctions.apply(call, values, context);
+          },
+          context);
+    } finally {
+      context.release(heldBytes);
+    }
+  }
+
+  /** Counts the work that depends on the size of a computed value, and returns the value. */
+  private static Object countResult(Object result, EvaluationContext context) {
+    if (result instanceof String text) {
+      context.meter().addWork(4L * text.length());
+    } else if (result instanceof BigDecimal number) {
+      context.meter().addWork((long) WORK_PER_DIGIT * number.precision());
+    }
+    return result;
   }
 }

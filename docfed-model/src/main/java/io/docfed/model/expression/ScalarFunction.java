@@ -1,6 +1,6 @@
 package io.docfed.model.expression;
 
-/** The operation of an {@link Expression.Call}. */
+/** The operation of an {@link Expression.Call}. A zone argument is the id of a Java ZoneId. */
 public enum ScalarFunction {
   ADD,
   SUBTRACT,
@@ -13,21 +13,52 @@ public enum ScalarFunction {
   COALESCE,
   /** Converts its argument to the call's type. */
   CAST,
+  /** Converts to or from TIMESTAMPTZ. Arguments are a value and a zone. */
+  CAST_IN_ZONE,
+  /** Returns the zone that a name after AT TIME ZONE denotes. */
+  RESOLVE_ZONE,
   LOWER,
   UPPER,
   SUBSTRING,
+  /** Arguments are the name of a unit, a time and, for a TIMESTAMPTZ, a zone. */
   DATE_TRUNC,
-  /** Arguments are a TIMESTAMP, a month count and a microsecond count. */
+  /** Arguments are a time, an INTERVAL and, for a TIMESTAMPTZ, a zone. */
   ADD_INTERVAL,
-  /** Arguments are the name of a unit and a TIMESTAMP. */
+  /** Arguments are the name of a unit, and a TIMESTAMP or an INTERVAL. */
   EXTRACT,
+  /** Arguments are a TIMESTAMP or a DECIMAL, and a template. */
+  TO_CHAR,
+  /** Arguments are text and a template, or the seconds since 1970 alone. */
+  TO_TIMESTAMP,
   CONCATENATE,
+  /** Joins the arguments that are not NULL, with the first argument as the separator. */
+  CONCAT_WS,
   LENGTH,
+  /** Arguments are text and optionally the characters to remove. Likewise LTRIM and RTRIM. */
   TRIM,
+  LTRIM,
+  RTRIM,
+  LEFT,
+  RIGHT,
+  REPLACE,
+  STRPOS,
+  SPLIT_PART,
+  /** Arguments are text, a regular expression, and whether to ignore letter case. */
+  MATCH_REGEX,
   ABS,
   ROUND,
+  TRUNC,
   FLOOR,
   CEIL,
+  SQRT,
+  POWER,
   GREATEST,
-  LEAST
+  LEAST,
+  /** Builds a {@link RowValue}. Arguments are its directions, then its values. */
+  ROW,
+  /**
+   * A test against a set that each request supplies, which is replaced by plain comparisons before
+   * evaluation. Arguments are the set's parameter, the name of the test, and the operands.
+   */
+  ANY
 }

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,53 @@ public final class SqlValues {
     return switch (left) {
       case String text -> Values.compareStrings(text, (String) right);
       case Long integer when right instanceof Long other -> integer.compareTo(other);
-      case Number _ -> Arithmetic.toDecimal(left).compareTo(Arithmetic.toDecimal(right));
+      case Number number ->
+          FloatingPoint.isInstance(left) || FloatingPoint.isInstance(right)
+              ? FloatingPoint.compare(number.doubleValue(), ((Number) right).doubleValue())
+              : Arithmetic.toDecimal(left).compareTo(Arithmetic.toDecimal(right));
+      case Interval interval -> interval.compareTo((Interval) right);
+      case RowValue row -> row.compareTo((RowValue) right);
       case Boolean value -> value.compareTo((Boolean) right);
       default -> toTimestamp(left).compareTo(toTimestamp(right));
     };
   }
 
-  /** Converts a value as CAST does. Throws INVALID_QUERY if the value does not fit the type. */
+  /** Returns an object that equals that of another value of its type if the two compare equal. */
+  public static @Nullable Object toHashKey(@Nullable Object value) {
+    return switch (value) {
+      case BigDecimal number -> number.stripTrailingZeros();
+      // Adding zero turns -0 into 0.
+      case Double number -> number + 0.0;
+      case Float number -> number + 0.0f;
+      case Interval interval -> interval.getSpan();
+      case RowValue row -> row.values().stream().map(SqlValues::toHashKey).toList();
+      case null, default -> value;
+    };
+  }
+
+  /** Returns the heap size of a value, with the reference to it. */
+  public static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 4;
+      case String text -> 48 + 2L * text.length();
+      case Long _ -> 24;
+      case BigDecimal number -> 48 + number.precision();
+      case RowValue row -> 72 + estimateTupleBytes(row.values().toArray());
+      default -> 76;
+    };
+  }
+
+  public static long estimateTupleBytes(@Nullable Object[] tuple) {
+    long byteCount = 24;
+    for (Object value : tuple) {
+      byteCount += estimateBytes(value);
+    }
+    return byteCount;
+  }
+
+  /**
+   * Converts a value as CAST does in UTC. Throws INVALID_QUERY if the value does not fit the type.
+   */
   public static Object cast(Object value, DataType type) {
     if (type.isText()) {
       return format(value);
@@ -56,7 +97,8 @@ public final class SqlValues {
       case Boolean flag when type.equals(DataType.INTEGER) -> flag ? 1L : 0L;
       case LocalDate _, LocalDateTime _ when type.equals(DataType.DATE) ->
           toTimestamp(value).toLocalDate();
-      case LocalDate _, LocalDateTime _ when type.equals(DataType.TIMESTAMP) -> toTimestamp(value);
+      case LocalDate _, LocalDateTime _ when type.isTimestamp() -> toTimestamp(value);
+      case Interval _ when type.equals(DataType.INTERVAL) -> value;
       default -> throw createDataError("cannot convert " + formatLiteral(value) + " to " + type);
     };
   }
@@ -65,6 +107,7 @@ public final class SqlValues {
   public static String format(Object value) {
     return switch (value) {
       case BigDecimal number -> number.toPlainString();
+      case Double _, Float _ -> FloatingPoint.format((Number) value);
       case LocalDateTime time ->
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
       default -> value.toString();
@@ -78,6 +121,12 @@ public final class SqlValues {
       case String text -> "'" + text.replace("'", "''") + "'";
       case LocalDate _ -> "DATE '" + format(value) + "'";
       case LocalDateTime _ -> "TIMESTAMP '" + format(value) + "'";
+      case Interval _ -> "INTERVAL '" + format(value) + "'";
+      case RowValue row ->
+          "("
+              + String.join(", ", row.values().stream().map(SqlValues::formatLiteral).toList())
+              + ")";
+      case List<?> _ -> "an array";
       default -> format(value).toUpperCase(Locale.ROOT);
     };
   }
@@ -91,10 +140,23 @@ public final class SqlValues {
     return new DocfedException(ErrorCode.INVALID_QUERY, message);
   }
 
+  static DocfedException createUnsupportedError(String construct) {
+    return new DocfedException(ErrorCode.UNSUPPORTED_QUERY, "not supported: " + construct);
+  }
+
   private static @Nullable Object parse(String text, DataType type) {
     return switch (type.kind()) {
       case VARCHAR -> text;
-      case DATE, TIMESTAMP -> TimeFunctions.parse(text, type);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeFunctions.parse(text, type);
+      case INTERVAL -> IntervalText.parse(text);
+      case ARRAY, ROW -> null;
+      case REAL, DOUBLE -> {
+        Number number =
+            DECIMAL.matcher(text).matches()
+                ? new BigDecimal(text)
+                : FloatingPoint.parseNonFinite(text);
+        yield number == null ? null : FloatingPoint.convert(number, type);
+      }
       case INTEGER, BIGINT, DECIMAL ->
           (type.kind() == DataType.Kind.DECIMAL ? DECIMAL : INTEGER).matcher(text).matches()
               ? Arithmetic.convert(Arithmetic.checkDigits(new BigDecimal(text)), type)

@@ -1,39 +1,74 @@
 package io.docfed.model.expression;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.primitives.ImmutableIntArray;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.value.Values;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** String functions. Positions and lengths count code points. */
+/** String functions, all in linear time. Positions and lengths count code points. */
 final class TextFunctions {
-  private static final char ESCAPE = '\\';
-
   private TextFunctions() {}
 
-  static String mapCodePoints(String text, IntUnaryOperator mapping) {
-    StringBuilder result = new StringBuilder(text.length());
-    text.codePoints().map(mapping).forEach(result::appendCodePoint);
-    return result.toString();
+  static String toLowerCase(String text) {
+    return mapCodePoints(text, Character::toLowerCase);
+  }
+
+  static String toUpperCase(String text) {
+    return mapCodePoints(text, Character::toUpperCase);
   }
 
   static long countCodePoints(String text) {
     return text.codePointCount(0, text.length());
   }
 
-  static String trimSpaces(String text) {
-    return CharMatcher.is(' ').trimFrom(text);
+  /** Removes any of the characters from one or both ends. */
+  static String trim(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+    Set<Integer> removed =
+        characters.length() == 1
+            ? Set.of(characters.codePointAt(0))
+            : characters.codePoints().boxed().collect(Collectors.toSet());
+    int start = 0;
+    int end = text.length();
+    while (trimsStart && start < end && removed.contains(text.codePointAt(start))) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    while (trimsEnd && start < end && removed.contains(text.codePointBefore(end))) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return text.substring(start, end);
   }
 
-  static String concatenate(String left, String right) {
-    if (left.length() + right.length() > Values.MAX_STRING_BYTES) {
+  /** Appends to a function's result. Throws LIMIT_EXCEEDED if that becomes too long for a value. */
+  static void append(StringBuilder result, String text) {
+    checkLength((long) result.length() + text.length());
+    result.append(text);
+  }
+
+  static void checkLength(long length) {
+    if (length > Values.MAX_STRING_BYTES) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the result of || exceeds " + Values.MAX_STRING_BYTES + " characters");
+          "a computed string exceeds " + Values.MAX_STRING_BYTES + " characters");
     }
-    return left + right;
+  }
+
+  /** Joins the values that are not NULL. A Boolean is t or f, and any other value is text. */
+  static String join(String separator, List<? extends @Nullable Object> values) {
+    StringBuilder result = new StringBuilder();
+    String nextSeparator = "";
+    for (Object value : values) {
+      if (value != null) {
+        append(result, nextSeparator);
+        append(result, value instanceof Boolean flag ? (flag ? "t" : "f") : (String) value);
+        nextSeparator = separator;
+      }
+    }
+    return result.toString();
   }
 
   /** The start is numbered from 1, and positions before 1 count toward the length. */
@@ -47,45 +82,64 @@ final class TextFunctions {
     return text.substring(text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, end));
   }
 
-  /**
-   * Matches a LIKE pattern. Only the latest % is ever backtracked, so the time is at most the
-   * product of the two lengths, unlike that of an equivalent regular expression.
-   */
-  static boolean matchesLike(String text, String pattern, boolean ignoreCase) {
-    if (ignoreCase) {
-      return matchesLike(
-          mapCodePoints(text, Character::toLowerCase),
-          mapCodePoints(pattern, Character::toLowerCase),
-          false);
+  /** A negative count is the number of characters to drop from the end. */
+  static String takeLeft(String text, long count) {
+    return substring(text, 1, count < 0 ? Math.max(0, countCodePoints(text) + count) : count);
+  }
+
+  /** A negative count is the number of characters to drop from the start. */
+  static String takeRight(String text, long count) {
+    return substring(text, 1 + (count < 0 ? -count : countCodePoints(text) - count), null);
+  }
+
+  /** Returns the position of the first occurrence, numbered from 1, or 0 if there is none. */
+  static long findPosition(String text, String needle) {
+    int index = new TextSearch(needle).findStart(text, 0);
+    return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
+  }
+
+  static String replace(String text, String needle, String replacement) {
+    ImmutableIntArray starts = findOccurrences(text, needle);
+    StringBuilder result = new StringBuilder();
+    int end = 0;
+    for (int i = 0; i < starts.length(); i++) {
+      append(result.append(text, end, starts.get(i)), replacement);
+      end = starts.get(i) + needle.length();
     }
-    if ((pattern.length() - 1 - CharMatcher.isNot(ESCAPE).lastIndexIn(pattern)) % 2 == 1) {
-      throw SqlValues.createDataError("LIKE pattern must not end with the escape character");
+    append(result, text.substring(end));
+    return result.toString();
+  }
+
+  /** Parts are numbered from 1, or from -1 at the end. */
+  static String getPart(String text, String delimiter, long number) {
+    if (number == 0) {
+      throw SqlValues.createDataError("the part number of split_part must not be zero");
     }
-    int textIndex = 0;
-    int patternIndex = 0;
-    int retryTextIndex = 0;
-    int retryPatternIndex = -1;
-    while (textIndex < text.length()) {
-      int symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : -1;
-      if (symbol == '%') {
-        retryTextIndex = textIndex;
-        retryPatternIndex = patternIndex;
-      } else if (symbol == '_') {
-        textIndex = text.offsetByCodePoints(textIndex, 1);
-      } else if ((symbol == ESCAPE ? pattern.charAt(patternIndex++) : symbol)
-          == text.charAt(textIndex)) {
-        textIndex++;
-      } else if (retryPatternIndex < 0) {
-        return false;
-      } else {
-        retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
-        textIndex = retryTextIndex;
-        patternIndex = retryPatternIndex;
-      }
+    ImmutableIntArray starts = findOccurrences(text, delimiter);
+    long index = number > 0 ? number - 1 : starts.length() + 1L + number;
+    if (index < 0 || index > starts.length()) {
+      return "";
     }
-    while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == '%') {
-      patternIndex++;
+    return text.substring(
+        index == 0 ? 0 : starts.get((int) index - 1) + delimiter.length(),
+        index == starts.length() ? text.length() : starts.get((int) index));
+  }
+
+  /** Returns the start of each occurrence, without overlaps. An empty needle has none. */
+  private static ImmutableIntArray findOccurrences(String text, String needle) {
+    ImmutableIntArray.Builder starts = ImmutableIntArray.builder();
+    TextSearch search = new TextSearch(needle);
+    int index = needle.isEmpty() ? -1 : search.findStart(text, 0);
+    while (index >= 0) {
+      starts.add(index);
+      index = search.findStart(text, index + needle.length());
     }
-    return patternIndex == pattern.length();
+    return starts.build();
+  }
+
+  private static String mapCodePoints(String text, IntUnaryOperator mapping) {
+    StringBuilder result = new StringBuilder(text.length());
+    text.codePoints().map(mapping).forEach(result::appendCodePoint);
+    return result.toString();
   }
 }

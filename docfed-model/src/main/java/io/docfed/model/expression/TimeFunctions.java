@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Functions of DATE and TIMESTAMP values, in UTC and for the years 1 to 9999. */
 final class TimeFunctions {
   private static final int MAX_YEAR = 9999;
+  private static final double MAX_EPOCH_SECONDS = 1e12;
 
   private TimeFunctions() {}
 
@@ -38,6 +39,17 @@ final class TimeFunctions {
     }
   }
 
+  static LocalDateTime fromEpochSeconds(double seconds) {
+    if (!(Math.abs(seconds) < MAX_EPOCH_SECONDS)) {
+      throw createYearError();
+    }
+    // PostgreSQL rounds relative to 2000, which decides the last digit.
+    LocalDateTime origin = LocalDate.of(2000, 1, 1).atStartOfDay();
+    double microseconds =
+        Math.rint((seconds - (double) origin.toEpochSecond(ZoneOffset.UTC)) * 1e6);
+    return checkYear(origin.plus((long) microseconds, ChronoUnit.MICROS));
+  }
+
   /** Adds days to a date, subtracts days from it, or subtracts two dates. */
   static Object applyToDate(ScalarFunction operator, Object left, Object right) {
     if (!(left instanceof LocalDate date)) {
@@ -50,8 +62,11 @@ final class TimeFunctions {
     return checkYear(date.plusDays(dayCount).atStartOfDay()).toLocalDate();
   }
 
-  static LocalDateTime addInterval(LocalDateTime time, long monthCount, long microsecondCount) {
-    return checkYear(time.plusMonths(monthCount).plus(microsecondCount, ChronoUnit.MICROS));
+  static LocalDateTime addInterval(LocalDateTime time, Interval interval) {
+    return checkYear(
+        time.plusMonths(interval.months())
+            .plusDays(interval.days())
+            .plus(interval.microseconds(), ChronoUnit.MICROS));
   }
 
   static LocalDateTime truncate(String unit, LocalDateTime time) {
@@ -91,7 +106,22 @@ final class TimeFunctions {
       case "month" -> BigDecimal.valueOf(time.getMonthValue());
       case "quarter" -> BigDecimal.valueOf(time.get(IsoFields.QUARTER_OF_YEAR));
       case "year" -> BigDecimal.valueOf(time.getYear());
+      case "isoyear" -> BigDecimal.valueOf(time.get(IsoFields.WEEK_BASED_YEAR));
       default -> throw createUnitError("extract", unit);
+    };
+  }
+
+  static BigDecimal extract(String unit, Interval interval) {
+    long time = interval.microseconds();
+    return switch (normalizeUnit(unit)) {
+      case "epoch" -> interval.getEpochSeconds();
+      case "second" -> BigDecimal.valueOf(time % Interval.MICROS_PER_MINUTE, 6);
+      case "minute" -> BigDecimal.valueOf(time / Interval.MICROS_PER_MINUTE % 60);
+      case "hour" -> BigDecimal.valueOf(time / Interval.MICROS_PER_HOUR);
+      case "day" -> BigDecimal.valueOf(interval.days());
+      case "month" -> BigDecimal.valueOf(interval.months() % 12);
+      case "year" -> BigDecimal.valueOf(interval.months() / 12);
+      default -> throw createUnitError("extract from an INTERVAL", unit);
     };
   }
 
@@ -105,10 +135,14 @@ final class TimeFunctions {
         function + " does not support the unit " + SqlValues.quote(unit));
   }
 
-  private static LocalDateTime checkYear(LocalDateTime time) {
+  static LocalDateTime checkYear(LocalDateTime time) {
     if (time.getYear() < 1 || time.getYear() > MAX_YEAR) {
-      throw SqlValues.createDataError("date out of range: the year must be in 1.." + MAX_YEAR);
+      throw createYearError();
     }
     return time;
+  }
+
+  private static DocfedException createYearError() {
+    return SqlValues.createDataError("date out of range: the year must be in 1.." + MAX_YEAR);
   }
 }

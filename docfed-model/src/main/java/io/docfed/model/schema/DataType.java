@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  *       LocalDateTime in UTC.
  * </ul>
  *
+ * <p>The kinds after TIMESTAMP occur only in expressions, and have no stored value. Their SQL
+ * values are LocalDateTime in UTC, Interval, Float, Double, List and RowValue.
+ *
  * @param precision the digit count of a DECIMAL, or 0 for other kinds and for a computed DECIMAL
+ * @param scale the fractional digit count of a DECIMAL, or the element kind of an ARRAY
  */
 public record DataType(Kind kind, int precision, int scale) {
   /** The largest precision of a DECIMAL field: its unscaled value fits a long. */
@@ -31,8 +35,13 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType VARCHAR = new DataType(Kind.VARCHAR, 0, 0);
   public static final DataType DATE = new DataType(Kind.DATE, 0, 0);
   public static final DataType TIMESTAMP = new DataType(Kind.TIMESTAMP, 0, 0);
+  public static final DataType TIMESTAMPTZ = new DataType(Kind.TIMESTAMPTZ, 0, 0);
+  public static final DataType INTERVAL = new DataType(Kind.INTERVAL, 0, 0);
+  public static final DataType REAL = new DataType(Kind.REAL, 0, 0);
+  public static final DataType DOUBLE = new DataType(Kind.DOUBLE, 0, 0);
+  public static final DataType ROW = new DataType(Kind.ROW, 0, 0);
 
-  /** A type without its precision and scale. */
+  /** A type without its precision and scale. Comparable kinds go from narrow to wide. */
   public enum Kind {
     BOOLEAN,
     INTEGER,
@@ -40,11 +49,36 @@ public record DataType(Kind kind, int precision, int scale) {
     DECIMAL,
     VARCHAR,
     DATE,
-    TIMESTAMP
+    TIMESTAMP,
+    TIMESTAMPTZ,
+    INTERVAL,
+    REAL,
+    DOUBLE,
+    ARRAY,
+    ROW
   }
 
   public static DataType decimal(int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An ARRAY type is never stored.
+  public static DataType arrayOf(DataType elementType) {
+    return new DataType(Kind.ARRAY, 0, elementType.kind.ordinal());
+  }
+
+  /** Returns the type of an ARRAY's elements. */
+  @SuppressWarnings("EnumOrdinal") // An ARRAY type is never stored.
+  public DataType elementType() {
+    return new DataType(Kind.values()[scale], 0, 0);
+  }
+
+  public boolean isFloatingPoint() {
+    return kind == Kind.REAL || kind == Kind.DOUBLE;
+  }
+
+  public boolean isTimestamp() {
+    return kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
   }
 
   public boolean isText() {
@@ -52,7 +86,7 @@ public record DataType(Kind kind, int precision, int scale) {
   }
 
   public boolean isNumeric() {
-    return kind == Kind.INTEGER || kind == Kind.BIGINT || kind == Kind.DECIMAL;
+    return kind == Kind.INTEGER || kind == Kind.BIGINT || kind == Kind.DECIMAL || isFloatingPoint();
   }
 
   public @Nullable Object toSqlValue(@Nullable Object storedValue) {
@@ -64,12 +98,18 @@ public record DataType(Kind kind, int precision, int scale) {
       case BOOLEAN -> number != 0;
       case DECIMAL -> BigDecimal.valueOf(number, scale);
       case DATE -> LocalDate.ofEpochDay(number);
-      case TIMESTAMP ->
+      case INTERVAL, REAL, DOUBLE, ARRAY, ROW -> throw createNotStoredError();
+      case TIMESTAMP, TIMESTAMPTZ ->
           LocalDateTime.ofEpochSecond(
               Math.floorDiv(number, MICROS_PER_SECOND),
               (int) Math.floorMod(number, MICROS_PER_SECOND) * 1000,
               ZoneOffset.UTC);
     };
+  }
+
+  /** Returns the failure of code that handles stored values, but was given this type. */
+  public IllegalArgumentException createNotStoredError() {
+    return new IllegalArgumentException("no field has the type " + this);
   }
 
   /** Converts a SQL value of this type. Throws ArithmeticException if digits would be lost. */
@@ -87,6 +127,13 @@ public record DataType(Kind kind, int precision, int scale) {
       case Boolean value -> value ? BigDecimal.ONE : BigDecimal.ZERO;
       case Long value -> BigDecimal.valueOf(value).scaleByPowerOfTen(scale);
       case BigDecimal value -> value.scaleByPowerOfTen(scale);
+      // Exact for fields of at most 15 digits, whose values are distinct as doubles.
+      case Double value ->
+          BigDecimal.valueOf(
+                  value.isNaN()
+                      ? Double.MAX_VALUE
+                      : Math.clamp(value, -Double.MAX_VALUE, Double.MAX_VALUE))
+              .scaleByPowerOfTen(scale);
       case LocalDate value ->
           kind == Kind.DATE
               ? BigDecimal.valueOf(value.toEpochDay())
@@ -106,6 +153,9 @@ public record DataType(Kind kind, int precision, int scale) {
 
   @Override
   public String toString() {
+    if (kind == Kind.ARRAY) {
+      return elementType() + "[]";
+    }
     return precision > 0 ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
   }
 }

@@ -30,6 +30,7 @@ public final class ValueParser {
       case BOOLEAN -> parseBoolean(name, text.strip());
       case INTEGER, BIGINT, DECIMAL -> parseNumber(name, type, text.strip());
       case DATE, TIMESTAMP -> parseDateTime(name, type, text.strip());
+      default -> throw type.createNotStoredError();
     };
   }
 

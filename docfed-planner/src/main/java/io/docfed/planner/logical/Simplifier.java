@@ -22,9 +22,14 @@ import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import java.util.List;
+import java.util.Set;
 
 /** Rewrites conditions into the plainest form in which the view rewriter can find their atoms. */
 public final class Simplifier {
+  private static final int MAX_FOLDED_BYTES = 256;
+  private static final Set<ScalarFunction> EXPENSIVE_FUNCTIONS =
+      Set.of(ScalarFunction.POWER, ScalarFunction.MATCH_REGEX);
+
   private Simplifier() {}
 
   /** Returns a condition that is true exactly where the given one is. NULL and false may swap. */
@@ -82,7 +87,7 @@ public final class Simplifier {
     if (!(arguments.getFirst() instanceof Literal first)) {
       return call;
     }
-    if (arguments.stream().allMatch(Literal.class::isInstance)) {
+    if (arguments.stream().allMatch(Literal.class::isInstance) && isCheap(call)) {
       try {
         return new Literal(
             Interpreter.evaluate(call, new EvaluationContext(new Object[0])), call.type());
@@ -98,6 +103,15 @@ public final class Simplifier {
       return first.value() == null ? arguments.getLast() : first;
     }
     return call;
+  }
+
+  /** Analysis may run without a deadline, and a cached plan must not hold large computed values. */
+  private static boolean isCheap(Call call) {
+    return !EXPENSIVE_FUNCTIONS.contains(call.function())
+        && call.children().stream()
+            .allMatch(
+                argument ->
+                    SqlValues.estimateBytes(((Literal) argument).value()) <= MAX_FOLDED_BYTES);
   }
 
   private static Expression foldComparison(Comparison comparison) {

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 final class FunctionAnalyzer {
   private static final Map<String, AggregateFunction> AGGREGATES =
       Arrays.stream(AggregateFunction.values())
+          .limit(5)
           .collect(
               Collectors.toUnmodifiableMap(
                   function -> Ascii.toLowerCase(function.name()), function -> function));
@@ -231,7 +232,7 @@ final class FunctionAnalyzer {
           case COUNT -> DataType.BIGINT;
           case SUM -> argument.type().equals(DataType.INTEGER) ? DataType.BIGINT : DataType.NUMERIC;
           case AVG -> DataType.NUMERIC;
-          case MIN, MAX -> TypeRules.unconstrain(argument.type());
+          default -> TypeRules.unconstrain(argument.type());
         };
     boolean distinct = hasToken(SqlParser.DISTINCT);
     if (function == AggregateFunction.COUNT && !distinct && isConstantOrIdentity(argument)) {

@@ -5,6 +5,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.sql.grammar.SqlParser.BinaryContext;
@@ -150,8 +151,9 @@ final class OperatorAnalyzer {
         ScalarFunction.ADD_INTERVAL,
         List.of(
             types.convert(time, DataType.TIMESTAMP, "the value before an INTERVAL", interval),
-            new Literal(monthCount, DataType.BIGINT),
-            new Literal(TimeUnit.MICROSECONDS.convert(duration), DataType.BIGINT)),
+            new Literal(
+                new Interval((int) monthCount, 0, TimeUnit.MICROSECONDS.convert(duration)),
+                DataType.INTERVAL)),
         DataType.TIMESTAMP);
   }
 }

@@ -92,6 +92,7 @@ public final class QueryEndpoints {
   private QueryResult startPage(Exchange exchange, JsonFields fields, long timeoutMillis) {
     ActiveRequest request = exchange.request();
     if (!fields.has("cursor")) {
+      exchange.checkOrdinaryBodySize();
       QueryRequest query = parseQuery(fields);
       request.describe(query.sql(), query.parameters());
       return queries.execute(query, exchange.principal(), request.start(timeoutMillis));

@@ -9,24 +9,30 @@ import io.netty.buffer.ByteBuf;
 /** A body that is collected before its handler starts. A large one is charged to its request. */
 final class BufferedBody implements RequestBody {
   static final int MAX_BYTES = 1 << 20;
+
+  /** A cursor holds its whole request in base 64, so the request for a next page may be larger. */
+  static final int MAX_QUERY_BYTES = 2 * MAX_BYTES;
+
   private static final int UNCHARGED_BYTES = 4096;
 
   /** The size of a parsed JSON tree and the values made from it, relative to the text. */
   private static final int EXPANSION_FACTOR = 8;
 
+  private final int maxBytes;
   private final Ticket ticket;
   private final ByteWriter bytes;
 
-  BufferedBody(long declaredBytes, Ticket ticket) {
+  BufferedBody(long declaredBytes, int maxBytes, Ticket ticket) {
+    this.maxBytes = maxBytes;
     this.ticket = ticket;
-    checkSize(declaredBytes);
+    checkSize(declaredBytes, maxBytes);
     bytes = new ByteWriter((int) Math.min(declaredBytes, UNCHARGED_BYTES));
   }
 
   @Override
   public void append(ByteBuf content, boolean isLast) {
     int length = content.readableBytes();
-    checkSize((long) bytes.size() + length);
+    checkSize((long) bytes.size() + length, maxBytes);
     if (bytes.size() + length > UNCHARGED_BYTES) {
       ticket.reserveMemoryNow((long) length * EXPANSION_FACTOR);
     }
@@ -38,8 +44,8 @@ final class BufferedBody implements RequestBody {
     return bytes.size() == bytes.array().length ? bytes.array() : bytes.toByteArray();
   }
 
-  private static void checkSize(long byteCount) {
-    if (byteCount > MAX_BYTES) {
+  static void checkSize(long byteCount, int maxBytes) {
+    if (byteCount > maxBytes) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED, "the request body is larger than " + MAX_BYTES + " bytes");
     }

@@ -116,6 +116,11 @@ public final class Exchange implements JsonSink {
     return ((BufferedBody) requireNonNull(body)).getBytes();
   }
 
+  /** Throws LIMIT_EXCEEDED if the body is larger than any request but a cursor may be. */
+  public void checkOrdinaryBodySize() {
+    BufferedBody.checkSize(getBody().length, BufferedBody.MAX_BYTES);
+  }
+
   public InputStream getBodyStream() {
     return body instanceof StreamedBody streamed ? streamed : new ByteArrayInputStream(getBody());
   }

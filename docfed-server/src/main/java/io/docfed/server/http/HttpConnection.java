@@ -10,6 +10,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
+import io.docfed.server.request.Operation;
 import io.docfed.server.request.RequestTracker;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -228,7 +229,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ticket.reserveMemoryNow(StreamedBody.MAX_QUEUED_BYTES);
       return new StreamedBody(() -> resumeOnEventLoop(() -> {}));
     }
-    return new BufferedBody(declaredBytes, ticket);
+    return new BufferedBody(
+        declaredBytes,
+        route.operation() == Operation.QUERY
+            ? BufferedBody.MAX_QUERY_BYTES
+            : BufferedBody.MAX_BYTES,
+        ticket);
   }
 
   private static void checkRole(Route route, Principal principal) {

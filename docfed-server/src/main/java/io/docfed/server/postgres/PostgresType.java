@@ -54,7 +54,8 @@ public enum PostgresType {
       case DECIMAL -> NUMERIC;
       case VARCHAR -> VARCHAR;
       case DATE -> DATE;
-      case TIMESTAMP -> TIMESTAMP;
+      case TIMESTAMP, TIMESTAMPTZ -> TIMESTAMP;
+      case INTERVAL, REAL, DOUBLE, ARRAY, ROW -> TEXT;
     };
   }
 

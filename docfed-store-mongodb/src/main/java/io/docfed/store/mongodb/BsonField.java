@@ -76,6 +76,7 @@ record BsonField(FieldMapping mapping, Type type) {
               case DECIMAL -> List.of(Type.DECIMAL, Type.LONG, Type.INT, Type.DOUBLE, Type.STRING);
               case DATE -> List.of(Type.DATE, Type.STRING);
               case TIMESTAMP -> List.of(Type.DATE, Type.LONG, Type.STRING);
+              default -> throw dataType.createNotStoredError();
             };
     String name = mapping.field().name();
     String alias = types.findString(name).orElse(allowed.getFirst().getAlias());

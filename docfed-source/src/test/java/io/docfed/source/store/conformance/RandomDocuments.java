@@ -158,6 +158,7 @@ public final class RandomDocuments {
       case TIMESTAMP ->
           FIRST_TIMESTAMP + (number + random.nextInt(20)) * MICROS_PER_HOUR + random.nextInt(2);
       case VARCHAR -> nextString(field);
+      default -> throw field.type().createNotStoredError();
     };
   }
 

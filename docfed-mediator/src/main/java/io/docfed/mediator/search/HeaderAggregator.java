@@ -1,0 +1,144 @@
+package io.docfed.mediator.search;
+
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.DocumentAssembler;
+import io.docfed.mediator.fetch.FetchedDocument;
+import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.catalog.ViewGroup;
+import io.docfed.model.expression.Accumulator;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.RowCodec;
+import io.docfed.planner.rewrite.Condition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates the header fields of matching documents by group, one window at a time. Values are
+ * read by fetches, which are bounded in bytes however long they are.
+ */
+final class HeaderAggregator {
+  /** The budget of a window's single round. Rows beyond it are read in batches. */
+  private static final int BYTES_PER_DOCUMENT = 96;
+
+  /** Bounds the accumulators that are held before their results are reported. */
+  private static final int MAX_ACCUMULATOR_COUNT = 16_384;
+
+  private final HeaderAggregation request;
+  private final List<Field> fields;
+  private final ItemAggregation.Sink sink;
+  private final SearchContext context;
+  private final ViewGroup root;
+  private final Map<Row, Accumulator[]> groups = new HashMap<>();
+
+  HeaderAggregator(HeaderAggregation request, ItemAggregation.Sink sink, SearchContext context) {
+    this.request = request;
+    this.fields = request.listFields();
+    this.sink = sink;
+    this.context = context;
+    this.root = context.views().federation().rootGroup();
+  }
+
+  void aggregate(Condition condition, RangeNarrower narrower) {
+    boolean isRootOnly = root.fields().containsAll(fields);
+    Search search = narrower.narrow(Search.create(condition, !isRootOnly, context), Long.MAX_VALUE);
+    search.forEachWindow(
+        window -> {
+          addAssembled(isRootOnly ? addRootRows(window.ids(), search) : window.ids(), search);
+          context.bindJoin().locator().retain(IdList.EMPTY);
+        });
+  }
+
+  /** Returns the ids whose rows exceeded the budget. */
+  private IdList addRootRows(IdList ids, Search search) {
+    List<RowProjection> projections = List.of(RowProjection.of(root.fragment(), fields));
+    BindJoin.Request<FetchResult> fetch =
+        new BindJoin.Request<>(
+            ids,
+            context.views().select(root, Atom.of(root.fragment()), search.headerFilters()),
+            true,
+            (_, routedIds) ->
+                new Subquery.Fetch(
+                    routedIds, projections, null, routedIds.size() * BYTES_PER_DOCUMENT));
+    List<IdList> remainingIds = new ArrayList<>();
+    for (SubqueryRunner.Reply<FetchResult> reply : context.bindJoin().execute(fetch).replies()) {
+      FetchResult result = reply.result();
+      for (int i = 0; i < result.ids().size(); i++) {
+        if (result.getRowCount(i, 0) > 0) {
+          add(RowCodec.read(result.openBlock(i, 0), root.fragment(), fields));
+        }
+      }
+      remainingIds.add(
+          result.ids().select(i -> result.getRowCount(i, 0) < result.getTotalCount(i, 0)));
+    }
+    report();
+    return IdList.unionAll(remainingIds);
+  }
+
+  /** A document whose values an unreachable source leaves unknown is left out. */
+  private void addAssembled(IdList ids, Search search) {
+    DocumentAssembler assembler =
+        new DocumentAssembler(
+            context.bindJoin(),
+            context.views(),
+            new Projection(fields, List.of()),
+            search.headerFilters());
+    for (IdList batch :
+        ids.isEmpty() ? List.<IdList>of() : ids.partition(assembler.getMaxBatchSize())) {
+      for (FetchedDocument document :
+          assembler.assemble(
+              batch.toList().stream().map(id -> new Scan.Position(null, id)).toList())) {
+        if (document.getMissingSources(root.fragment()).isEmpty()) {
+          add(document.getHeaderRow(fields));
+          // The row may be large, so only the sink, which can spill, may keep it.
+          report();
+        }
+      }
+    }
+    assembler.release();
+  }
+
+  private void add(Row header) {
+    List<HeaderAggregation.Aggregate> aggregates = request.aggregates();
+    Row key = fields.equals(request.keyFields()) ? header : header.project(request.keyFields());
+    Accumulator[] accumulators = groups.computeIfAbsent(key, _ -> createAccumulators());
+    for (int i = 0; i < accumulators.length; i++) {
+      Field field = aggregates.get(i).field();
+      accumulators[i].add(
+          field == null ? (Object) true : field.type().toSqlValue(header.get(field)));
+    }
+    if (groups.size() * accumulators.length > MAX_ACCUMULATOR_COUNT) {
+      report();
+    }
+  }
+
+  private Accumulator[] createAccumulators() {
+    return request.aggregates().stream()
+        .map(aggregate -> new Accumulator(aggregate.function(), aggregate.getType()))
+        .toArray(Accumulator[]::new);
+  }
+
+  private void report() {
+    groups.forEach(
+        (key, accumulators) -> {
+          @Nullable Object[] values = new Object[accumulators.length];
+          for (int i = 0; i < values.length; i++) {
+            values[i] = accumulators[i].getResult();
+          }
+          sink.accept(key, values);
+        });
+    groups.clear();
+  }
+}

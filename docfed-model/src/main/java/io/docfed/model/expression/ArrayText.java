@@ -1,0 +1,74 @@
+package io.docfed.model.expression;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the text of a one-dimensional array, such as {@code {a,"b c",NULL}}. */
+public final class ArrayText {
+  private final String text;
+  private int index = 1;
+
+  private ArrayText(String text) {
+    this.text = text;
+  }
+
+  /** Returns the elements as text. Throws INVALID_QUERY if the text is not such an array. */
+  public static List<@Nullable String> parse(String text) {
+    return new ArrayText(text.strip()).readElements();
+  }
+
+  private List<@Nullable String> readElements() {
+    check(text.startsWith("{") && text.endsWith("}"));
+    List<@Nullable String> elements = new ArrayList<>();
+    skipSpaces();
+    boolean hasNext = index < text.length() - 1;
+    while (hasNext) {
+      elements.add(readElement());
+      skipSpaces();
+      hasNext = index < text.length() - 1;
+      check(!hasNext || text.charAt(index++) == ',');
+      skipSpaces();
+    }
+    return elements;
+  }
+
+  private @Nullable String readElement() {
+    boolean isQuoted = text.charAt(index) == '"';
+    index += isQuoted ? 1 : 0;
+    StringBuilder element = new StringBuilder();
+    int keptLength = 0;
+    boolean hasEscape = false;
+    while (index < text.length() - 1 && (isQuoted ? "\"" : ",{}\"").indexOf(peek()) < 0) {
+      boolean isEscape = peek() == '\\';
+      hasEscape |= isEscape;
+      index += isEscape ? 1 : 0;
+      check(index < text.length() - 1);
+      element.append(peek());
+      if (isQuoted || isEscape || !Character.isWhitespace(peek())) {
+        keptLength = element.length();
+      }
+      index++;
+    }
+    check(isQuoted ? text.charAt(index++) == '"' : keptLength > 0);
+    String value = element.substring(0, keptLength);
+    return !isQuoted && !hasEscape && value.equalsIgnoreCase("NULL") ? null : value;
+  }
+
+  private char peek() {
+    return text.charAt(index);
+  }
+
+  private void skipSpaces() {
+    while (Character.isWhitespace(peek())) {
+      index++;
+    }
+  }
+
+  private void check(boolean isValid) {
+    if (!isValid) {
+      throw SqlValues.createDataError(
+          "invalid array " + SqlValues.quote(text) + "; expected one dimension, as in {a,\"b c\"}");
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.docfed.model.expression;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+
+/** A regular expression, matched by RE2/J in time proportional to the text's length. */
+final class RegexPattern implements CompiledPattern {
+  private static final int BYTES_PER_INSTRUCTION = 400;
+  private static final int WORK_PER_INSTRUCTION = 4;
+
+  private final Pattern pattern;
+
+  RegexPattern(String expression, boolean ignoreCase) {
+    try {
+      pattern =
+          Pattern.compile(
+              RegexTranslator.translate(expression),
+              Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+    } catch (PatternSyntaxException e) {
+      throw RegexTranslator.createSyntaxError(expression, e.getDescription());
+    }
+  }
+
+  boolean matches(String text, WorkMeter meter) {
+    return pattern
+        .matcher(new MeteredText(text, meter, WORK_PER_INSTRUCTION * pattern.programSize()))
+        .find();
+  }
+
+  @Override
+  public long estimateBytes() {
+    return (long) BYTES_PER_INSTRUCTION * pattern.programSize();
+  }
+
+  /** Counts work for each character that the matcher reads. */
+  private record MeteredText(String text, WorkMeter meter, int workPerCharacter)
+      implements CharSequence {
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      meter.addWork(workPerCharacter);
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.docfed.model.expression;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import io.docfed.model.expression.TimeTemplate.Token;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalDateTime;
+import java.time.Month;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads a time by a template, as to_timestamp does: separators and white space are lenient. */
+final class TimeTemplateParser {
+  private static final int MAX_DIGIT_COUNT = 9;
+
+  private final String text;
+  private int index;
+  private int year;
+  private int month = 1;
+  private int day = 1;
+  private int hour;
+  private int minute;
+  private int second;
+  private int microsecond;
+  private boolean isTwelveHourClock;
+  private boolean isAfternoon;
+
+  private TimeTemplateParser(String text) {
+    this.text = text;
+  }
+
+  static LocalDateTime parse(String text, TimeTemplate template) {
+    try {
+      return new TimeTemplateParser(text).readTokens(template.tokens());
+    } catch (DateTimeException e) {
+      throw SqlValues.createDataError(
+          SqlValues.quote(text) + " does not fit its template: " + e.getMessage());
+    }
+  }
+
+  private LocalDateTime readTokens(List<Token> tokens) {
+    for (int i = 0; i < tokens.size(); i++) {
+      Token token = tokens.get(i);
+      skipSpaces();
+      if (index == text.length()) {
+        break;
+      } else if (token.keyword().isEmpty()) {
+        skipLiteral(token.text());
+      } else {
+        readField(token, i + 1 < tokens.size() && tokens.get(i + 1).getWidth() > 0);
+      }
+    }
+    if (isTwelveHourClock && (hour < 1 || hour > 12)) {
+      throw new DateTimeException("hour " + hour + " is invalid for the 12-hour clock");
+    }
+    int hourOfDay = isTwelveHourClock ? hour % 12 + (isAfternoon ? 12 : 0) : hour;
+    return TimeFunctions.checkYear(
+        LocalDateTime.of(year, month, day, hourOfDay, minute, second, microsecond * 1000));
+  }
+
+  private void readField(Token token, boolean precedesNumber) {
+    switch (token.keyword()) {
+      case "YYYY" -> year = readNumber(token, precedesNumber);
+      case "YY" -> {
+        int start = index;
+        int value = readNumber(token, precedesNumber);
+        // A short year is the one nearest to 2020.
+        year = index - start >= 4 ? value : value + (value < 70 ? 2000 : value < 100 ? 1900 : 0);
+      }
+      case "MM" -> month = readNumber(token, precedesNumber);
+      case "MON", "MONTH" -> month = 1 + readName(Month.values(), token.keyword().equals("MON"));
+      case "DY", "DAY" -> {
+        int _ = readName(DayOfWeek.values(), token.keyword().equals("DY"));
+      }
+      case "DD" -> day = readNumber(token, precedesNumber);
+      case "HH24", "HH12", "HH" -> {
+        hour = readNumber(token, precedesNumber);
+        isTwelveHourClock |= !token.keyword().equals("HH24");
+      }
+      case "AM", "PM" -> {
+        isAfternoon = readWord(List.of("AM", "PM")) == 1;
+        isTwelveHourClock = true;
+      }
+      case "MI" -> minute = readNumber(token, precedesNumber);
+      case "SS" -> second = readNumber(token, precedesNumber);
+      case "MS", "US" -> {
+        String digits = readDigits(token, precedesNumber);
+        if (digits.length() > token.getWidth()) {
+          throw new DateTimeException(token.keyword() + " has too many digits");
+        }
+        microsecond = Integer.parseInt(Strings.padEnd(digits, 6, '0'));
+      }
+      default -> throw TimeTemplate.createUnsupportedError(token.keyword());
+    }
+    index = Math.min(text.length(), index + token.suffix().length());
+  }
+
+  private int readNumber(Token token, boolean precedesNumber) {
+    return Integer.parseInt(readDigits(token, precedesNumber));
+  }
+
+  /** A field has a fixed width only if another number follows it without a separator. */
+  private String readDigits(Token token, boolean precedesNumber) {
+    boolean isFixed = precedesNumber && token.isPadded() && token.suffix().isEmpty();
+    int start = index;
+    int end = Math.min(text.length(), start + (isFixed ? token.getWidth() : MAX_DIGIT_COUNT));
+    while (index < end && text.charAt(index) >= '0' && text.charAt(index) <= '9') {
+      index++;
+    }
+    if (index - start < (isFixed ? token.getWidth() : 1)) {
+      throw new DateTimeException("expected " + token.keyword() + " at character " + (start + 1));
+    }
+    return text.substring(start, index);
+  }
+
+  private int readName(Enum<?>[] constants, boolean isAbbreviated) {
+    return readWord(
+        Arrays.stream(constants)
+            .map(constant -> isAbbreviated ? constant.name().substring(0, 3) : constant.name())
+            .toList());
+  }
+
+  /** Returns the index of the word that comes next. */
+  private int readWord(List<String> words) {
+    for (int i = 0; i < words.size(); i++) {
+      String word = words.get(i);
+      if (text.regionMatches(true, index, word, 0, word.length())) {
+        index += word.length();
+        return i;
+      }
+    }
+    throw new DateTimeException("expected one of " + words + " at character " + (index + 1));
+  }
+
+  /** A separator stands for any separator or none, and another character for any character. */
+  private void skipLiteral(String literal) {
+    for (int i = 0; i < literal.length() && index < text.length(); i++) {
+      if (!isSeparator(literal.charAt(i)) || isSeparator(text.charAt(index))) {
+        index++;
+      }
+    }
+  }
+
+  private void skipSpaces() {
+    while (index < text.length() && Character.isWhitespace(text.charAt(index))) {
+      index++;
+    }
+  }
+
+  private static boolean isSeparator(char symbol) {
+    return symbol < Ascii.MAX && !Character.isLetterOrDigit(symbol);
+  }
+}
