@@ -13,15 +13,15 @@ Each -- starts another run of docfed bench on the same processes.
   --cores LIST         $cores; for all nodes and the driver, as for taskset
   --mediators M        $mediator_count
   --replicas R         $replica_count
+  --view-nodes V       the nodes for the materialized views; default: in each mediator, or what DIR last ran
+  --view-replicas R    the copies of each id range among them
   --port P             $port; uses ports below P+500
   --config FILE        the federation file; examples/customs/federation.yaml
-  --checkout DIR       run the nodes from another checkout, under this checkout's driver. One whose
-                       cluster up lacks --no-warm-up needs a --data-dir that it has already loaded
+  --checkout DIR       run the nodes from another checkout, under this checkout's driver
   --data-dir DIR       keep the data there, and reuse it if it exists; default: a temporary directory
   --no-load            the sources' databases already hold the data set
   --source-delay SPEC  milliseconds added to each source's responses: 10 for all, lab=100 for one
   --cold               restart the loaded cluster with its files dropped from the page cache
-  --no-warm-up         measure without the warm-up of docfed cluster up
   --security on|off    on: TLS to clients and between nodes, a row policy and the audit log; off: none
                        of them; default: the audit log only, or what DIR last ran. Needs openssl
   --shapes             also time benchmarks/query-shapes.yaml, after the mix
@@ -33,7 +33,7 @@ dossier_count=3000000 seed=1 mediator_count=1 replica_count=1 port=21000
 cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status)
 checkout=$root federation_file=''
 data_directory='' security='' temporary_directory='' is_cold=false is_loaded=false has_shapes=false
-warm_up_options=() load_options=() driver_options=()
+view_options=() load_options=() driver_options=()
 while (($#)); do
   case $1 in
     --dossiers) dossier_count=$2 && shift ;;
@@ -41,6 +41,7 @@ while (($#)); do
     --cores) cores=$2 && shift ;;
     --mediators) mediator_count=$2 && shift ;;
     --replicas) replica_count=$2 && shift ;;
+    --view-nodes | --view-replicas) view_options+=("$1" "$2") && shift ;;
     --port) port=$2 && shift ;;
     --config) federation_file=$2 && shift ;;
     --checkout) checkout=$2 && shift ;;
@@ -49,7 +50,6 @@ while (($#)); do
     --security) security=$2 && shift ;;
     --no-load) is_loaded=true ;;
     --cold) is_cold=true ;;
-    --no-warm-up) warm_up_options=(--no-warm-up) ;;
     --shapes) has_shapes=true ;;
     --help) print_usage && exit ;;
     --) shift && break ;;
@@ -70,7 +70,7 @@ run_driver() {
 }
 
 start_cluster() {
-  run_docfed cluster up --config "$federation_file" --port "$port" --mediators "$mediator_count" --replicas "$replica_count" "$@" >&2
+  run_docfed cluster up --config "$federation_file" --port "$port" --mediators "$mediator_count" --replicas "$replica_count" "${view_options[@]}" "$@" >&2
 }
 
 # Replaces the tls and mediator sections of the stopped cluster.
@@ -101,18 +101,16 @@ fi
 trap clean_up EXIT
 if [[ ! -e $data_directory/format ]]; then
   $is_loaded || load_options=(--generate "$dossier_count" --seed "$seed")
-  start_cluster --no-warm-up "${load_options[@]}"
+  start_cluster "${load_options[@]}"
   du -sh "$data_directory/nodes" >&2
 fi
 run_docfed cluster down >&2
 [[ -z $security ]] || configure_security
 if $is_cold; then
-  # Otherwise the warm-up would restore the last run's cached views and replay its queries.
-  rm -f "$data_directory"/nodes/*/data/workload-profile
   find "$data_directory/nodes" -type f -exec sync {} \; -exec dd if={} iflag=nocache count=0 status=none \;
 fi
 SECONDS=0
-start_cluster "${warm_up_options[@]}"
+start_cluster
 echo "cluster up took $SECONDS s" >&2
 if $is_loaded; then
   driver_options+=(--dossiers "$dossier_count" --seed "$seed")

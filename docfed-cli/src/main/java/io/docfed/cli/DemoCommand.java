@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.ClusterImport;
+import io.docfed.cli.cluster.ClusterViews;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.cluster.LocalLayout;
 import io.docfed.cli.cluster.Startup;
@@ -109,7 +110,7 @@ final class DemoCommand implements Callable<Integer> {
                 isNew
                     ? databases.create(federation, stores::chooseStore)
                     : databases.restart(federation),
-                new LocalLayout(port, null, null, null, null));
+                new LocalLayout(port, null, null, null, null, null, null));
         Startup startup = new Startup(cluster)) {
       startup.startNodes(cluster.getLocalNodes(), true);
       NodeConfig mediator = cluster.getConfig().getNodes(Topology.Role.MEDIATOR).getFirst();
@@ -123,6 +124,7 @@ final class DemoCommand implements Callable<Integer> {
           System.err.println(
               "Using the data already in " + path + ". Delete that directory to generate it anew.");
         }
+        new ClusterViews(cluster).awaitOrWarn();
         runExample(client);
       }
       System.out.printf(

@@ -31,6 +31,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      ViewCommand.class,
       NodeCommand.class,
       SourceCommand.class,
       ConfigCommand.class,

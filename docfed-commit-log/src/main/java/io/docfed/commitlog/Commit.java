@@ -1,6 +1,7 @@
 package io.docfed.commitlog;
 
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import java.time.Instant;
 import java.util.Map;
 
@@ -33,8 +34,15 @@ public sealed interface Commit {
       boolean chunked)
       implements Commit {}
 
-  /** Bulk-loaded segments that become visible. Cached data of these shards is invalid after it. */
+  /**
+   * Bulk-loaded segments that become visible. Copies of the ids in idBounds are incomplete after
+   * it.
+   */
   record Import(
-      LogPosition position, Instant time, String importId, Map<String, byte[]> manifestsByShard)
+      LogPosition position,
+      Instant time,
+      String importId,
+      Map<String, byte[]> manifestsByShard,
+      IdRange idBounds)
       implements Commit {}
 }

@@ -4,6 +4,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,9 @@ public interface CommitLog extends AutoCloseable {
    */
   CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline);
 
+  /** Like {@link #readCommits}, for the whole commits that may change an id in the range. */
+  CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline);
+
   /** Stores one chunk of a large amendment. It stays invisible until a commit refers to it. */
   ChangePart uploadChunk(long readSnapshot, ShardChange change, Deadline deadline);
 
@@ -74,6 +78,7 @@ public interface CommitLog extends AutoCloseable {
    *
    * @param checkedSnapshot a snapshot, of any age, at which none of the imported ids existed
    * @param manifestsByShard by {@link Shard#name}: opaque bytes that name the shard's segments
+   * @param idBounds contains every imported id
    * @param isImported tests the ids of the documents created after checkedSnapshot
    * @throws DocfedException ALREADY_EXISTS if such a document is imported, or VERSION_CONFLICT if
    *     another import committed after checkedSnapshot. Both are final
@@ -82,8 +87,20 @@ public interface CommitLog extends AutoCloseable {
       String importId,
       long checkedSnapshot,
       Map<String, byte[]> manifestsByShard,
+      IdRange idBounds,
       Predicate<DocumentId> isImported,
       Deadline deadline);
+
+  /** Commits an import that may hold any id. */
+  default long commitImport(
+      String importId,
+      long checkedSnapshot,
+      Map<String, byte[]> manifestsByShard,
+      Predicate<DocumentId> isImported,
+      Deadline deadline) {
+    return commitImport(
+        importId, checkedSnapshot, manifestsByShard, IdRange.ALL, isImported, deadline);
+  }
 
   /** Returns the commit of amendmentId, or null if it had not committed before the call. */
   Commit.@Nullable Amendment findAmendment(String amendmentId, Deadline deadline);
@@ -120,6 +137,12 @@ public interface CommitLog extends AutoCloseable {
    * #readHead} and returns the same instance.
    */
   Map<String, byte[]> readMetadata(Deadline deadline);
+
+  /**
+   * Returns the map that this client read last, without blocking. With a {@linkplain
+   * #setMetadataCheck check}, it is at least as new as every head that was returned.
+   */
+  Map<String, byte[]> getKnownMetadata();
 
   /**
    * Makes {@link #readHead} throw whatever {@code check} throws for the current metadata. The check

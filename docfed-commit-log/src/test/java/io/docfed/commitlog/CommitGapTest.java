@@ -7,6 +7,7 @@ import io.docfed.commitlog.state.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.commitlog.state.MemoryKeyValueStore;
+import io.docfed.model.id.IdRange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,8 @@ class CommitGapTest {
         machine.apply(
             index,
             new EntryTime(0, Instant.parse(year + "-01-01T00:00:00Z").toEpochMilli(), headNumber),
-            new Command.Import("import-" + index, headNumber, Map.of("east", new byte[0])));
+            new Command.Import(
+                "import-" + index, headNumber, Map.of("east", new byte[0]), IdRange.ALL));
     numbers.add(((Decision.Accepted) decision).firstNumber());
   }
 

@@ -11,7 +11,6 @@ import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.mediator.query.SnapshotProvider;
 import io.docfed.mediator.search.FederatedReaderFactory;
-import io.docfed.mediator.warmup.WarmUp;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Routes;
@@ -32,7 +31,7 @@ public final class Mediator implements AutoCloseable {
   private final Path temporaryDirectory;
   private final FederatedReaderFactory readers;
   private final QueryService engine;
-  private final WarmUp warmUp;
+
   private final AmendmentCoordinator amendments;
 
   /** The two sides of the connection to the sources. */
@@ -66,7 +65,7 @@ public final class Mediator implements AutoCloseable {
     engine =
         new QueryEngine(
             federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
-    warmUp = new WarmUp(federation, engine, readers::getStatistics);
+
     amendments =
         new AmendmentCoordinator(federation, reader, sources.writer(), commitLog, peers, _ -> null);
   }
@@ -80,16 +79,7 @@ public final class Mediator implements AutoCloseable {
   }
 
   public QueryService queries() {
-    return warmUp.getRecordingService();
-  }
-
-  /** Returns the service for statements that must not enter the workload profile. */
-  public QueryService unrecordedQueries() {
     return engine;
-  }
-
-  public WarmUp warmUp() {
-    return warmUp;
   }
 
   public AmendmentService amendments() {
@@ -118,7 +108,7 @@ public final class Mediator implements AutoCloseable {
 
   @Override
   public void close() {
-    warmUp.close();
+
     amendments.close();
   }
 }

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The methods that a server offers. The commit log uses numbers 1..99, sources 100..199, and
- * mediators 200 and above.
+ * The methods that a server offers. The commit log uses numbers 1..99, sources 100..199, mediators
+ * 200..299, and materialized views 300 and above.
  *
  * <p>A handler's {@link io.docfed.model.DocfedException} reaches the caller with its code and
  * message. Any other exception is logged, and reaches the caller as {@code INTERNAL}.

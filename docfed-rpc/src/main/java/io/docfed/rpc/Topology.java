@@ -13,14 +13,15 @@ public record Topology(List<Node> nodes) {
   public enum Role {
     MEDIATOR,
     COMMIT_LOG,
-    SOURCE
+    SOURCE,
+    VIEW
   }
 
   /**
    * One process. Nodes with the same {@code source} and {@code shardIndex} are replicas.
    *
    * @param source the source's name if the role is {@link Role#SOURCE}, else null
-   * @param shardIndex the zero-based shard of that source, else 0
+   * @param shardIndex the zero-based shard of that source or of the views, else 0
    * @param port the port for calls between nodes
    */
   public record Node(

@@ -5,7 +5,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Peer;
@@ -17,7 +16,7 @@ import io.docfed.server.api.ImportEndpoint;
 import io.docfed.server.api.MonitoringEndpoints;
 import io.docfed.server.api.QueryEndpoints;
 import io.docfed.server.api.StaticFiles;
-import io.docfed.server.api.WarmUpEndpoint;
+import io.docfed.server.api.ViewEndpoint;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Authenticator;
 import io.docfed.server.auth.CommitLogAccountStore;
@@ -30,17 +29,15 @@ import io.docfed.server.request.AuditLog;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.view.node.ViewMonitor;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +62,7 @@ public final class ClientServer implements AutoCloseable {
   private final int postgresPort;
 
   /**
-   * Warms up if warmsUp and a previous run left a profile, and starts listening.
+   * Starts listening.
    *
    * @param sourcePeers the source nodes whose state the server reports
    */
@@ -73,8 +70,8 @@ public final class ClientServer implements AutoCloseable {
       Mediator mediator,
       MediatorSettings settings,
       List<Peer> sourcePeers,
-      Path dataDirectory,
-      boolean warmsUp)
+      ViewMonitor views,
+      Path dataDirectory)
       throws IOException {
     options = settings.options();
     SslContext tls = createTls(settings);
@@ -101,13 +98,13 @@ public final class ClientServer implements AutoCloseable {
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
     revocations = new RevocationMonitor(tracker, authenticator);
-    monitoring = new MonitoringEndpoints(mediator, tracker, metrics);
+    monitoring = new MonitoringEndpoints(mediator, views, tracker, metrics);
     Federation federation = mediator.federation();
     Schema schema = federation.schema();
     ClusterMonitor cluster = new ClusterMonitor(federation, mediator.commitLog(), sourcePeers);
     cluster.registerGauges(metrics);
-    LongSupplier warmUp =
-        () -> runWarmUp(mediator, tokenHash -> new Authenticator(tokenHash, accounts, null, clock));
+    ViewEndpoint viewEndpoint = new ViewEndpoint(views);
+    viewEndpoint.registerGauges(metrics);
     routes =
         Stream.of(
                 new QueryEndpoints(schema, mediator.queries()).listRoutes(),
@@ -116,24 +113,11 @@ public final class ClientServer implements AutoCloseable {
                 new CatalogEndpoints(federation, cluster).listRoutes(),
                 new ImportEndpoint(mediator).listRoutes(),
                 monitoring.listRoutes(),
-                new WarmUpEndpoint(warmUp).listRoutes(),
+                viewEndpoint.listRoutes(),
                 StaticFiles.listRoutes())
             .flatMap(List::stream)
             .toList();
     try {
-      Path profileFile = dataDirectory.resolve("workload-profile");
-      if (options.warmUpTimeout().isZero()) {
-        Files.deleteIfExists(profileFile);
-      } else {
-        mediator.warmUp().openProfile(profileFile);
-      }
-      if (warmsUp && mediator.warmUp().hasProfile()) {
-        try {
-          var _ = warmUp.getAsLong();
-        } catch (DocfedException e) {
-          LOG.warn("Starting cold: {}", e.getMessage());
-        }
-      }
       InetSocketAddress postgresAddress = settings.postgresAddress();
       postgresPort =
           postgresAddress == null
@@ -150,28 +134,6 @@ public final class ClientServer implements AutoCloseable {
       releaseResources();
       throw e;
     }
-  }
-
-  private long runWarmUp(Mediator mediator, Function<String, Authenticator> authenticators) {
-    try (LoopbackSender sender =
-        new LoopbackSender(
-            tokenHash -> createWarmUpProtocol(mediator, authenticators.apply(tokenHash)))) {
-      return mediator.warmUp().run(options.warmUpTimeout(), sender);
-    }
-  }
-
-  /**
-   * Serves only queries, and keeps them out of the metrics, the audit log and the admission state.
-   */
-  private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
-    AdmissionController admission = new AdmissionController(options.limits());
-    return new HttpProtocol(
-        new QueryEndpoints(mediator.federation().schema(), mediator.unrecordedQueries())
-            .listRoutes(),
-        authenticator,
-        new RequestTracker(
-            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),
-        null);
   }
 
   private static @Nullable SslContext createTls(MediatorSettings settings) throws IOException {

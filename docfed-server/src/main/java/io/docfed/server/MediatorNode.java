@@ -3,15 +3,20 @@ package io.docfed.server;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
+import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.ViewEnvironment;
+import io.docfed.view.node.MediatorViews;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +34,10 @@ public final class MediatorNode implements AutoCloseable {
     this.server = server;
   }
 
-  /** Warms up and starts to listen. The node becomes ready once it reaches the commit log. */
+  /**
+   * Starts to listen. The node becomes ready once it reaches the commit log, and its stored views
+   * have caught up.
+   */
   public static MediatorNode start(
       Federation federation,
       Topology topology,
@@ -67,6 +75,18 @@ public final class MediatorNode implements AutoCloseable {
       resources.register(commitLog::close);
       RemoteSources sources = new RemoteSources(federation, topology, transport);
       resources.register(sources::close);
+      for (String obsolete : List.of("cache", "workload-profile")) {
+        DurableFiles.deleteDirectory(directory.resolve(obsolete));
+      }
+      MediatorViews views =
+          new MediatorViews(
+              new ViewEnvironment(federation, sources, commitLog),
+              topology,
+              nodeName,
+              transport,
+              directory.resolve("views"),
+              BuildSettings.createDefault());
+      resources.register(views::close);
       Mediator mediator =
           new Mediator(
               federation,
@@ -75,14 +95,13 @@ public final class MediatorNode implements AutoCloseable {
               AmendmentCoordinator.Peers.connect(topology, nodeName, transport),
               new Mediator.Settings(credentials.deriveKey("cursor"), directory.resolve("tmp")));
       resources.register(mediator::close);
-      RpcServer peerServer =
-          transport.listen(topology.getNode(nodeName), mediator.createPeerRoutes());
+      Routes routes = mediator.createPeerRoutes();
+      views.getHost().addRoutes(routes);
+      RpcServer peerServer = transport.listen(topology.getNode(nodeName), routes);
       resources.register(peerServer::close);
       List<Peer> sourcePeers =
           topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
-      // Clients of the only mediator have no other to go to, so a cold one serves them better.
-      boolean warmsUp = topology.getNodes(Topology.Role.MEDIATOR).size() > 1;
-      ClientServer server = new ClientServer(mediator, settings, sourcePeers, directory, warmsUp);
+      ClientServer server = new ClientServer(mediator, settings, sourcePeers, views, directory);
       resources.register(server::close);
       return new MediatorNode(resources, mediator, server);
     } catch (IOException | RuntimeException e) {

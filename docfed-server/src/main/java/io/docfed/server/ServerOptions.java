@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls the certificate presented to clients, or null
  * @param allowPlaintext whether a mediator without a certificate may listen off loopback
- * @param cacheOverrides applies the section's keys to the default settings of cached views
  * @param auditMaxBytes the size of all rotated audit files together, or 0 to write no audit log
  * @param drainGrace how long a stopping mediator keeps serving while it reports itself unhealthy
- * @param warmUpTimeout how long a restarted mediator may warm up before it listens
  */
 public record ServerOptions(
     @Nullable ClientTls tls,
@@ -25,8 +23,7 @@ public record ServerOptions(
     AdmissionLimits limits,
     long auditMaxBytes,
     Duration slowQueryThreshold,
-    Duration drainGrace,
-    Duration warmUpTimeout) {
+    Duration drainGrace) {
   private static final int MAX_SLOTS = 100_000;
   private static final int MAX_MILLIS = 3_600_000;
 
@@ -46,11 +43,12 @@ public record ServerOptions(
         "interactive_slots",
         "bulk_slots",
         "memory_budget_mib",
-        "cache_mib",
-        "cache_min_query_count",
         "audit_max_mib",
         "slow_query_ms",
         "drain_grace_ms",
+        // Release 0.1.0 had these keys. They have no effect.
+        "cache_mib",
+        "cache_min_query_count",
         "warm_up_ms");
     AdmissionLimits defaults = AdmissionLimits.forThisProcess();
     int defaultMemoryMib = (int) (defaults.memoryBytes() >> 20);
@@ -65,8 +63,7 @@ public record ServerOptions(
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
-        Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
-        Duration.ofMillis(getInt(section, "warm_up_ms", 0, MAX_MILLIS, 60_000)));
+        Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)));
   }
 
   /**
@@ -84,8 +81,7 @@ public record ServerOptions(
             limits,
             auditMaxBytes,
             slowQueryThreshold,
-            drainGrace,
-            warmUpTimeout);
+            drainGrace);
   }
 
   private static int getInt(ConfigNode section, String key, int min, int max, int defaultValue) {

@@ -161,21 +161,36 @@ paths:
           description: The state, at most a second old.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/warm-up:
-    post:
-      operationId: runWarmUp
-      summary: Build this mediator's initial cached views and compile its query path
-      x-role: administrator
+  /v1/views:
+    get:
+      operationId: listViews
+      summary: List the replicas of the materialized views in this mediator and on the view nodes
+      x-role: analyst
       responses:
         "200":
-          description: The warm-up has ended or timed out.
+          description: A user with a row filter sees only name, node, shard and state.
           content:
             application/json:
               schema:
                 type: object
-                required: [statement_count]
+                required: [views]
                 properties:
-                  statement_count: {type: integer}
+                  views:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, node, shard, state]
+                      properties:
+                        name: {type: string}
+                        node: {type: string}
+                        shard: {type: integer}
+                        state: {type: string, enum: [building, blocked, ready, down]}
+                        coverage: {type: number, description: The built share of the shard's documents.}
+                        document_count: {type: integer}
+                        byte_count: {type: integer}
+                        lag: {type: integer, description: Commits that the replica has not applied.}
+                        uncovered_id_count: {type: integer}
+                        problem: {type: string, description: Why the build does not advance. For administrators.}
         default: {$ref: "#/components/responses/Error"}
   /v1/queries:
     get:

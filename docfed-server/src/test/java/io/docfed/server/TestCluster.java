@@ -25,6 +25,7 @@ import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.wire.SourceViews;
+import io.docfed.view.node.ViewMonitor;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -165,7 +166,7 @@ final class TestCluster implements AutoCloseable {
             Tokens.hashToken(ADMIN_TOKEN),
             ServerOptions.parse(ConfigNode.parse("test", yaml), directory));
     ClientServer started =
-        new ClientServer(mediator, settings, sourcePeers, mediatorDirectory, true);
+        new ClientServer(mediator, settings, sourcePeers, ViewMonitor.NONE, mediatorDirectory);
     resources.register(started::close);
     return started;
   }

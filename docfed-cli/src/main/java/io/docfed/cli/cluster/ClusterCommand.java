@@ -3,7 +3,6 @@ package io.docfed.cli.cluster;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.plan.PlanCommand;
-import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +57,12 @@ public final class ClusterCommand {
     }
   }
 
-  @Command(
-      name = "warm-up",
-      description = "Have every mediator build its initial cached views and compile its code.")
-  void warmUpMediators(@Mixin DataDirectoryOption dataDirectory)
+  /** Scripts for release 0.1.0 run this after a start. */
+  @Command(name = "warm-up", hidden = true, description = "Wait until all views are built.")
+  void awaitViews(@Mixin DataDirectoryOption dataDirectory)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
-      ClusterWarmUp.warmUpMediators(cluster, cluster.getConfig().getNodes(Topology.Role.MEDIATOR));
+      new ClusterViews(cluster).awaitOrWarn();
     }
   }
 

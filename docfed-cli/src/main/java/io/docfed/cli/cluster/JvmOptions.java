@@ -74,6 +74,17 @@ final class JvmOptions {
                 + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         options.add("-XX:CICompilerCount=4");
       }
+    } else if (node.role() == Topology.Role.VIEW) {
+      // A build allocates on every core, and the page cache needs most of the memory for the
+      // slices.
+      options.addAll(
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:MaxGCPauseMillis=20",
+              "-Xms256m",
+              "-Xmn128m",
+              "-XX:MaxRAMPercentage=20",
+              "-XX:+AlwaysPreTouch"));
     } else {
       // Little of these heaps is live, so one collector thread pauses briefly and costs the least
       // CPU.

@@ -9,12 +9,14 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
+import io.docfed.view.node.ViewLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +24,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the first mediator's HTTP port, from which all others are counted
  * @param replicaCount the copies of each source, or null for the federation file's counts
+ * @param viewNodeCount the view nodes, or null to keep their number
+ * @param viewReplicaCount the copies of each view shard, or null to keep their number
  */
 public record LocalLayout(
     int port,
     @Nullable Integer mediatorCount,
     @Nullable Integer replicaCount,
     @Nullable String mediatorHeap,
-    @Nullable String sourceHeap) {
+    @Nullable String sourceHeap,
+    @Nullable Integer viewNodeCount,
+    @Nullable Integer viewReplicaCount) {
   public static final int DEFAULT_PORT = 7400;
 
   private static final String HOST = "127.0.0.1";
@@ -43,10 +49,18 @@ public record LocalLayout(
   private static final int SOURCE_OFFSET = 70;
   private static final int PORT_COUNT = 500;
 
+  /** View nodes take their ports from the top, so that they and the sources can both grow. */
+  private static final int MAX_VIEW_NODES = 40;
+
   public LocalLayout {
     checkRange("--port", port, 65536 - PORT_COUNT);
     checkRange("--mediators", mediatorCount, MAX_MEDIATORS);
     checkRange("--replicas", replicaCount, FederationLoader.MAX_REPLICAS);
+    checkRange("--view-replicas", viewReplicaCount, FederationLoader.MAX_REPLICAS);
+    if (viewNodeCount != null && (viewNodeCount < 0 || viewNodeCount > MAX_VIEW_NODES)) {
+      throw new CommandException(
+          "--view-nodes is " + viewNodeCount + ", expected 0.." + MAX_VIEW_NODES);
+    }
     for (String heap : Arrays.asList(mediatorHeap, sourceHeap)) {
       if (heap != null && !NodeConfig.HEAP_SIZE.matcher(heap).matches()) {
         throw new CommandException("expected a heap size such as 256m or 4g, found " + heap);
@@ -114,6 +128,17 @@ public record LocalLayout(
         sourceHeap);
   }
 
+  /** The first replica has the shard's name. The slot counts the host's view nodes, from 0. */
+  public NodeConfig createViewNode(int shardIndex, int replicaIndex, String host, int slot) {
+    String name = "view-" + (shardIndex + 1) + (replicaIndex == 0 ? "" : ".r" + replicaIndex);
+    return new NodeConfig(
+        new Topology.Node(
+            name, Topology.Role.VIEW, null, shardIndex, host, port + PORT_COUNT - 1 - slot),
+        null,
+        null,
+        null);
+  }
+
   /**
    * Returns the nodes of a federation on loopback. Counts and heaps that this layout leaves null,
    * and the slot of each source node, are kept from {@code previous}.
@@ -124,7 +149,9 @@ public record LocalLayout(
     int nextSlot = 0;
     for (NodeConfig node : previous == null ? List.<NodeConfig>of() : previous.nodes()) {
       previousNodes.put(node.name(), node);
-      nextSlot = Math.max(nextSlot, node.node().port() - firstSourcePort + 1);
+      if (node.role() == Topology.Role.SOURCE) {
+        nextSlot = Math.max(nextSlot, node.node().port() - firstSourcePort + 1);
+      }
     }
     List<NodeConfig> nodes = new ArrayList<>();
     for (int i = 0; i < ClusterConfig.LOG_NODE_COUNT; i++) {
@@ -141,6 +168,7 @@ public record LocalLayout(
                 known == null ? nextSlot++ : known.node().port() - firstSourcePort));
       }
     }
+    nodes.addAll(createViewNodes(previous == null ? new Topology(List.of()) : previous.topology()));
     int mediators =
         Objects.requireNonNullElse(
             mediatorCount, previous == null ? 1 : previous.getNodes(Topology.Role.MEDIATOR).size());
@@ -153,6 +181,27 @@ public record LocalLayout(
                 ? node.withHeap(previousNodes.getOrDefault(node.name(), node).heap())
                 : node);
     return nodes;
+  }
+
+  private List<NodeConfig> createViewNodes(Topology previous) {
+    int previousShardCount = ViewLayout.countShards(previous);
+    int replicas =
+        Objects.requireNonNullElse(
+            viewReplicaCount,
+            previousShardCount == 0
+                ? 1
+                : previous.getNodes(Topology.Role.VIEW).size() / previousShardCount);
+    int nodeCount = Objects.requireNonNullElse(viewNodeCount, previousShardCount * replicas);
+    if (nodeCount % replicas != 0) {
+      throw new CommandException(
+          "--view-nodes is "
+              + nodeCount
+              + ", expected a multiple of --view-replicas, which is "
+              + replicas);
+    }
+    return IntStream.range(0, nodeCount)
+        .mapToObj(slot -> createViewNode(slot / replicas, slot % replicas, HOST, slot))
+        .toList();
   }
 
   private int chooseReplicaCount(Source source, @Nullable ClusterConfig previous) {

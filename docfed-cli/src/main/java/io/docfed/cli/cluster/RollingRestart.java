@@ -28,6 +28,7 @@ final class RollingRestart {
     // Taking the first replica of every shard before any second one overlaps their warm-ups.
     Comparator<NodeConfig> order =
         Comparator.<NodeConfig, Boolean>comparing(node -> node.role() == Topology.Role.MEDIATOR)
+            .thenComparing(node -> node.role() == Topology.Role.VIEW)
             .thenComparing(node -> !unreadyMediators.contains(node))
             .thenComparingInt(node -> listGroup(cluster, node).indexOf(node));
     for (NodeConfig node : nodes.stream().sorted(order).toList()) {

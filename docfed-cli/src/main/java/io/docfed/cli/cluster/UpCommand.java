@@ -51,6 +51,19 @@ final class UpCommand implements Callable<Integer> {
   private @Nullable Integer replicaCount;
 
   @Option(
+      names = "--view-nodes",
+      paramLabel = "V",
+      description =
+          "Nodes for the materialized views. Default: 0, which keeps them in each mediator.")
+  private @Nullable Integer viewNodeCount;
+
+  @Option(
+      names = "--view-replicas",
+      paramLabel = "R",
+      description = "Copies of each id range among the V view nodes. Default: 1.")
+  private @Nullable Integer viewReplicaCount;
+
+  @Option(
       names = "--import",
       paramLabel = "FILE",
       arity = "1..*",
@@ -72,9 +85,9 @@ final class UpCommand implements Callable<Integer> {
   @Mixin private HeapOptions heaps = new HeapOptions();
 
   @Option(
-      names = "--no-warm-up",
-      description = "Return without building cached views and compiling the query path.")
-  private boolean skipsWarmUp;
+      names = {"--no-wait-for-views", "--no-warm-up"},
+      description = "Return while the materialized views are still being built.")
+  private boolean skipsViewWait;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -89,15 +102,13 @@ final class UpCommand implements Callable<Integer> {
             mediatorCount,
             replicaCount,
             heaps.getMediatorHeap(),
-            heaps.getSourceHeap());
+            heaps.getSourceHeap(),
+            viewNodeCount,
+            viewReplicaCount);
     try (LocalCluster cluster =
             LocalCluster.configure(directory.path(), Files.readString(file), layout);
         Startup startup = new Startup(cluster)) {
       List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
-      List<NodeConfig> coldMediators =
-          cluster.getConfig().getNodes(Topology.Role.MEDIATOR).stream()
-              .filter(node -> cluster.getProcesses().findProcess(node.name()).isEmpty())
-              .toList();
       startup.startNodes(
           cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),
           false);
@@ -114,9 +125,8 @@ final class UpCommand implements Callable<Integer> {
         cluster.waitUntilReady(cluster.getLocalNodes(), progress);
         progress.finish("ready");
       }
-      // On an oversubscribed machine, the warm-up would take longer than it saves.
-      if (!skipsWarmUp && !JvmOptions.isOversubscribed(cluster.getLocalNodes().size())) {
-        ClusterWarmUp.warmUpMediators(cluster, coldMediators);
+      if (!skipsViewWait) {
+        new ClusterViews(cluster).awaitOrWarn();
       }
       for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
         System.out.println(

@@ -14,6 +14,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Hosts;
 import io.docfed.rpc.Topology;
+import io.docfed.view.node.ViewLayout;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -140,10 +141,15 @@ public record ClusterConfig(
                   topology(),
                   adminTokenHash,
                   mediatorSettings.map(ConfigNode::toPlainMap)));
+      case VIEW ->
+          parts.addAll(
+              List.of(
+                  federationText, getNodes(Topology.Role.SOURCE), getNodes(Topology.Role.VIEW)));
       case SOURCE -> {
         String source = Objects.requireNonNull(node.node().source());
         ConfigNode root = ConfigNode.parse("federation", federationText);
         Map<String, Object> ownSections = root.toPlainMap();
+        ownSections.remove("materialized_views");
         ownSections.put("sources", root.get("sources").get(source).toPlainMap());
         parts.addAll(
             List.of(ownSections, topology().getReplicas(source, node.node().shardIndex())));
@@ -191,6 +197,12 @@ public record ClusterConfig(
     if (logCount != LOG_NODE_COUNT) {
       throw section.createError(
           "expected " + LOG_NODE_COUNT + " commit-log nodes, found " + logCount);
+    }
+    for (int shard = 0; shard < ViewLayout.countShards(topology); shard++) {
+      if (!Lists.transform(topology.getNodes(Topology.Role.VIEW), Topology.Node::shardIndex)
+          .contains(shard)) {
+        throw section.createError("no view node holds shard " + shard);
+      }
     }
     for (Shard shard : federation.shards()) {
       if (topology.getReplicas(shard.source().name(), shard.number()).isEmpty()) {

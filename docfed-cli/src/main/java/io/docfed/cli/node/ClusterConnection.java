@@ -8,6 +8,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.view.node.ViewHostStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -64,6 +65,10 @@ public final class ClusterConnection implements AutoCloseable {
             LogNodeStatus.fetch(getPeer(node), deadline).ready()
                 ? null
                 : "catching up with the other commit-log nodes";
+        case VIEW ->
+            ViewHostStatus.fetch(getPeer(node), deadline).isReady()
+                ? null
+                : "opening its views and catching up with the commit log";
         case MEDIATOR -> {
           MediatorClient client = Objects.requireNonNull(mediators.get(node.name()));
           MediatorClient.Response health =

@@ -6,6 +6,7 @@ import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Locale;
@@ -66,6 +67,9 @@ public record NodeConfig(
           .append("\", shard: ")
           .append(node.shardIndex());
     }
+    if (role() == Topology.Role.VIEW) {
+      text.append(", shard: ").append(node.shardIndex());
+    }
     text.append(", address: \"").append(address()).append('"');
     return text
         + (http == null ? "" : ", http: \"" + http + '"')
@@ -81,6 +85,7 @@ public record NodeConfig(
     Topology.Role role = readRole(entry.get("role"));
     switch (role) {
       case MEDIATOR -> entry.checkKeys("role", "address", "heap", "http", "postgres").get("http");
+      case VIEW -> entry.checkKeys("role", "address", "heap", "shard");
       case COMMIT_LOG -> entry.checkKeys("role", "address", "heap");
       case SOURCE -> entry.checkKeys("role", "address", "heap", "source", "shard");
     }
@@ -88,10 +93,8 @@ public record NodeConfig(
         role == Topology.Role.SOURCE
             ? getSource(federation, entry.get("source").asString(), entry)
             : null;
-    int shard =
-        source == null
-            ? 0
-            : entry.find("shard").map(number -> number.asInt(0, source.shardCount() - 1)).orElse(0);
+    int shardCount = source == null ? FederationLoader.MAX_SHARDS : source.shardCount();
+    int shard = entry.find("shard").map(number -> number.asInt(0, shardCount - 1)).orElse(0);
     String heap = entry.find("heap").map(ConfigNode::asString).orElse(null);
     if (heap != null && !HEAP_SIZE.matcher(heap).matches()) {
       throw entry.createError("heap must be a size such as 256m or 4g, found " + heap);
@@ -114,7 +117,7 @@ public record NodeConfig(
     return Stream.of(Topology.Role.values())
         .filter(role -> formatRole(role).equals(node.asString()))
         .findFirst()
-        .orElseThrow(() -> node.createError("expected mediator, commit-log or source"));
+        .orElseThrow(() -> node.createError("expected mediator, commit-log, source or view"));
   }
 
   public static Source getSource(Federation federation, String name, ConfigNode location) {

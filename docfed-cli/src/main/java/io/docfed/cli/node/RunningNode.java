@@ -9,6 +9,8 @@ import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
 import io.docfed.server.ServerOptions;
 import io.docfed.source.node.SourceNode;
+import io.docfed.view.build.BuildSettings;
+import io.docfed.view.node.ViewNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -81,6 +83,17 @@ public final class RunningNode implements AutoCloseable {
             SourceNode.start(
                 config.federation(), config.topology(), node.name(), credentials, path);
         yield new Service(source, source::isReady, source.getFailure());
+      }
+      case VIEW -> {
+        ViewNode view =
+            ViewNode.start(
+                config.federation(),
+                config.topology(),
+                node.name(),
+                credentials,
+                path,
+                BuildSettings.createDefault());
+        yield new Service(view, view.getHost()::isReady, new CompletableFuture<>());
       }
       case MEDIATOR -> {
         MediatorNode mediator =

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,13 @@ public final class PlanCommand implements Callable<Integer> {
   private @Nullable Integer replicaCount;
 
   @Option(
+      names = "--view-replicas",
+      paramLabel = "R",
+      description =
+          "Copies of each id range among the hosts with the role view. Hosts that are left over also copy the newest range. Default: 2, or 1 for one host.")
+  private @Nullable Integer viewReplicaCount;
+
+  @Option(
       names = "--port",
       paramLabel = "P",
       description =
@@ -87,7 +95,14 @@ public final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     LocalLayout layout =
-        new LocalLayout(port, null, replicaCount, heaps.getMediatorHeap(), heaps.getSourceHeap());
+        new LocalLayout(
+            port,
+            null,
+            replicaCount,
+            heaps.getMediatorHeap(),
+            heaps.getSourceHeap(),
+            null,
+            viewReplicaCount);
     if (Files.exists(outputDirectory)) {
       throw new CommandException(
           outputDirectory + " exists, and may hold a cluster's keys; choose a new --output");
@@ -154,9 +169,24 @@ public final class PlanCommand implements Callable<Integer> {
       nodes.add(
           layout.createSourceNode(replica.shard(), replica.index(), replica.host().name(), slot));
     }
+    nodes.addAll(createViewNodes(inventory.listHosts(Topology.Role.VIEW), layout));
     List<Inventory.Host> mediatorHosts = inventory.listHosts(Topology.Role.MEDIATOR);
     for (int i = 0; i < mediatorHosts.size(); i++) {
       nodes.add(layout.createMediatorNode(i + 1, mediatorHosts.get(i).name(), 0));
+    }
+    return nodes;
+  }
+
+  /** Shard 0 has the newest ids, which get the most searches, so it gets the remaining hosts. */
+  private static List<NodeConfig> createViewNodes(List<Inventory.Host> hosts, LocalLayout layout) {
+    int replicas = Objects.requireNonNullElse(layout.viewReplicaCount(), 2);
+    int shardCount = Math.max(1, hosts.size() / replicas);
+    int firstReplicas = hosts.size() - (shardCount - 1) * replicas;
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int replica = 0; replica < (shard == 0 ? firstReplicas : replicas); replica++) {
+        nodes.add(layout.createViewNode(shard, replica, hosts.get(nodes.size()).name(), 0));
+      }
     }
     return nodes;
   }

@@ -25,6 +25,7 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
@@ -123,7 +124,16 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline) {
-    Query.Commits query = new Query.Commits(shardName, after);
+    return readPage(new Query.Commits(shardName, IdRange.ALL, after), deadline);
+  }
+
+  @Override
+  public CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline) {
+    return readPage(new Query.Commits(null, range, after), deadline);
+  }
+
+  private CommitPage readPage(Query.Commits query, Deadline deadline) {
+    LogPosition after = query.after();
     Query.Commits.Page page = connection.query(query, 0, deadline);
     if (page.headNumber() < after.number()) {
       // A deposed leader is behind too: only a quorum read can show that the log itself is.
@@ -164,11 +174,12 @@ final class CommitLogClient implements CommitLog {
       String importId,
       long checkedSnapshot,
       Map<String, byte[]> manifestsByShard,
+      IdRange idBounds,
       Predicate<DocumentId> isImported,
       Deadline deadline) {
     LogPosition checked = LogPosition.unverified(checkedSnapshot);
     while (true) {
-      Command command = new Command.Import(importId, checked.number(), manifestsByShard);
+      Command command = new Command.Import(importId, checked.number(), manifestsByShard, idBounds);
       Decision decision = connection.propose(command, deadline);
       if (decision instanceof Decision.Accepted(long number)) {
         return number;
@@ -266,6 +277,11 @@ final class CommitLogClient implements CommitLog {
     return readMetadata(readHead(deadline), deadline).entries();
   }
 
+  @Override
+  public Map<String, byte[]> getKnownMetadata() {
+    return metadata.entries();
+  }
+
   private Query.Metadata.Content readMetadata(LogHead minimumHead, Deadline deadline) {
     LogHead head = minimumHead;
     Query.Metadata.Content content = metadata;
@@ -273,7 +289,7 @@ final class CommitLogClient implements CommitLog {
       deadline.check();
       content = connection.query(new Query.Metadata(), head.snapshot().number(), deadline);
       if (content.version() >= head.metadataVersion()) {
-        metadata = content;
+        publishMetadata(content);
       } else {
         head = connection.readHead(deadline);
       }
@@ -281,12 +297,20 @@ final class CommitLogClient implements CommitLog {
     return content;
   }
 
+  /** Concurrent readers may finish in any order. */
+  private synchronized void publishMetadata(Query.Metadata.Content content) {
+    if (content.version() > metadata.version()) {
+      metadata = content;
+    }
+  }
+
   private Commit toCommit(CommitRecord record) {
     Instant time = Instant.ofEpochMilli(record.wallMillis());
     long number = record.position().number();
     return switch (record.body()) {
       case CommitRecord.Import body ->
-          new Commit.Import(record.position(), time, body.importId(), body.manifestsByShard());
+          new Commit.Import(
+              record.position(), time, body.importId(), body.manifestsByShard(), body.idBounds());
       case CommitRecord.Amendment body ->
           new Commit.Amendment(
               record.position(),

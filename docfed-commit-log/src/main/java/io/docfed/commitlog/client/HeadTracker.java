@@ -8,6 +8,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class HeadTracker {
     this.requiresAllShards = requiresAllShards;
     shardIndexes =
         federation.shards().stream().collect(Collectors.toMap(Shard::name, Shard::index));
-    head = new LogHead(createSnapshot(0, Map.of()), LogPosition.START, 0, 0, 0);
+    head = new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0);
   }
 
   LogHead getHead() {
@@ -44,7 +45,10 @@ final class HeadTracker {
         number == known.snapshot().number()
             ? known.snapshot()
             : fillSnapshot(
-                number, known.snapshot().lastCommitByShard().clone(), update.changedShards());
+                number,
+                known.snapshot().lastCommitByShard().clone(),
+                update.changedShards(),
+                known.snapshot().recentChanges().append(number, update.changedIds()));
     LogHead next =
         new LogHead(
             snapshot,
@@ -57,10 +61,12 @@ final class HeadTracker {
   }
 
   Snapshot createSnapshot(long number, Map<String, Long> lastCommitByShard) {
-    return fillSnapshot(number, new long[shardIndexes.size()], lastCommitByShard);
+    return fillSnapshot(
+        number, new long[shardIndexes.size()], lastCommitByShard, head.snapshot().recentChanges());
   }
 
-  private Snapshot fillSnapshot(long number, long[] lastCommits, Map<String, Long> updates) {
+  private Snapshot fillSnapshot(
+      long number, long[] lastCommits, Map<String, Long> updates, RecentChanges recentChanges) {
     updates.forEach(
         (shardName, lastCommit) -> {
           Integer index = shardIndexes.get(shardName);
@@ -76,6 +82,6 @@ final class HeadTracker {
                 null);
           }
         });
-    return new Snapshot(number, lastCommits);
+    return new Snapshot(number, lastCommits, recentChanges);
   }
 }

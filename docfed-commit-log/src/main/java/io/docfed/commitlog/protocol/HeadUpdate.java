@@ -4,9 +4,11 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.LogState;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -14,6 +16,7 @@ import java.util.Map;
  *
  * @param containsKnown whether the log contains that position
  * @param changedShards the last commits above that position, by shard name
+ * @param changedIds the id bounds of the last consecutive commits above that position
  */
 public record HeadUpdate(
     boolean containsKnown,
@@ -21,7 +24,10 @@ public record HeadUpdate(
     long horizon,
     long epoch,
     long metadataVersion,
-    Map<String, Long> changedShards) {
+    Map<String, Long> changedShards,
+    List<IdRange> changedIds) {
+  private static final int MAX_CHANGED_ID_COUNT = 256;
+
   public static HeadUpdate compute(Archive archive, LogPosition known) {
     LogState state = archive.getState();
     Map<String, Long> changedShards = new HashMap<>();
@@ -41,7 +47,9 @@ public record HeadUpdate(
         state.getHorizon(),
         state.getEpoch(),
         state.getMetadataVersion(),
-        changedShards);
+        changedShards,
+        archive.listChangedIds(
+            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)));
   }
 
   void write(ByteWriter output) {
@@ -51,6 +59,7 @@ public record HeadUpdate(
     output.writeVarLong(epoch);
     output.writeVarLong(metadataVersion);
     Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
+    Codecs.writeList(output, changedIds, IdRange::write);
   }
 
   static HeadUpdate read(ByteReader input) {
@@ -60,6 +69,7 @@ public record HeadUpdate(
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
-        Codecs.readMap(input, ByteReader::readVarLong));
+        Codecs.readMap(input, ByteReader::readVarLong),
+        input.remaining() > 0 ? Codecs.readList(input, IdRange::read) : List.of());
   }
 }

@@ -10,6 +10,7 @@ import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ public sealed interface Query<R> {
     int tag = input.readByte();
     return switch (tag) {
       case 0 ->
-          new Commits(input.readBoolean() ? input.readString() : null, LogPosition.read(input));
+          new Commits(
+              input.readBoolean() ? input.readString() : null,
+              IdRange.ALL,
+              LogPosition.read(input));
       case 1 -> new ShardHeads(input.readVarLong());
       case 2 -> new AmendmentById(input.readString());
       case 3 -> new History(DocumentId.read(input), input.readVarLong(), input.readVarInt());
@@ -41,12 +45,14 @@ public sealed interface Query<R> {
       case 5 -> new Metadata();
       case 6 -> new ContainsPosition(LogPosition.read(input));
       case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
+      case 16 -> new Commits(null, IdRange.read(input), LogPosition.read(input));
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
 
-  /** The records after a position at one shard, or at all if shardName is null. */
-  record Commits(@Nullable String shardName, LogPosition after) implements Query<Commits.Page> {
+  /** The records after a position at one shard, or else those that may change the range. */
+  record Commits(@Nullable String shardName, IdRange range, LogPosition after)
+      implements Query<Commits.Page> {
     private static final int MAX_RECORDS = 2048;
 
     /** The answer. Its end is null if the log does not contain the requested position. */
@@ -55,10 +61,15 @@ public sealed interface Query<R> {
 
     @Override
     public void write(ByteWriter output) {
-      output.writeByte(0);
-      output.writeBoolean(shardName != null);
-      if (shardName != null) {
-        output.writeString(shardName);
+      if (range.isAll()) {
+        output.writeByte(0);
+        output.writeBoolean(shardName != null);
+        if (shardName != null) {
+          output.writeString(shardName);
+        }
+      } else {
+        output.writeByte(16);
+        range.write(output);
       }
       after.write(output);
     }
@@ -72,10 +83,17 @@ public sealed interface Query<R> {
       output.writeBoolean(containsPosition);
       if (containsPosition) {
         List<Long> numbers = archive.listCommits(shardName, after.number(), MAX_RECORDS);
-        List<byte[]> records = loadRecords(archive, numbers, shardName);
+        List<Long> selected =
+            numbers.stream().filter(number -> archive.changesRange(number, range)).toList();
+        List<byte[]> records = loadRecords(archive, selected, shardName);
         Codecs.writeList(output, records, Query::writeRecord);
-        boolean reachesHead = records.size() == numbers.size() && numbers.size() < MAX_RECORDS;
-        (reachesHead ? head : LogPosition.read(new ByteReader(records.getLast()))).write(output);
+        LogPosition end =
+            records.size() < selected.size()
+                ? LogPosition.read(new ByteReader(records.getLast()))
+                : numbers.size() < MAX_RECORDS
+                    ? head
+                    : archive.readRecord(numbers.getLast()).position();
+        end.write(output);
       }
     }
 

@@ -6,15 +6,16 @@ import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Answers queries from a state machine, and holds a follower's query until it has a commit. */
 public final class QueryServer {
@@ -23,9 +24,16 @@ public final class QueryServer {
 
   private final LogStateMachine stateMachine;
 
-  /** Completed by the next commit at a shard, or at any. Only the followers concerned wake up. */
-  private final Map<Optional<String>, CompletableFuture<Boolean>> signals =
-      new ConcurrentHashMap<>();
+  /** The commits that a follower asks for. */
+  private record Filter(@Nullable String shardName, IdRange range) {
+    boolean hasCommit(Archive archive, long afterNumber) {
+      return archive.getLastCommit(shardName) > afterNumber
+          && (range.isAll() || archive.mayHaveChanged(range, afterNumber));
+    }
+  }
+
+  /** Completed by the next commit that passes the filter. Only the followers concerned wake up. */
+  private final Map<Filter, CompletableFuture<Boolean>> signals = new ConcurrentHashMap<>();
 
   private long signalledNumber;
 
@@ -71,9 +79,9 @@ public final class QueryServer {
       return;
     }
     signals.forEach(
-        (shardName, signal) -> {
-          if (archive.getLastCommit(shardName.orElse(null)) > signalledNumber) {
-            signals.remove(shardName);
+        (filter, signal) -> {
+          if (filter.hasCommit(archive, signalledNumber)) {
+            signals.remove(filter);
             signal.complete(true);
           }
         });
@@ -81,14 +89,14 @@ public final class QueryServer {
   }
 
   private void awaitCommit(Query.Commits query, Deadline deadline) {
+    Filter filter = new Filter(query.shardName(), query.range());
     long expiryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
     try {
       while (true) {
         // The signal is registered first, so that a commit after the check below completes it.
         CompletableFuture<Boolean> signal =
-            signals.computeIfAbsent(
-                Optional.ofNullable(query.shardName()), _ -> new CompletableFuture<>());
-        if (stateMachine.getArchive().getLastCommit(query.shardName()) > query.after().number()) {
+            signals.computeIfAbsent(filter, _ -> new CompletableFuture<>());
+        if (filter.hasCommit(stateMachine.getArchive(), query.after().number())) {
           return;
         }
         long timeoutNanos = Math.min(expiryNanos - System.nanoTime(), deadline.remainingNanos());

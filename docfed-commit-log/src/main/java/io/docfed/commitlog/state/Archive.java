@@ -8,6 +8,8 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,37 @@ public final class Archive {
         ? recent
         : scanNumbers(
             Table.SHARD_COMMITS.createKey(shardName), afterNumber + 1, lastNumber, false, limit);
+  }
+
+  /** Returns the id bounds of the last consecutive commits above afterNumber that are in memory. */
+  public List<IdRange> listChangedIds(long afterNumber) {
+    List<IdRange> newestFirst = new ArrayList<>();
+    for (long number = state.position.number(); number > afterNumber; number--) {
+      IdRange bounds = recentCommits.findIdBounds(number);
+      if (bounds == null) {
+        break;
+      }
+      newestFirst.add(bounds);
+    }
+    return newestFirst.reversed();
+  }
+
+  /** Returns false only if no commit above afterNumber changed an id in the range. */
+  public boolean mayHaveChanged(IdRange range, long afterNumber) {
+    List<IdRange> changedIds = listChangedIds(afterNumber);
+    return afterNumber + changedIds.size() < state.position.number()
+        || changedIds.stream().anyMatch(bounds -> !bounds.intersect(range).isEmpty());
+  }
+
+  /** Returns whether the id bounds of an existing commit overlap the range. */
+  public boolean changesRange(long number, IdRange range) {
+    if (range.isAll()) {
+      return true;
+    }
+    IdRange bounds = recentCommits.findIdBounds(number);
+    return !(bounds != null ? bounds : readRecord(number).body().idBounds())
+        .intersect(range)
+        .isEmpty();
   }
 
   /** Returns the last commit that touched a shard, or any shard, or 0. */

@@ -4,6 +4,7 @@ import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.Map;
@@ -19,7 +20,8 @@ public sealed interface Command {
   record Upload(ChangePart.Chunk chunk, byte[] bytes) implements Command {}
 
   /** Commits an import, unless a document was created or imported after checkedSnapshot. */
-  record Import(String importId, long checkedSnapshot, Map<String, byte[]> manifestsByShard)
+  record Import(
+      String importId, long checkedSnapshot, Map<String, byte[]> manifestsByShard, IdRange idBounds)
       implements Command {}
 
   /** Raises the epoch of an amendment id that has not committed. */
@@ -46,11 +48,18 @@ public sealed interface Command {
         chunk.write(output);
         output.writeByteArray(bytes);
       }
-      case Import(String importId, long checkedSnapshot, Map<String, byte[]> manifests) -> {
-        output.writeByte(2);
+      case Import(
+              String importId,
+              long checkedSnapshot,
+              Map<String, byte[]> manifests,
+              IdRange idBounds) -> {
+        output.writeByte(idBounds.isAll() ? 2 : 6);
         output.writeString(importId);
         output.writeVarLong(checkedSnapshot);
         Codecs.writeMap(output, manifests, ByteWriter::writeByteArray);
+        if (!idBounds.isAll()) {
+          idBounds.write(output);
+        }
       }
       case Abort(String amendmentId) -> {
         output.writeByte(3);
@@ -87,11 +96,12 @@ public sealed interface Command {
         }
         yield new Upload(chunk, input.readByteArray());
       }
-      case 2 ->
+      case 2, 6 ->
           new Import(
               input.readString(),
               input.readVarLong(),
-              Codecs.readMap(input, ByteReader::readByteArray));
+              Codecs.readMap(input, ByteReader::readByteArray),
+              tag == 2 ? IdRange.ALL : IdRange.read(input));
       case 3 -> new Abort(input.readString());
       case 4 -> new PutMetadata(input.readString(), readValue(input).orElse(null));
       case 5 ->

@@ -7,6 +7,7 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.List;
@@ -20,6 +21,9 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   public sealed interface Body {
     Set<String> getShardNames();
 
+    /** Returns a range that contains every changed id. */
+    IdRange idBounds();
+
     /** Returns the body without the data of other shards. */
     Body selectShard(String shardName);
 
@@ -32,6 +36,11 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     @Override
     public Set<String> getShardNames() {
       return parts.stream().map(ChangePart::shardName).collect(Collectors.toSet());
+    }
+
+    @Override
+    public IdRange idBounds() {
+      return IdRange.closed(documentId, documentId);
     }
 
     @Override
@@ -52,7 +61,8 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   }
 
   /** One import. */
-  public record Import(String importId, Map<String, byte[]> manifestsByShard) implements Body {
+  public record Import(String importId, Map<String, byte[]> manifestsByShard, IdRange idBounds)
+      implements Body {
     @Override
     public Set<String> getShardNames() {
       return manifestsByShard.keySet();
@@ -61,7 +71,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     @Override
     public Body selectShard(String shardName) {
       return new Import(
-          importId, Map.of(shardName, requireNonNull(manifestsByShard.get(shardName))));
+          importId, Map.of(shardName, requireNonNull(manifestsByShard.get(shardName))), idBounds);
     }
 
     @Override
@@ -69,6 +79,10 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
       output.writeBoolean(true);
       output.writeString(importId);
       Codecs.writeMap(output, manifestsByShard, ByteWriter::writeByteArray);
+      // Records of release 0.1.0 have no bounds, and must keep their checksums.
+      if (!idBounds.isAll()) {
+        idBounds.write(output);
+      }
     }
   }
 
@@ -96,7 +110,10 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
         LogPosition.read(input),
         input.readVarLong(),
         input.readBoolean()
-            ? new Import(input.readString(), Codecs.readMap(input, ByteReader::readByteArray))
+            ? new Import(
+                input.readString(),
+                Codecs.readMap(input, ByteReader::readByteArray),
+                input.remaining() > 0 ? IdRange.read(input) : IdRange.ALL)
             : new Amendment(
                 DocumentId.read(input),
                 AmendmentInfo.read(input),

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.model.id.IdRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,8 @@ final class RecentCommits {
   private static final int MAX_RECORD_BYTES = 8 << 10;
 
   /** The record is null if it is too large to keep. */
-  private record Entry(long number, Set<String> shardNames, @Nullable CommitRecord record) {}
+  private record Entry(
+      long number, Set<String> shardNames, IdRange idBounds, @Nullable CommitRecord record) {}
 
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(CAPACITY);
@@ -24,7 +26,11 @@ final class RecentCommits {
     long number = record.position().number();
     entries.set(
         Math.floorMod(number, CAPACITY),
-        new Entry(number, shardNames, byteCount <= MAX_RECORD_BYTES ? record : null));
+        new Entry(
+            number,
+            shardNames,
+            record.body().idBounds(),
+            byteCount <= MAX_RECORD_BYTES ? record : null));
   }
 
   @Nullable CommitRecord findRecord(long number) {
@@ -45,6 +51,11 @@ final class RecentCommits {
       }
     }
     return numbers;
+  }
+
+  @Nullable IdRange findIdBounds(long number) {
+    Entry entry = findEntry(number);
+    return entry == null ? null : entry.idBounds();
   }
 
   private @Nullable Entry findEntry(long number) {

@@ -168,7 +168,9 @@ final class Transition {
       return new Decision.Conflict();
     }
     state.lastImport =
-        appendRecord(new CommitRecord.Import(request.importId(), request.manifestsByShard()));
+        appendRecord(
+            new CommitRecord.Import(
+                request.importId(), request.manifestsByShard(), request.idBounds()));
     putNumber(key, state.lastImport);
     return new Decision.Accepted(state.lastImport);
   }

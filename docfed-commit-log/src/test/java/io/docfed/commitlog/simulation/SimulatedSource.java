@@ -8,6 +8,7 @@ import io.docfed.commitlog.protocol.HeadUpdate;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.CommitRecord;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class SimulatedSource extends World.Host {
   }
 
   private void followLog() {
-    Query.Commits query = new Query.Commits(shardName, positions.getLast());
+    Query.Commits query = new Query.Commits(shardName, IdRange.ALL, positions.getLast());
     for (SimulatedMember member : simulation.members) {
       simulation.world.<byte[]>call(
           this,

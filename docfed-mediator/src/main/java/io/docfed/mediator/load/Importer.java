@@ -177,7 +177,8 @@ public final class Importer {
             }
           }
         });
-    return new Result(documentCount, staged.commit(log, checkedSnapshot, range::contains), shards);
+    return new Result(
+        documentCount, staged.commit(log, checkedSnapshot, range, range::contains), shards);
   }
 
   private Result importDocuments(DocumentInput input) throws IOException {
@@ -189,13 +190,13 @@ public final class Importer {
       if (documentCount == 0) {
         return new Result(0, checkedSnapshot, List.of());
       }
-      checkIdsAreNew(ids, input.fileName());
+      IdRange idBounds = checkIdsAreNew(ids, input.fileName());
       progress.accept(
           String.format(Locale.ROOT, "%,d documents read, building indexes", documentCount));
       runForEach(staged.listShards(), staged::finishShard);
       return new Result(
           documentCount,
-          staged.commit(log, checkedSnapshot, id -> ids.findEntry(id) != null),
+          staged.commit(log, checkedSnapshot, idBounds, id -> ids.findEntry(id) != null),
           staged.listShards());
     } finally {
       staged.discardUnlessCommitted();
@@ -242,7 +243,9 @@ public final class Importer {
     return documentCount.get();
   }
 
-  private void checkIdsAreNew(IdSorter ids, String fileName) {
+  /** Returns the bounds of the ids. */
+  private IdRange checkIdsAreNew(IdSorter ids, String fileName) {
+    IdRange idBounds = IdRange.empty(federation.schema().identityType());
     IdSorter.Entry previous = null;
     for (Iterator<IdSorter.Entry> entries = ids.iterateEntries(); entries.hasNext(); ) {
       IdList.Builder batch = new IdList.Builder(ID_BATCH_SIZE);
@@ -259,7 +262,9 @@ public final class Importer {
         batch.add(entry.id());
         previous = entry;
       }
-      DocumentId stored = storedIds.findAny(batch.build());
+      IdList batchIds = batch.build();
+      idBounds = idBounds.span(batchIds.getRange());
+      DocumentId stored = storedIds.findAny(batchIds);
       if (stored != null) {
         throw new Location(fileName, Objects.requireNonNull(ids.findEntry(stored)).line())
             .createError(
@@ -267,6 +272,7 @@ public final class Importer {
                 "duplicate " + describeId(stored) + ", which is already stored");
       }
     }
+    return idBounds;
   }
 
   private String describeId(DocumentId id) {

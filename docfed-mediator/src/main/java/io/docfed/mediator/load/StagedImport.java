@@ -8,6 +8,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
@@ -97,13 +98,14 @@ final class StagedImport {
    * Appends the log entry, repeating it while the outcome is unknown, and returns the commit
    * number.
    */
-  long commit(CommitLog log, long checkedSnapshot, Predicate<DocumentId> isImported) {
+  long commit(
+      CommitLog log, long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
     mayHaveCommitted = true;
     while (true) {
       try {
         return log.commitImport(
-            importId, checkedSnapshot, Map.copyOf(manifests), isImported, commitDeadline);
+            importId, checkedSnapshot, Map.copyOf(manifests), idBounds, isImported, commitDeadline);
       } catch (DocfedException e) {
         if (e.code() == ErrorCode.ALREADY_EXISTS || e.code() == ErrorCode.VERSION_CONFLICT) {
           mayHaveCommitted = false;

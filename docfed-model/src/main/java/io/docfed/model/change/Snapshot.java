@@ -9,13 +9,17 @@ import io.docfed.model.id.IdRange;
  * @param lastCommitByShard by {@link io.docfed.model.catalog.Shard#index}: the last commit up to
  *     number that touched the shard, which a replica must have applied before it answers
  */
-public record Snapshot(long number, long[] lastCommitByShard) {
+public record Snapshot(long number, long[] lastCommitByShard, RecentChanges recentChanges) {
+  public Snapshot(long number, long[] lastCommitByShard) {
+    this(number, lastCommitByShard, RecentChanges.NONE);
+  }
+
   public long getLastCommit(Shard shard) {
     return lastCommitByShard[shard.index()];
   }
 
   /** Returns a commit up to number after which no commit up to number changed an id in range. */
   public long getLastCommit(IdRange range) {
-    return number;
+    return recentChanges.findLastCommit(range, number);
   }
 }

@@ -21,6 +21,7 @@ import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.view.node.ViewMonitor;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -46,12 +47,13 @@ public final class MonitoringEndpoints {
   /** Lets all callers share one probe, because the health endpoint needs no token. */
   private final Supplier<String> logStatus;
 
-  private final Mediator mediator;
+  private final ViewMonitor views;
   private final RequestTracker tracker;
   private final ServerMetrics metrics;
 
-  public MonitoringEndpoints(Mediator mediator, RequestTracker tracker, ServerMetrics metrics) {
-    this.mediator = mediator;
+  public MonitoringEndpoints(
+      Mediator mediator, ViewMonitor views, RequestTracker tracker, ServerMetrics metrics) {
+    this.views = views;
     this.tracker = tracker;
     this.metrics = metrics;
     LoadingCache<CommitLog, String> probes =
@@ -95,7 +97,8 @@ public final class MonitoringEndpoints {
     if (tracker.isDraining()) {
       return "draining";
     }
-    return tracker.canAudit() ? logStatus.get() : "audit log unavailable";
+    String status = tracker.canAudit() ? logStatus.get() : "audit log unavailable";
+    return status.equals(READY) && !views.isReady() ? "opening views" : status;
   }
 
   private void reportHealth(Exchange exchange) {

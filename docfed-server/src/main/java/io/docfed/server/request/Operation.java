@@ -16,7 +16,7 @@ public enum Operation {
   IMPORT,
   ACCOUNTS,
   CANCEL,
-  WARM_UP,
+
   /** Opens a session of the PostgreSQL protocol. */
   LOGIN,
   /** Reads no documents: health, metrics, the schema, static files. Audited only if refused. */

@@ -62,6 +62,14 @@ public final class ServerMetrics {
         .register(registry);
   }
 
+  /** Registers a gauge for one replica of a materialized view. */
+  public void registerViewGauge(
+      String name, Topology.Node node, String viewName, Supplier<Number> value) {
+    Gauge.builder("docfed.view." + name, value)
+        .tags("node", node.name(), "view", viewName)
+        .register(registry);
+  }
+
   /** Returns all metrics in Prometheus's text format. */
   public String scrape() {
     return registry.scrape();

@@ -5,10 +5,12 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.wire.SourceViews;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewRegistry {
   private static final String INITIAL_SOURCES_KEY = CommitLog.WRITE_ONCE_PREFIX + "initial-sources";
+
+  private static final String ADOPTION_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adopted/";
 
   /** Each definition has its own key, so a delayed write cannot replace a wider one. */
   private static final String VIEWS_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "views/";
@@ -73,6 +77,32 @@ public final class ViewRegistry {
       Federation federation, Source source, Map<String, byte[]> metadata) {
     return streamSourceViews(source, metadata)
         .allMatch(encoded -> SourceViews.areKnown(federation, encoded));
+  }
+
+  /** Returns the key of the checksum of the rows that a shard adopted, for each generation. */
+  public static String formatAdoptionKey(Shard shard, int generation) {
+    return ADOPTION_PREFIX + shard.name() + "/" + generation;
+  }
+
+  /** Returns metadata keys that change whenever the source's rows may do so without a commit. */
+  public static List<String> listContentKeys(
+      Federation federation, Source source, Map<String, byte[]> metadata) {
+    List<String> keys = new ArrayList<>();
+    metadata.forEach(
+        (key, value) -> {
+          if (key.startsWith(VIEWS_PREFIX)
+              && SourceViews.decodeSourceName(value).equals(source.name())) {
+            keys.add(key);
+          }
+        });
+    for (Shard shard : federation.getShards(source)) {
+      for (int generation = 1;
+          metadata.containsKey(formatAdoptionKey(shard, generation));
+          generation++) {
+        keys.add(formatAdoptionKey(shard, generation));
+      }
+    }
+    return keys;
   }
 
   private static Stream<byte[]> streamSourceViews(Source source, Map<String, byte[]> metadata) {

@@ -7,6 +7,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.version.JournalUpdate;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,6 +171,6 @@ final class Adoption {
 
   /** Each generation is write-once, so the log decides between concurrent replicas. */
   private String createKey(int generation) {
-    return CommitLog.WRITE_ONCE_PREFIX + "adopted/" + shard.name() + "/" + generation;
+    return ViewRegistry.formatAdoptionKey(shard, generation);
   }
 }

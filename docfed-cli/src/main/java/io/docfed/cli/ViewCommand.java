@@ -1,0 +1,11 @@
+package io.docfed.cli;
+
+import io.docfed.cli.cluster.ViewListCommand;
+import picocli.CommandLine.Command;
+
+/** {@code docfed view}. */
+@Command(
+    name = "view",
+    description = "Inspect the materialized views.",
+    subcommands = {ViewListCommand.class})
+final class ViewCommand {}

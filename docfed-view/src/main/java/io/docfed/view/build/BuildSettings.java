@@ -1,0 +1,58 @@
+package io.docfed.view.build;
+
+import io.docfed.commitlog.CommitLog;
+import java.time.Duration;
+
+/**
+ * The limits of a process's views.
+ *
+ * @param minSliceSize and {@code maxSliceSize} bound the documents that a slice is planned for.
+ *     Each slice adds a fixed cost to a search, and is built by one thread
+ * @param threadCount the most slices that are built at a time
+ * @param maxReadTime a slice ends where its reading has got to after this time, so that its
+ *     snapshot does not expire at slow sources
+ * @param maxRowCount the most rows of one document that an amendment may put on the heap
+ * @param maxByteCount no further slice is built once the views have this size
+ */
+public record BuildSettings(
+    int minSliceSize,
+    int maxSliceSize,
+    int threadCount,
+    Duration maxReadTime,
+    int maxRowCount,
+    long maxByteCount) {
+  private static final long HEAP_BYTES_PER_THREAD = 256L << 20;
+  private static final int HEAP_BYTES_PER_ROW = 1024;
+  private static final int SLICES_PER_SHARD = 8;
+  private static final int MAX_BATCH_SIZE = 1 << 14;
+
+  public static BuildSettings createDefault() {
+    Runtime runtime = Runtime.getRuntime();
+    return new BuildSettings(
+        1 << 20,
+        4 << 20,
+        Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors()),
+        CommitLog.SNAPSHOT_RETENTION.dividedBy(3),
+        (int) Math.min(Integer.MAX_VALUE, runtime.maxMemory() / HEAP_BYTES_PER_ROW),
+        Long.MAX_VALUE);
+  }
+
+  /** Returns these settings with slices of about {@code documentCount} documents. */
+  public BuildSettings withSliceSize(int documentCount) {
+    return new BuildSettings(
+        documentCount, documentCount, threadCount, maxReadTime, maxRowCount, maxByteCount);
+  }
+
+  public BuildSettings withMaxByteCount(long byteCount) {
+    return new BuildSettings(
+        minSliceSize, maxSliceSize, threadCount, maxReadTime, maxRowCount, byteCount);
+  }
+
+  int chooseSliceSize(double documentCount) {
+    return Math.clamp((long) (documentCount / SLICES_PER_SHARD), minSliceSize, maxSliceSize);
+  }
+
+  int getBatchSize() {
+    return Math.min(MAX_BATCH_SIZE, minSliceSize);
+  }
+}

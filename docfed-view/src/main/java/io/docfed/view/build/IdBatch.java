@@ -1,0 +1,17 @@
+package io.docfed.view.build;
+
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.IdList;
+import java.util.Map;
+
+/**
+ * Ids whose documents are read together.
+ *
+ * @param idsByShard for some shards, exactly those of the ids that they hold
+ * @param isDense whether these are all documents between the first and the last id
+ */
+public record IdBatch(IdList ids, Map<Shard, IdList> idsByShard, boolean isDense) {
+  public static IdBatch of(IdList ids) {
+    return new IdBatch(ids, Map.of(), false);
+  }
+}

@@ -1,0 +1,170 @@
+package io.docfed.view.follow;
+
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoredAggregate;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one amendment means for one view, collected from its changes in any order. Rows that the
+ * view only sums are not kept.
+ */
+final class DocumentUpdate {
+  private record ItemKey(int fragmentIndex, Object key) {}
+
+  private final MaterializedView view;
+  private final Commit.Amendment commit;
+
+  private final Map<Field, @Nullable Object> headerValues = new HashMap<>();
+  private final Map<ItemKey, RowChange> itemChanges = new LinkedHashMap<>();
+  private final List<StoredAggregate.Value> aggregateDeltas;
+  private boolean hasRootHeader;
+  private boolean entersExcludedPartition;
+  private boolean leavesExcludedPartition;
+  private boolean addsFilterMatch;
+  private boolean removesFilterMatch;
+
+  DocumentUpdate(MaterializedView view, Commit.Amendment commit) {
+    this.view = view;
+    this.commit = commit;
+
+    aggregateDeltas =
+        new ArrayList<>(Collections.nCopies(view.aggregates().size(), StoredAggregate.Value.EMPTY));
+  }
+
+  DocumentId getId() {
+    return commit.documentId();
+  }
+
+  LogPosition getPosition() {
+    return commit.position();
+  }
+
+  void addChanges(Source source, List<RowChange> changes) {
+    boolean isExcluded = view.excludedPartitions().contains(source);
+    for (RowChange change : changes) {
+      Fragment fragment = view.schema().getFragment(change.fragmentIndex());
+      if (isExcluded) {
+        entersExcludedPartition |= fragment.isHeader() && change.after() != null;
+        leavesExcludedPartition |= fragment.isHeader() && change.after() == null;
+        continue;
+      }
+      List<Field> sourceFields = source.getView(fragment).fields();
+      boolean matchesAfter = mayMatchFilter(fragment, sourceFields, change.after());
+      addsFilterMatch |= matchesAfter;
+      removesFilterMatch |=
+          !matchesAfter && mayMatchFilter(fragment, sourceFields, change.before());
+      if (fragment.isHeader()) {
+        addHeaderChange(sourceFields, change.after());
+      } else {
+        addItemChange(fragment, change);
+      }
+    }
+  }
+
+  /** A source may hold only a part of the header, and the other filters may then hold too. */
+  private boolean mayMatchFilter(Fragment fragment, List<Field> sourceFields, @Nullable Row row) {
+    Atom filter = view.filter();
+    return row != null
+        && filter != null
+        && filter.fragment().index() == fragment.index()
+        && filter.filters().stream()
+            .allMatch(test -> !sourceFields.contains(test.field()) || test.matchesRow(row));
+  }
+
+  /** A row that moves is deleted at one source and inserted at another, in either order. */
+  private void addHeaderChange(List<Field> sourceFields, @Nullable Row after) {
+    hasRootHeader |= after != null && sourceFields.contains(Schema.VERSION_FIELD);
+    for (Field field : sourceFields) {
+      if (after != null || !headerValues.containsKey(field)) {
+        headerValues.put(field, after == null ? null : after.get(field));
+      }
+    }
+  }
+
+  private void addItemChange(Fragment collection, RowChange change) {
+    for (int i = 0; i < aggregateDeltas.size(); i++) {
+      aggregateDeltas.set(i, view.aggregates().get(i).applyChange(aggregateDeltas.get(i), change));
+    }
+    FragmentView stored = view.source().findView(collection);
+    if (stored == null) {
+      return;
+    }
+    Row before = change.before() == null ? null : change.before().project(stored.fields());
+    Row after = change.after() == null ? null : change.after().project(stored.fields());
+    ItemKey key = new ItemKey(collection.index(), change.key());
+    RowChange other = itemChanges.remove(key);
+    if (other != null) {
+      before = before != null ? before : other.before();
+      after = after != null ? after : other.after();
+    }
+    if (!Objects.equals(before, after)) {
+      itemChanges.put(key, new RowChange(collection.index(), before, after));
+    }
+  }
+
+  /**
+   * Returns whether the changes are left unread, because reading them would delay later commits.
+   */
+  boolean isLarge() {
+    return commit.chunked();
+  }
+
+  boolean isCreation() {
+    return commit.info().kind() == AmendmentInfo.Kind.CREATE;
+  }
+
+  /** Returns whether the document was dropped, or lies in a partition that may not be copied. */
+  boolean isOutsideView() {
+    return entersExcludedPartition || !hasRootHeader;
+  }
+
+  /** Returns whether a document that did not belong in the view may do so now. */
+  boolean mayEnterView() {
+    return view.filter() == null || addsFilterMatch || leavesExcludedPartition;
+  }
+
+  boolean mayLeaveFilter() {
+    return removesFilterMatch;
+  }
+
+  /** Returns the changes to the stored rows, the header's last. A new document has no header. */
+  List<RowChange> listChanges(@Nullable Row storedHeader) {
+    @Nullable Object[] header = new Object[view.schema().header().fields().size()];
+    List<StoredAggregate.Value> aggregates = new ArrayList<>(aggregateDeltas);
+    if (storedHeader != null) {
+      Arrays.setAll(header, storedHeader::get);
+      List<StoredAggregate.Value> stored = view.readAggregates(storedHeader);
+      for (int i = 0; i < aggregates.size(); i++) {
+        aggregates.set(i, aggregates.get(i).add(stored.get(i)));
+      }
+    }
+    headerValues.forEach((field, value) -> header[field.index()] = value);
+    List<RowChange> changes = new ArrayList<>(itemChanges.values());
+    changes.add(
+        new RowChange(
+            Schema.HEADER_INDEX,
+            storedHeader,
+            view.createStoredHeader(new Row(header), aggregates)));
+    return changes;
+  }
+}

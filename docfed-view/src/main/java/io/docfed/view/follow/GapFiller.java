@@ -1,0 +1,136 @@
+package io.docfed.view.follow;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.source.client.SourceClient;
+import io.docfed.view.build.DocumentBatch;
+import io.docfed.view.build.IdBatch;
+import io.docfed.view.build.ReadPlan;
+import io.docfed.view.build.SourceCalls;
+import io.docfed.view.build.ViewEnvironment;
+import io.docfed.view.storage.Slice;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the documents that have entered a view. It uses a fresh snapshot, because that of the
+ * commit may have expired during an outage.
+ */
+public final class GapFiller {
+  private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
+  private static final int BATCH_SIZE = 256;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  private final ViewEnvironment environment;
+  private final ViewFollower follower;
+  private final int maxRowCount;
+  private final Deadline lifetime;
+  private final Map<MaterializedView, ReadPlan> plans = new HashMap<>();
+
+  public GapFiller(
+      ViewEnvironment environment, ViewFollower follower, int maxRowCount, Deadline lifetime) {
+    this.environment = environment;
+    this.follower = follower;
+    this.maxRowCount = maxRowCount;
+    this.lifetime = lifetime;
+  }
+
+  /** Runs until the lifetime ends. */
+  public void fillGaps() {
+    while (!lifetime.isExpired()) {
+      CompletableFuture<Boolean> progress = follower.getNextProgress();
+      boolean hasFailed = false;
+      for (SliceWriter writer : follower.listWriters()) {
+        Set<DocumentId> openIds = writer.getSlice().getState().openGaps().keySet();
+        for (List<DocumentId> ids : Iterables.partition(openIds, BATCH_SIZE)) {
+          if (!tryFillBatch(writer, IdList.copyOf(ids))) {
+            hasFailed = true;
+            break;
+          }
+        }
+      }
+      if (hasFailed) {
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      } else {
+        progress
+            .copy()
+            .completeOnTimeout(false, RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+            .join();
+      }
+    }
+  }
+
+  private boolean tryFillBatch(SliceWriter writer, IdList ids) {
+    Deadline deadline = Deadline.after(FETCH_TIMEOUT);
+    Runnable canceller = deadline::cancel;
+    lifetime.addCancelListener(canceller);
+    try {
+      fillBatch(writer, ids, deadline);
+      return true;
+    } catch (RuntimeException e) {
+      LOG.debug("Cannot fetch the documents that entered {}", writer.getSlice(), e);
+      return false;
+    } finally {
+      lifetime.removeCancelListener(canceller);
+    }
+  }
+
+  private void fillBatch(SliceWriter writer, IdList ids, Deadline deadline) {
+    Slice slice = writer.getSlice();
+    Snapshot snapshot = environment.log().readSnapshot(deadline);
+    ReadPlan plan =
+        plans.computeIfAbsent(
+            slice.getView(), view -> ReadPlan.create(environment.federation(), view));
+    SourceCalls calls =
+        new SourceCalls(
+            environment.sources(), new SourceClient.CallOptions(snapshot, deadline, false, 0));
+    Map<DocumentId, Document> documents = new HashMap<>();
+    IdList fetchedIds = ids;
+    long rowCount = 0;
+    for (Document document : DocumentBatch.fetch(plan, calls, IdBatch.of(ids))) {
+      long documentRowCount = document.rowsByFragment().stream().mapToLong(List::size).sum();
+      if (documentRowCount > maxRowCount) {
+        slice.discard(
+            "document " + document.id() + " entered it with over " + maxRowCount + " rows");
+        return;
+      }
+      rowCount += documentRowCount;
+      if (rowCount > maxRowCount) {
+        fetchedIds = ids.within(IdRange.below(document.id()));
+        break;
+      }
+      documents.put(document.id(), slice.getView().source().select(copyRows(document)));
+    }
+    long lastCommit = snapshot.getLastCommit(ids.getRange());
+    follower.awaitProgress(
+        () -> slice.getState().position().number() < lastCommit, RETRY_DELAY.toNanos());
+    IdList closedIds = fetchedIds;
+    slice.runOrDiscard(() -> writer.closeGaps(closedIds, documents, snapshot));
+  }
+
+  /** Reads the collections that are streamed from their sources. */
+  private static Document copyRows(Document document) {
+    return new Document(
+        document.id(),
+        document.rowsByFragment().stream()
+            .<List<Row>>map(rows -> Lists.newArrayList(rows.iterator()))
+            .toList());
+  }
+}

@@ -1,0 +1,121 @@
+package io.docfed.view.follow;
+
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.Deadline;
+import io.docfed.model.OutdatedMediatorException;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Fragment;
+import io.docfed.view.storage.IdRanges;
+import io.docfed.view.storage.Slice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Reads pages of the commit log, and applies them to slices. Each commit is decoded once. */
+final class PageReplay {
+  private final Federation federation;
+  private final CommitLog log;
+  private final int maxRowCount;
+  private final Map<String, Source> sourcesByShard;
+
+  PageReplay(Federation federation, CommitLog log, int maxRowCount) {
+    this.federation = federation;
+    this.log = log;
+    this.maxRowCount = maxRowCount;
+    sourcesByShard =
+        federation.shards().stream().collect(Collectors.toMap(Shard::name, Shard::source));
+  }
+
+  SliceWriter createWriter(Slice slice) {
+    return new SliceWriter(federation, slice, maxRowCount);
+  }
+
+  /**
+   * Reads the next page, and applies it to the slices that {@code writers} returns by then, except
+   * any for which the page may lack commits.
+   */
+  CommitPage replayPage(
+      Supplier<List<SliceWriter>> writers, IdRange range, LogPosition after, Deadline deadline) {
+    CommitPage page = log.readRangeCommits(range, after, deadline);
+    List<SliceWriter> receivers =
+        writers.get().stream()
+            .filter(
+                writer ->
+                    writer.getSlice().getState().position().number() >= after.number()
+                        && IdRanges.contains(range, writer.getSlice().getRange()))
+            .toList();
+    Map<SliceWriter, List<DocumentUpdate>> updates = new HashMap<>();
+    for (Commit commit : page.commits()) {
+      switch (commit) {
+        case Commit.Import imported ->
+            listAffected(receivers, imported.idBounds(), commit)
+                .forEach(
+                    writer ->
+                        writer
+                            .getSlice()
+                            .discard("commit " + commit.number() + " imported ids in its range"));
+        case Commit.Amendment amendment -> collectUpdates(receivers, amendment, updates);
+      }
+    }
+    for (SliceWriter writer : receivers) {
+      writer
+          .getSlice()
+          .runOrDiscard(
+              () -> writer.applyUpdates(updates.getOrDefault(writer, List.of()), page.position()));
+    }
+    return page;
+  }
+
+  private void collectUpdates(
+      List<SliceWriter> writers,
+      Commit.Amendment commit,
+      Map<SliceWriter, List<DocumentUpdate>> updates) {
+    List<DocumentUpdate> collected = new ArrayList<>();
+    for (SliceWriter writer :
+        listAffected(writers, IdRange.closed(commit.documentId(), commit.documentId()), commit)) {
+      collected.add(new DocumentUpdate(writer.getSlice().getView(), commit));
+      updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
+    }
+    if (collected.isEmpty() || commit.chunked()) {
+      return;
+    }
+    for (ShardChange change : commit.changes()) {
+      Source source = sourcesByShard.get(change.shardName());
+      if (source == null
+          || !change.change().rows().stream().allMatch(row -> isKnown(source, row))) {
+        throw new OutdatedMediatorException(List.of(change.shardName()));
+      }
+      collected.forEach(update -> update.addChanges(source, change.change().rows()));
+    }
+  }
+
+  /**
+   * Returns false for a fragment that a source gained after this process read its configuration.
+   */
+  private boolean isKnown(Source source, RowChange change) {
+    List<Fragment> fragments = federation.schema().fragments();
+    return change.fragmentIndex() < fragments.size()
+        && source.findView(fragments.get(change.fragmentIndex())) != null;
+  }
+
+  private static List<SliceWriter> listAffected(
+      List<SliceWriter> writers, IdRange ids, Commit commit) {
+    return writers.stream()
+        .filter(
+            writer ->
+                writer.getSlice().getState().position().number() < commit.number()
+                    && IdRanges.overlap(writer.getSlice().getRange(), ids))
+        .toList();
+  }
+}

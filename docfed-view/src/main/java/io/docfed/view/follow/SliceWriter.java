@@ -1,0 +1,237 @@
+package io.docfed.view.follow;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.view.storage.Slice;
+import io.docfed.view.storage.SliceState;
+import io.docfed.view.storage.ViewFingerprints;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every change to one slice after its build. A document that enters the view, or has a large
+ * amendment, is a gap, which searches evaluate at the sources, until it has been fetched at a fresh
+ * snapshot. Thread-safe.
+ */
+final class SliceWriter {
+  private static final int ROWS_PER_PART = 4096;
+  private static final int FETCH_BYTES = 1 << 20;
+
+  private final Slice slice;
+  private final MaterializedView view;
+  private final int maxRowCount;
+
+  /** False if an external database may hold items of a document from before its creation. */
+  private final boolean creationListsAllRows;
+
+  /** The last commit to each open gap's document. A fetch at an older snapshot is outdated. */
+  private final Map<DocumentId, Long> lastCommitsByGap = new HashMap<>();
+
+  /** The commit at which each document may have left the filter, oldest first. */
+  private final Map<DocumentId, Long> evictionCandidates = new LinkedHashMap<>();
+
+  private final SortedMap<Long, DocumentChange> batch = new TreeMap<>();
+  private final Map<DocumentId, Row> batchHeaders = new HashMap<>();
+  private final List<SliceState.Gap> batchGaps = new ArrayList<>();
+
+  SliceWriter(Federation federation, Slice slice, int maxRowCount) {
+    this.slice = slice;
+    this.maxRowCount = maxRowCount;
+    view = slice.getView();
+    creationListsAllRows =
+        ViewFingerprints.listInputSources(federation, view).stream()
+            .allMatch(source -> source.store().isEmbedded());
+    SliceState state = slice.getState();
+    state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
+  }
+
+  Slice getSlice() {
+    return slice;
+  }
+
+  /** Applies the slice's amendments above its position, and advances it to {@code end}. */
+  synchronized void applyUpdates(List<DocumentUpdate> updates, LogPosition end) {
+    LogPosition position = slice.getState().position();
+    if (end.number() <= position.number()) {
+      return;
+    }
+    for (DocumentUpdate update : updates) {
+      applyUpdate(update, position);
+      position = update.getPosition();
+    }
+    flushBatch(end);
+  }
+
+  private void applyUpdate(DocumentUpdate update, LogPosition previous) {
+    DocumentId id = update.getId();
+    long number = update.getPosition().number();
+    if (lastCommitsByGap.replace(id, number) != null) {
+      return;
+    }
+    Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
+    if (update.isLarge() || update.isOutsideView()) {
+      List<SliceState.Gap> gaps = update.isLarge() ? List.of(openGap(id, number)) : List.of();
+      if (header == null) {
+        batchGaps.addAll(gaps);
+      } else {
+        flushBatch(previous);
+        slice.writeParts(
+            SliceState.toVersion(number),
+            splitChanges(id, listDeletes(id)),
+            update.getPosition(),
+            gaps);
+      }
+    } else if (header != null
+        || (update.isCreation() && creationListsAllRows && update.mayEnterView())) {
+      List<RowChange> changes = update.listChanges(header);
+      batch.put(SliceState.toVersion(number), new DocumentChange(id, changes));
+      batchHeaders.put(id, requireNonNull(changes.getLast().after()));
+      if (update.mayLeaveFilter()) {
+        evictionCandidates.remove(id);
+        evictionCandidates.put(id, number);
+      }
+    } else if (update.mayEnterView() || (update.isCreation() && !creationListsAllRows)) {
+      batchGaps.add(openGap(id, number));
+    }
+  }
+
+  private SliceState.Gap openGap(DocumentId id, long number) {
+    lastCommitsByGap.put(id, number);
+    return new SliceState.Gap(id, SliceState.toVersion(number), SliceState.Gap.OPEN);
+  }
+
+  private void flushBatch(LogPosition position) {
+    slice.writeBatch(batch, position, batchGaps);
+    batch.clear();
+    batchHeaders.clear();
+    batchGaps.clear();
+  }
+
+  /**
+   * Closes the gaps whose documents have not changed since they were fetched.
+   *
+   * @param documents those of {@code ids} that belong in the view at {@code snapshot}
+   */
+  synchronized void closeGaps(IdList ids, Map<DocumentId, Document> documents, Snapshot snapshot) {
+    SliceState state = slice.getState();
+    long version = state.findSpareVersion();
+    List<DocumentChange> parts = new ArrayList<>();
+    List<SliceState.Gap> closed = new ArrayList<>();
+    for (DocumentId id : ids) {
+      SliceState.Gap gap = state.openGaps().get(id);
+      if (version >= 0
+          && gap != null
+          && requireNonNull(lastCommitsByGap.get(id)) <= snapshot.number()
+          && snapshot.getLastCommit(IdRange.closed(id, id)) <= state.position().number()) {
+        Document document = documents.get(id);
+        if (document != null) {
+          parts.addAll(splitChanges(id, listInserts(document)));
+        }
+        lastCommitsByGap.remove(id);
+        closed.add(new SliceState.Gap(id, gap.start(), version));
+      }
+    }
+    if (!closed.isEmpty()) {
+      slice.writeParts(version, parts, state.position(), closed);
+    }
+  }
+
+  /**
+   * Forgets the history below {@code horizon}, and evicts the documents that left the filter before
+   * it. The delay spares a fetch for a document that returns soon.
+   */
+  synchronized void expireHistory(long horizon) {
+    Atom filter = view.filter();
+    for (var entries = evictionCandidates.entrySet().iterator();
+        filter != null && entries.hasNext(); ) {
+      Map.Entry<DocumentId, Long> candidate = entries.next();
+      long version = slice.getState().findSpareVersion();
+      if (candidate.getValue() > horizon || version < 0) {
+        break;
+      }
+      DocumentId id = candidate.getKey();
+      entries.remove();
+      Selection matching = Selection.of(filter).withIds(IdList.of(id));
+      if (readHeader(id) != null && readLatest(new Subquery.Count(matching)) == 0) {
+        slice.writeParts(
+            version, splitChanges(id, listDeletes(id)), slice.getState().position(), List.of());
+      }
+    }
+    slice.expireHistory(horizon);
+  }
+
+  private @Nullable Row readHeader(DocumentId id) {
+    return Iterables.getFirst(readRows(id, view.source().views().getFirst(), null), null);
+  }
+
+  private List<RowChange> listInserts(Document document) {
+    List<RowChange> inserts = new ArrayList<>();
+    for (FragmentView stored : view.source().views()) {
+      for (Row row : document.getRows(stored.fragment())) {
+        inserts.add(new RowChange(stored.fragment().index(), null, row));
+      }
+    }
+    return inserts;
+  }
+
+  private List<RowChange> listDeletes(DocumentId id) {
+    List<RowChange> deletes = new ArrayList<>();
+    for (FragmentView stored : view.source().views()) {
+      for (List<Row> rows = readRows(id, stored, null);
+          !rows.isEmpty();
+          rows =
+              stored.fragment().isHeader()
+                  ? List.of()
+                  : readRows(id, stored, rows.getLast().key())) {
+        rows.forEach(row -> deletes.add(new RowChange(stored.fragment().index(), row, null)));
+        checkState(
+            deletes.size() <= maxRowCount, "document %s has over %s stored rows", id, maxRowCount);
+      }
+    }
+    return deletes;
+  }
+
+  private List<Row> readRows(DocumentId id, FragmentView stored, @Nullable Object afterKey) {
+    RowProjection projection = RowProjection.of(stored.fragment(), stored.fields());
+    FetchResult result =
+        readLatest(new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, FETCH_BYTES));
+    return result.ids().isEmpty() ? List.of() : result.readRows(0, 0, projection);
+  }
+
+  private <R> R readLatest(Subquery<R> subquery) {
+    return slice.execute(subquery, Long.MAX_VALUE, Deadline.unlimited());
+  }
+
+  private static List<DocumentChange> splitChanges(DocumentId id, List<RowChange> changes) {
+    return Lists.partition(changes, ROWS_PER_PART).stream()
+        .map(rows -> new DocumentChange(id, rows))
+        .toList();
+  }
+}

@@ -1,0 +1,167 @@
+package io.docfed.view.follow;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.LogDivergedException;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.id.IdRange;
+import io.docfed.view.storage.Slice;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one reader of the commit log for all slices of a process. Thread-safe. */
+public final class ViewFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewFollower.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
+
+  /** A follower that has not reached the head for this long is not worth waiting for. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final CommitLog log;
+  private final PageReplay replay;
+  private final Deadline lifetime;
+  private final List<SliceWriter> writers = new CopyOnWriteArrayList<>();
+  private volatile CompletableFuture<Boolean> nextProgress = new CompletableFuture<>();
+  private volatile long lastCurrentNanos = System.nanoTime();
+  private volatile boolean hasReachedHead;
+  private volatile long headNumber;
+
+  /** Slices that would need more than {@code maxRowCount} rows on the heap are built again. */
+  public ViewFollower(Federation federation, CommitLog log, int maxRowCount, Deadline lifetime) {
+    this.log = log;
+    this.lifetime = lifetime;
+    replay = new PageReplay(federation, log, maxRowCount);
+  }
+
+  /** Follows for a slice from now on. Its position must be in the log. */
+  public void addSlice(Slice slice) {
+    writers.add(replay.createWriter(slice));
+  }
+
+  /**
+   * Replays the log for a new slice on this thread, so that the others do not wait for it, and then
+   * follows for it.
+   */
+  public void catchUpAndAddSlice(Slice slice) {
+    SliceWriter writer = replay.createWriter(slice);
+    long targetNumber = log.readSnapshot(lifetime).number();
+    while (!slice.isClosed() && slice.getState().position().number() < targetNumber) {
+      targetNumber =
+          replay
+              .replayPage(
+                  () -> List.of(writer), slice.getRange(), slice.getState().position(), lifetime)
+              .headNumber();
+    }
+    writers.add(writer);
+  }
+
+  /** Returns whether the slices have been current at some time. */
+  public boolean hasReachedHead() {
+    return hasReachedHead;
+  }
+
+  /** Returns the newest commit that this process knows of. */
+  public long getHeadNumber() {
+    return Math.max(headNumber, log.getKnownPosition().number());
+  }
+
+  /** Waits while {@code isLagging} holds, for at most {@code timeoutNanos}. */
+  public void awaitProgress(BooleanSupplier isLagging, long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    try {
+      for (CompletableFuture<Boolean> progress = nextProgress;
+          isLagging.getAsBoolean() && startNanos - lastCurrentNanos < STALL_TIMEOUT.toNanos();
+          progress = nextProgress) {
+        progress.get(timeoutNanos - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
+      }
+    } catch (TimeoutException | ExecutionException _) {
+      // The caller reports the lagging slices as uncovered.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  List<SliceWriter> listWriters() {
+    writers.removeIf(writer -> writer.getSlice().isClosed());
+    return List.copyOf(writers);
+  }
+
+  /** Runs until the lifetime ends. */
+  public void followLog() {
+    Stopwatch sinceExpiry = Stopwatch.createStarted();
+    String lastFailure = "";
+    while (!lifetime.isExpired()) {
+      try {
+        long horizon = followPage();
+        if (sinceExpiry.elapsed().compareTo(EXPIRY_INTERVAL) > 0) {
+          sinceExpiry.reset().start();
+          listWriters()
+              .forEach(
+                  writer -> writer.getSlice().runOrDiscard(() -> writer.expireHistory(horizon)));
+        }
+      } catch (RuntimeException e) {
+        if (!lifetime.isExpired() && !lastFailure.equals(e.toString())) {
+          lastFailure = e.toString();
+          LOG.warn("The views cannot follow the commit log: {}", lastFailure);
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  /** Returns the log's horizon. */
+  private long followPage() {
+    List<Slice> slices = Lists.transform(listWriters(), SliceWriter::getSlice);
+    if (slices.isEmpty()) {
+      recordCurrent();
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      return 0;
+    }
+    LogPosition after =
+        Collections.min(
+            Lists.transform(slices, slice -> slice.getState().position()),
+            Comparator.comparingLong(LogPosition::number));
+    IdRange range = slices.stream().map(Slice::getRange).reduce(IdRange::span).orElseThrow();
+    try {
+      CommitPage page = replay.replayPage(this::listWriters, range, after, lifetime);
+      headNumber = page.headNumber();
+      if (page.position().number() >= page.headNumber()) {
+        recordCurrent();
+      }
+      return page.horizon();
+    } catch (LogDivergedException e) {
+      slices.forEach(slice -> slice.discard(String.valueOf(e.getMessage())));
+      throw e;
+    } finally {
+      CompletableFuture<Boolean> progress = nextProgress;
+      nextProgress = new CompletableFuture<>();
+      progress.complete(true);
+    }
+  }
+
+  private void recordCurrent() {
+    lastCurrentNanos = System.nanoTime();
+    hasReachedHead = true;
+  }
+
+  /** Returns a future that completes after the next page. */
+  CompletableFuture<Boolean> getNextProgress() {
+    return nextProgress;
+  }
+}

@@ -1,0 +1,2 @@
+/** Keeps slices current from the commit log. */
+package io.docfed.view.follow;

@@ -1,0 +1,212 @@
+package io.docfed.view.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Peer;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import io.docfed.view.ViewDirectory;
+import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.ViewEnvironment;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A mediator's own views, and what it knows of those on the view nodes. Thread-safe. */
+public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MediatorViews.class);
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  private static final List<ViewShard> UNSERVED =
+      List.of(new ViewShard(IdRange.ALL, false, List.of(), 0));
+
+  private final ViewHost host;
+  private final List<MaterializedView> remoteViews;
+  private final List<Peer> peers;
+  private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
+  private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final Deadline lifetime = Deadline.unlimited();
+  private volatile boolean hasListedReadyHost;
+
+  public MediatorViews(
+      ViewEnvironment environment,
+      Topology topology,
+      String nodeName,
+      Transport transport,
+      Path directory,
+      BuildSettings settings)
+      throws IOException {
+    Federation federation = environment.federation();
+    List<MaterializedView> localViews =
+        ViewLayout.listViews(federation, topology, Topology.Role.MEDIATOR);
+    remoteViews = ViewLayout.listViews(federation, topology, Topology.Role.VIEW);
+    // A view that was not meant for mediators may be far larger than the machine.
+    long maxByteCount =
+        localViews.stream()
+                .allMatch(view -> view.placement() == MaterializedView.Placement.MEDIATORS)
+            ? settings.maxByteCount()
+            : Math.min(
+                settings.maxByteCount(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize()
+                    / 2);
+    host =
+        new ViewHost(
+            environment,
+            new ViewHost.Assignment(localViews, 0, 1),
+            directory,
+            settings.withMaxByteCount(maxByteCount));
+    peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
+    for (MaterializedView view : localViews) {
+      replicas.add(
+          new Replica(
+              view.name(),
+              topology.getNode(nodeName),
+              () -> host.getStatus().findView(view.name()).orElse(null)));
+    }
+    for (MaterializedView view : remoteViews) {
+      for (Peer peer : peers) {
+        replicas.add(
+            new Replica(
+                view.name(),
+                peer.getNode(),
+                () ->
+                    statuses
+                        .getOrDefault(peer, Optional.empty())
+                        .flatMap(status -> status.findView(view.name()))
+                        .orElse(null)));
+      }
+    }
+    listLocalShards();
+    Thread.startVirtualThread(() -> repeatPoll(this::listLocalShards));
+    peers.forEach(peer -> Thread.startVirtualThread(() -> repeatPoll(() -> pollNode(peer))));
+  }
+
+  public ViewHost getHost() {
+    return host;
+  }
+
+  @Override
+  public boolean isReady() {
+    if (!hasListedReadyHost && host.isReady()) {
+      listLocalShards();
+      hasListedReadyHost = true;
+    }
+    return hasListedReadyHost && statuses.size() == peers.size();
+  }
+
+  @Override
+  public List<Replica> listReplicas() {
+    return Collections.unmodifiableList(replicas);
+  }
+
+  @Override
+  public List<ViewShard> listShards(String viewName) {
+    return shardsByView.getOrDefault(viewName, UNSERVED);
+  }
+
+  @Override
+  public long getFingerprint(String viewName) {
+    return host.getFingerprint(viewName);
+  }
+
+  private void repeatPoll(Runnable poll) {
+    while (!lifetime.isExpired()) {
+      poll.run();
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private void listLocalShards() {
+    for (ViewStatus view : host.getStatus().views()) {
+      publishShards(
+          view.name(), List.of(new ViewShard(IdRange.ALL, true, List.of(), view.documentCount())));
+    }
+  }
+
+  private void pollNode(Peer peer) {
+    Optional<ViewHostStatus> status = Optional.empty();
+    try {
+      status = Optional.of(ViewHostStatus.fetch(peer, Deadline.after(POLL_TIMEOUT)));
+    } catch (DocfedException e) {
+      LOG.debug("No status from {}", peer.getNode().name(), e);
+    }
+    recordStatus(peer, status);
+  }
+
+  private synchronized void recordStatus(Peer peer, Optional<ViewHostStatus> status) {
+    Map<Peer, ViewHostStatus> known = new LinkedHashMap<>();
+    for (Peer other : peers) {
+      (other.equals(peer) ? status : statuses.getOrDefault(other, Optional.empty()))
+          .ifPresent(value -> known.put(other, value));
+    }
+    // Nodes learn of a new layout within a second of each other.
+    known.values().stream()
+        .flatMap(value -> Stream.ofNullable(value.layout()))
+        .findFirst()
+        .ifPresentOrElse(
+            layout ->
+                remoteViews.forEach(
+                    view ->
+                        publishShards(view.name(), listRemoteShards(view.name(), layout, known))),
+            () -> remoteViews.forEach(view -> publishShards(view.name(), UNSERVED)));
+    statuses.put(peer, status);
+  }
+
+  private List<ViewShard> listRemoteShards(
+      String viewName, ViewLayout layout, Map<Peer, ViewHostStatus> known) {
+    List<ViewShard> shards = new ArrayList<>();
+    for (int index = layout.getShardCount() - 1; index >= 0; index--) {
+      Map<Peer, ViewStatus> holders = new LinkedHashMap<>();
+      for (Map.Entry<Peer, ViewHostStatus> entry : known.entrySet()) {
+        if (entry.getKey().getNode().shardIndex() == index && entry.getValue().isReady()) {
+          entry
+              .getValue()
+              .findView(viewName)
+              .filter(view -> view.coverage() > 0 && view.fingerprint() == getFingerprint(viewName))
+              .ifPresent(view -> holders.put(entry.getKey(), view));
+        }
+      }
+      double bestCoverage =
+          holders.values().stream().mapToDouble(ViewStatus::coverage).max().orElse(0);
+      holders.values().removeIf(view -> view.coverage() < bestCoverage);
+      if (!layout.getRange(index).isEmpty()) {
+        shards.add(
+            new ViewShard(
+                layout.getRange(index),
+                false,
+                List.copyOf(holders.keySet()),
+                holders.values().stream().mapToLong(ViewStatus::documentCount).max().orElse(0)));
+      }
+    }
+    return List.copyOf(shards);
+  }
+
+  private void publishShards(String viewName, List<ViewShard> shards) {
+    shardsByView.merge(viewName, shards, (old, fresh) -> old.equals(fresh) ? old : fresh);
+  }
+
+  @Override
+  public void close() {
+    lifetime.cancel();
+    host.close();
+    peers.forEach(Peer::close);
+  }
+}

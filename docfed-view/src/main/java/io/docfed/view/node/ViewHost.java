@@ -1,0 +1,302 @@
+package io.docfed.view.node;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.commitlog.state.Codecs;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Routes;
+import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.ViewRegistry;
+import io.docfed.view.ViewRead;
+import io.docfed.view.ViewReader;
+import io.docfed.view.build.BuildProblem;
+import io.docfed.view.build.BuildScheduler;
+import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.BuildThrottle;
+import io.docfed.view.build.IdDistribution;
+import io.docfed.view.build.SourceCalls;
+import io.docfed.view.build.ViewEnvironment;
+import io.docfed.view.follow.GapFiller;
+import io.docfed.view.follow.ViewFollower;
+import io.docfed.view.storage.IdRanges;
+import io.docfed.view.storage.Slice;
+import io.docfed.view.storage.StoredView;
+import io.docfed.view.storage.ViewFingerprints;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The materialized views of one process, in a mediator or on a view node. It opens the stored
+ * slices, follows the log, and builds what is missing, all in the background. Thread-safe.
+ */
+public final class ViewHost implements ViewReader, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewHost.class);
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration METADATA_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MEASUREMENT_INTERVAL = Duration.ofMinutes(1);
+
+  /** The views to store, and this process's part of them. */
+  public record Assignment(List<MaterializedView> views, int shardIndex, int shardCount) {}
+
+  private final ViewEnvironment environment;
+  private final Assignment assignment;
+  private final Map<String, StoredView> views = new LinkedHashMap<>();
+  private final Deadline lifetime = Deadline.unlimited();
+  private final BuildThrottle throttle = new BuildThrottle();
+  private final ViewFingerprints fingerprints;
+  private final ViewFollower follower;
+  private final GapFiller gapFiller;
+  private final BuildScheduler scheduler;
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+
+  /** Whether the log is known to contain the position of every stored slice. */
+  private volatile boolean isVerified;
+
+  private volatile @Nullable ViewLayout layout;
+  private volatile @Nullable IdDistribution distribution;
+  private long balancedSnapshot = -1;
+
+  /** Deletes everything in {@code directory} that belongs to no assigned view. */
+  public ViewHost(
+      ViewEnvironment environment, Assignment assignment, Path directory, BuildSettings settings)
+      throws IOException {
+    this.environment = environment;
+    this.assignment = assignment;
+    for (MaterializedView view : assignment.views()) {
+      views.put(view.name(), new StoredView(view, directory.resolve(view.name())));
+    }
+    deleteOtherViews(directory);
+    Federation federation = environment.federation();
+    // With an outdated federation file, a build would miss the documents of a new source.
+    environment
+        .log()
+        .setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
+    fingerprints = new ViewFingerprints(federation, environment.log());
+    follower = new ViewFollower(federation, environment.log(), settings.maxRowCount(), lifetime);
+    gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
+    scheduler =
+        new BuildScheduler(
+            environment,
+            List.copyOf(views.values()),
+            fingerprints,
+            settings,
+            throttle,
+            follower::catchUpAndAddSlice);
+    if (!views.isEmpty()) {
+      startThread("view-maintenance", this::maintainViews);
+    }
+  }
+
+  private void deleteOtherViews(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+      for (Path path : paths.toList()) {
+        if (!views.containsKey(path.getFileName().toString())) {
+          DurableFiles.deleteDirectory(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public ViewRead read(Request request, Deadline deadline) {
+    StoredView view = views.get(request.viewName());
+    if (view == null || !isVerified) {
+      return ViewRead.uncovered(request.range());
+    }
+    throttle.recordSearch();
+    follower.awaitProgress(
+        () -> view.isLagging(request), Math.min(MAX_LAG_NANOS, deadline.remainingNanos()));
+    return view.read(request);
+  }
+
+  public long getFingerprint(String viewName) {
+    return fingerprints.getFingerprint(viewName);
+  }
+
+  /** Returns whether the stored slices answer. The missing ones may still be being built. */
+  public boolean isReady() {
+    return views.isEmpty() || (isVerified && follower.hasReachedHead());
+  }
+
+  public ViewHostStatus getStatus() {
+    ViewLayout current = layout;
+    IdRange range = current == null ? IdRange.ALL : current.getRange(assignment.shardIndex());
+    return new ViewHostStatus(
+        isReady(), current, views.values().stream().map(view -> getStatus(view, range)).toList());
+  }
+
+  private ViewStatus getStatus(StoredView view, IdRange range) {
+    List<Slice> slices = isVerified ? view.listSlices() : List.of();
+    List<IdRange> gaps = IdRanges.subtract(range, Lists.transform(slices, Slice::getRange));
+    BuildProblem problem = gaps.isEmpty() ? null : scheduler.findProblem(view);
+    long headNumber = follower.getHeadNumber();
+    long position =
+        slices.stream()
+            .mapToLong(slice -> slice.getState().position().number())
+            .min()
+            .orElse(headNumber);
+    String name = view.getDefinition().name();
+    return new ViewStatus(
+        name,
+        gaps.isEmpty()
+            ? ViewStatus.State.READY
+            : problem != null && problem.isBlocking()
+                ? ViewStatus.State.BLOCKED
+                : ViewStatus.State.BUILDING,
+        slices.isEmpty() ? getFingerprint(name) : slices.getFirst().getDescriptor().fingerprint(),
+        range,
+        gaps.isEmpty() ? 1 : slices.isEmpty() ? 0 : estimateCoverage(range, gaps),
+        slices.size(),
+        slices.stream().mapToLong(slice -> (long) slice.getStatistics().documentCount()).sum(),
+        slices.stream().mapToLong(Slice::getByteCount).sum(),
+        position,
+        Math.max(0, headNumber - position),
+        slices.stream().mapToInt(slice -> slice.getState().openGaps().size()).sum(),
+        problem == null ? null : problem.message());
+  }
+
+  /** For a view that has some of the range but not all, so the result is neither 0 nor 1. */
+  private double estimateCoverage(IdRange range, List<IdRange> gaps) {
+    IdDistribution known = distribution;
+    double total = known == null ? 0 : known.estimateFraction(range);
+    double missing =
+        known == null || total == 0
+            ? 0.5
+            : gaps.stream().mapToDouble(known::estimateFraction).sum() / total;
+    return Math.clamp(1 - missing, 0.001, 0.999);
+  }
+
+  public void addRoutes(Routes routes) {
+    routes.addBlocking(ViewHostStatus.METHOD, _ -> Codecs.encode(getStatus()::write));
+  }
+
+  private void maintainViews() {
+    views.values().parallelStream().forEach(this::openSlices);
+    Deadline nextMetadataRead = Deadline.afterMillis(0);
+    Deadline nextMeasurement = Deadline.after(MEASUREMENT_INTERVAL);
+    while (!lifetime.isExpired()) {
+      try {
+        if (nextMetadataRead.isExpired()) {
+          applyMetadata();
+          nextMetadataRead = Deadline.after(METADATA_INTERVAL);
+        }
+        planBuilds();
+      } catch (RuntimeException e) {
+        views.values().forEach(view -> scheduler.recordFailure(view, e));
+      }
+      if (nextMeasurement.isExpired()) {
+        listSlices().forEach(slice -> slice.runOrDiscard(slice::measureContent));
+        nextMeasurement = Deadline.after(MEASUREMENT_INTERVAL);
+      }
+      LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+    }
+  }
+
+  private void openSlices(StoredView view) {
+    try {
+      view.openSlices();
+    } catch (IOException e) {
+      LOG.warn("Cannot list the slices of view {}", view.getDefinition(), e);
+    }
+  }
+
+  /** Discards the slices that the current fingerprints, layout or log do not allow. */
+  private void applyMetadata() {
+    ViewLayout stored =
+        ViewLayout.findStored(environment.log().readMetadata(lifetime), assignment.shardCount());
+    for (Slice slice : listSlices()) {
+      if (slice.getDescriptor().fingerprint() != getFingerprint(slice.getView().name())) {
+        slice.discard("the view's definition or one of its sources has changed");
+      } else if (stored != null
+          && !IdRanges.overlap(slice.getRange(), stored.getRange(assignment.shardIndex()))) {
+        slice.discard("its ids belong to another view shard");
+      } else if (!isVerified
+          && !environment.log().containsPosition(slice.getState().position(), lifetime)) {
+        slice.discard("the commit log does not contain its position");
+      }
+    }
+    layout = stored;
+    if (stored != null) {
+      scheduler.restrictTo(stored.getRange(assignment.shardIndex()));
+    }
+    if (!isVerified) {
+      listSlices().forEach(follower::addSlice);
+      isVerified = true;
+      startThread("view-follower", follower::followLog);
+      startThread("view-gaps", gapFiller::fillGaps);
+    }
+  }
+
+  /** The layout is checked before each build, and whenever the number of commits has doubled. */
+  private void planBuilds() {
+    boolean mayBeUnbalanced =
+        assignment.shardCount() > 1 && follower.getHeadNumber() > 2 * balancedSnapshot;
+    if (!mayBeUnbalanced && listUnplannedViews().isEmpty()) {
+      return;
+    }
+    Snapshot snapshot = environment.log().readSnapshot(lifetime);
+    SourceCalls calls =
+        new SourceCalls(
+            environment.sources(), new SourceClient.CallOptions(snapshot, lifetime, true, 0));
+    List<StoredView> unplanned = listUnplannedViews();
+    IdDistribution sampled = IdDistribution.sampleDocuments(environment.federation(), calls);
+    distribution = sampled;
+    if (assignment.shardCount() > 1) {
+      ViewLayout.rebalance(environment, sampled, assignment.shardCount(), lifetime);
+      applyMetadata();
+    }
+    balancedSnapshot = snapshot.number();
+    IdRange range = requireNonNull(layout).getRange(assignment.shardIndex());
+    scheduler.listUnplannedViews(range).stream()
+        .filter(unplanned::contains)
+        .forEach(view -> scheduler.planView(view, range, sampled, calls));
+  }
+
+  private List<StoredView> listUnplannedViews() {
+    ViewLayout current = layout;
+    return scheduler.listUnplannedViews(
+        current == null ? IdRange.ALL : current.getRange(assignment.shardIndex()));
+  }
+
+  private List<Slice> listSlices() {
+    return views.values().stream().flatMap(view -> view.listSlices().stream()).toList();
+  }
+
+  private void startThread(String name, Runnable task) {
+    Thread thread = Thread.ofPlatform().daemon().name(name).unstarted(task);
+    threads.add(thread);
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    lifetime.cancel();
+    // The first thread starts the others.
+    for (int i = 0; i < threads.size(); i++) {
+      LockSupport.unpark(threads.get(i));
+      Uninterruptibles.joinUninterruptibly(threads.get(i));
+    }
+    scheduler.close();
+    views.values().forEach(StoredView::close);
+  }
+}

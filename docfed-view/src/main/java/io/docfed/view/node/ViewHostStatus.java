@@ -1,0 +1,43 @@
+package io.docfed.view.node;
+
+import io.docfed.commitlog.state.Codecs;
+import io.docfed.model.Deadline;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views of one mediator or view node.
+ *
+ * @param isReady whether the stored slices have been opened and have caught up with the log
+ * @param layout null until the node has learnt it
+ */
+public record ViewHostStatus(boolean isReady, @Nullable ViewLayout layout, List<ViewStatus> views) {
+  /** The RPC method, which takes no request. */
+  static final int METHOD = 300;
+
+  public static ViewHostStatus fetch(Peer peer, Deadline deadline) {
+    ByteReader input = new ByteReader(peer.call(Lane.INTERACTIVE, METHOD, new byte[0], deadline));
+    return new ViewHostStatus(
+        input.readBoolean(),
+        input.readBoolean() ? ViewLayout.read(input) : null,
+        Codecs.readList(input, ViewStatus::read));
+  }
+
+  public Optional<ViewStatus> findView(String name) {
+    return views.stream().filter(view -> view.name().equals(name)).findFirst();
+  }
+
+  void write(ByteWriter output) {
+    output.writeBoolean(isReady);
+    output.writeBoolean(layout != null);
+    if (layout != null) {
+      layout.write(output);
+    }
+    Codecs.writeList(output, views, ViewStatus::write);
+  }
+}

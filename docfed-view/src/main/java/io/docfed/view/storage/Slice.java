@@ -1,0 +1,297 @@
+package io.docfed.view.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.commitlog.state.Codecs;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreProvider;
+import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.version.VersionedStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The documents of one view in one id range: an embedded store with its own position and its own
+ * oldest snapshot. Reads take no lock. Writes come from one thread at a time.
+ */
+public final class Slice implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
+  private static final String IMPORT_ID = "build";
+  private static final String POSITION_KEY = "view-position";
+  private static final String GAP_PREFIX = "view-gap/";
+  private static final int SAMPLE_SIZE = 2048;
+
+  private final MaterializedView view;
+  private final Path directory;
+  private final Store store;
+  private final VersionedStore versions;
+
+  /** The owner, plus each user of the store. The last one closes it. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile boolean isDiscarded;
+  private volatile SliceDescriptor descriptor;
+  private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
+  private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
+  private volatile long byteCount;
+  private LogPosition savedPosition = LogPosition.START;
+
+  /** Creates an empty slice, to be filled by {@link #beginLoad} and {@link #completeBuild}. */
+  Slice(MaterializedView view, Path directory, SliceDescriptor descriptor) {
+    this.view = view;
+    this.directory = directory;
+    this.descriptor = descriptor;
+    store =
+        StoreProvider.forSource(view.source())
+            .open(view.schema(), new Shard(0, view.source(), 0), directory, true);
+    try {
+      versions = new VersionedStore(view.source(), store, true);
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /** Opens a stored slice. Throws if it is incomplete or damaged. */
+  static Slice open(MaterializedView view, Path directory) throws IOException {
+    Slice slice = new Slice(view, directory, SliceDescriptor.load(directory));
+    try {
+      slice.readState();
+      slice.measureContent();
+      return slice;
+    } catch (RuntimeException e) {
+      slice.close();
+      throw e;
+    }
+  }
+
+  private void readState() {
+    checkState(versions.getPartialCommit() == 0, "a write in several parts was interrupted");
+    List<LogPosition> positions = new ArrayList<>();
+    store.scanJournal(
+        POSITION_KEY, (_, value) -> positions.add(LogPosition.read(new ByteReader(value))));
+    checkState(!positions.isEmpty(), "the store has no log position");
+    List<SliceState.Gap> gaps = new ArrayList<>();
+    store.scanJournal(
+        GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
+    gaps.sort(Comparator.comparingLong(SliceState.Gap::end));
+    savedPosition = positions.getFirst();
+    state = state.advance(savedPosition, versions.getPosition(), gaps);
+  }
+
+  public BulkLoad beginLoad() {
+    return store.beginLoad(IMPORT_ID);
+  }
+
+  /** Makes the finished load, which has the documents of {@code range} at position, durable. */
+  public void completeBuild(IdRange range, LogPosition position) throws IOException {
+    versions.attachCopy(
+        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, List.of()));
+    publishState(position, List.of());
+    descriptor = new SliceDescriptor(range, descriptor.fingerprint());
+    descriptor.save(directory);
+    measureContent();
+  }
+
+  public MaterializedView getView() {
+    return view;
+  }
+
+  public SliceDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public IdRange getRange() {
+    return descriptor.range();
+  }
+
+  public SliceState getState() {
+    return state;
+  }
+
+  public SourceStatistics getStatistics() {
+    return statistics;
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  public boolean isClosed() {
+    return isClosed.get();
+  }
+
+  long getOldestVersion() {
+    return versions.getOldestSnapshot();
+  }
+
+  /** The caller holds a reference, as for every method that uses the store. */
+  public <R> R execute(Subquery<R> subquery, long version, Deadline deadline) {
+    return versions.execute(subquery, version, deadline);
+  }
+
+  /** Applies changes by version in one atomic write, or only advances if there is nothing. */
+  public void writeBatch(
+      SortedMap<Long, DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
+    if (changes.isEmpty() && gaps.isEmpty()) {
+      state = state.advance(position, state.version(), gaps);
+      return;
+    }
+    if (changes.isEmpty()) {
+      versions.writeJournal(createUpdate(position, gaps));
+    } else {
+      versions.applyBatch(changes, createUpdate(position, gaps));
+    }
+    publishState(position, gaps);
+  }
+
+  /** Applies one version in several writes. A crash between them loses the slice. */
+  public void writeParts(
+      long version, List<DocumentChange> parts, LogPosition position, List<SliceState.Gap> gaps) {
+    versions.apply(version, parts, createUpdate(position, gaps));
+    publishState(position, gaps);
+  }
+
+  /** Forgets what only the snapshots below {@code horizon} need, and saves the position. */
+  public void expireHistory(long horizon) {
+    versions.expire(SliceState.toVersion(horizon));
+    SliceState old = state;
+    Map<Boolean, List<SliceState.Gap>> gapsByExpiry =
+        old.closedGaps().stream()
+            .collect(Collectors.partitioningBy(gap -> gap.end() <= getOldestVersion()));
+    List<String> expiredKeys =
+        gapsByExpiry.getOrDefault(true, List.of()).stream().map(Slice::formatKey).toList();
+    if (!expiredKeys.isEmpty() || !savedPosition.equals(old.position())) {
+      versions.writeJournal(
+          new JournalUpdate(createUpdate(old.position(), List.of()).puts(), expiredKeys));
+      savedPosition = old.position();
+      state =
+          new SliceState(
+              old.position(),
+              old.version(),
+              old.openGaps(),
+              gapsByExpiry.getOrDefault(false, List.of()));
+    }
+  }
+
+  /** Samples the rows and measures the files. */
+  public void measureContent() {
+    statistics =
+        SourceStatistics.of(
+            view.source(), execute(new Subquery.Statistics(SAMPLE_SIZE), 0, Deadline.unlimited()));
+    try (Stream<Path> files = Files.walk(directory)) {
+      byteCount = files.mapToLong(file -> file.toFile().length()).sum();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("A merge changed {} while it was measured", directory, e);
+    }
+  }
+
+  /** Runs the action with a reference, unless the slice is closed. A failure discards the slice. */
+  public void runOrDiscard(Runnable action) {
+    if (tryRetain()) {
+      try {
+        action.run();
+      } catch (RuntimeException e) {
+        discard(e.toString());
+        LOG.debug("The failure of {}", this, e);
+      } finally {
+        release();
+      }
+    }
+  }
+
+  boolean tryRetain() {
+    return !isClosed() && referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() > 0) {
+      return;
+    }
+    if (isDiscarded) {
+      // The last user may be a search, which must not wait for a merge to stop.
+      Thread.ofPlatform().daemon().name("view-delete").start(this::deleteFiles);
+    } else {
+      store.close();
+    }
+  }
+
+  /** Closes the slice and deletes its files. Its range is uncovered until it is built again. */
+  public void discard(String reason) {
+    if (isClosed.compareAndSet(false, true)) {
+      LOG.info("Discarding {}: {}", this, reason);
+      isDiscarded = true;
+      try {
+        SliceDescriptor.delete(directory);
+      } catch (IOException e) {
+        LOG.warn("Cannot delete the descriptor in {}", directory, e);
+      }
+      release();
+    }
+  }
+
+  /** Keeps the files. */
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      release();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "slice " + getRange() + " of view " + view;
+  }
+
+  private void deleteFiles() {
+    try {
+      store.close();
+      DurableFiles.deleteDirectory(directory);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot delete {}", directory, e);
+    }
+  }
+
+  private void publishState(LogPosition position, List<SliceState.Gap> gaps) {
+    savedPosition = position;
+    state = state.advance(position, versions.getPosition(), gaps);
+  }
+
+  private static JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps) {
+    Map<String, byte[]> puts = new HashMap<>();
+    puts.put(POSITION_KEY, Codecs.encode(position::write));
+    gaps.forEach(gap -> puts.put(formatKey(gap), Codecs.encode(gap::write)));
+    return new JournalUpdate(puts, List.of());
+  }
+
+  /** A commit changes one document, so no two gaps have the same start. */
+  private static String formatKey(SliceState.Gap gap) {
+    return GAP_PREFIX + gap.start();
+  }
+}

@@ -1,0 +1,126 @@
+package io.docfed.view.storage;
+
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.view.PinnedSlice;
+import io.docfed.view.ViewRead;
+import io.docfed.view.ViewReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The slices of one view in this process, and their directory. Thread-safe. */
+public final class StoredView implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredView.class);
+
+  private final MaterializedView definition;
+  private final Path directory;
+
+  /** Disjoint and ascending. A closed slice stays until the next addition. */
+  private volatile List<Slice> slices = List.of();
+
+  public StoredView(MaterializedView definition, Path directory) throws IOException {
+    this.definition = definition;
+    this.directory = directory;
+    DurableFiles.createPrivateDirectory(directory);
+  }
+
+  public MaterializedView getDefinition() {
+    return definition;
+  }
+
+  public long getUsableDiskBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  /** Opens the stored slices in parallel, and deletes those that are incomplete or damaged. */
+  public void openSlices() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      paths.toList().parallelStream().forEach(this::openSlice);
+    }
+  }
+
+  private void openSlice(Path path) {
+    try {
+      addSlice(Slice.open(definition, path));
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Deleting the unusable slice {}: {}", path, e.toString());
+      try {
+        DurableFiles.deleteDirectory(path);
+      } catch (IOException deleteFailure) {
+        LOG.warn("Cannot delete {}", path, deleteFailure);
+      }
+    }
+  }
+
+  /** Returns a new, empty slice, which is not read until it is {@linkplain #addSlice added}. */
+  public Slice createSlice(SliceDescriptor descriptor) {
+    return new Slice(definition, directory.resolve(UUID.randomUUID().toString()), descriptor);
+  }
+
+  /** Takes ownership of the slice. */
+  public synchronized void addSlice(Slice slice) {
+    List<Slice> all = new ArrayList<>(listSlices());
+    if (all.stream().anyMatch(other -> IdRanges.overlap(other.getRange(), slice.getRange()))) {
+      slice.discard("it overlaps another slice");
+      return;
+    }
+    all.add(slice);
+    all.sort(Comparator.comparing(Slice::getRange, IdRanges.BY_START));
+    slices = List.copyOf(all);
+  }
+
+  public List<Slice> listSlices() {
+    return slices.stream().filter(slice -> !slice.isClosed()).toList();
+  }
+
+  /** Returns whether a slice could answer the request once it has applied more commits. */
+  public boolean isLagging(ViewReader.Request request) {
+    for (Slice slice : slices) {
+      if (slice.getState().position().number() < request.lastCommit()
+          && !slice.isClosed()
+          && IdRanges.overlap(slice.getRange(), request.range())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** As {@link ViewReader#read}, without waiting. */
+  public ViewRead read(ViewReader.Request request) {
+    List<PinnedSlice> pinned = new ArrayList<>();
+    IdList unknownIds = IdList.EMPTY;
+    for (Slice slice : slices) {
+      IdRange range = slice.getRange().intersect(request.range());
+      SliceState state = slice.getState();
+      long version = state.getReadVersion(request.snapshot());
+      if (!range.isEmpty()
+          && slice.getDescriptor().fingerprint() == request.fingerprint()
+          && state.position().number() >= request.lastCommit()
+          && version >= slice.getOldestVersion()
+          && slice.tryRetain()) {
+        pinned.add(new SliceReader(slice, range, version));
+        unknownIds = unknownIds.union(state.listUnknownIds(version, range));
+      }
+    }
+    return new ViewRead(
+        pinned,
+        IdRanges.subtract(request.range(), Lists.transform(pinned, PinnedSlice::getRange)),
+        unknownIds);
+  }
+
+  @Override
+  public void close() {
+    slices.parallelStream().forEach(Slice::close);
+  }
+}
