@@ -187,12 +187,13 @@ final class ClientConnection extends FramedConnection {
       answerChallenge(type, body);
       return;
     }
-    switch (type) {
+    switch (type & ~Frames.COMPRESSED_FLAG) {
       case Frames.RESPONSE -> {
+        byte[] payload = readPayload(type, body);
         ClientCall call = sentCalls.remove(callId);
         if (call != null) {
           call.connection = null;
-          call.listener.onResponse(Frames.readBytes(body, body.readableBytes()));
+          call.listener.onResponse(payload);
         }
       }
       case Frames.ERROR -> {
@@ -205,12 +206,17 @@ final class ClientConnection extends FramedConnection {
       case Frames.ITEM -> {
         ClientCall call = sentCalls.get(callId);
         if (call != null) {
-          call.listener.onItem(Frames.readBytes(body, body.readableBytes()));
+          call.listener.onItem(readPayload(type, body));
         }
       }
       case Frames.PONG -> {}
       default -> throw new CorruptedFrameException("unexpected frame type " + type);
     }
+  }
+
+  private static byte[] readPayload(byte type, ByteBuf body) {
+    byte[] bytes = Frames.readBytes(body, body.readableBytes());
+    return (type & Frames.COMPRESSED_FLAG) == 0 ? bytes : ZstdCodec.decompress(bytes);
   }
 
   private void answerChallenge(byte type, ByteBuf body) {
@@ -224,8 +230,15 @@ final class ClientConnection extends FramedConnection {
       abort("the node at its address has another name or cluster secret", false);
       return;
     }
-    writeFrame(
-        Frames.PROOF, 0, credentials.computeProof(Frames.PROOF, node.name(), nonce, serverNonce));
+    boolean isBulk = link.lane == Lane.BULK;
+    beginFrame(Frames.PROOF, 0, Frames.PROOF_BYTES + 1)
+        .writeBytes(credentials.computeProof(Frames.PROOF, node.name(), nonce, serverNonce))
+        .writeByte(
+            (transport.acceptsCompression(channel) ? Frames.ACCEPTS_COMPRESSION_OPTION : 0)
+                | (isBulk ? Frames.BULK_OPTION : 0));
+    if (isBulk) {
+      BulkWindow.limitSendBuffer(channel);
+    }
     authenticated = true;
     link.handleConnected();
     writeUnsentCalls();

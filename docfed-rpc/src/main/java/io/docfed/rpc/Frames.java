@@ -21,7 +21,7 @@ final class Frames {
   /** Body: the server's nonce and its proof. */
   static final byte CHALLENGE = 2;
 
-  /** Body: the client's proof. */
+  /** Body: the client's proof, and a byte of options if it has any. */
   static final byte PROOF = 3;
 
   /** Body: the method, the timeout in milliseconds, the query id and the payload. */
@@ -40,6 +40,15 @@ final class Frames {
   static final byte CANCEL = 9;
   static final byte PING = 10;
   static final byte PONG = 11;
+
+  /** Added to the type of a RESPONSE or an ITEM whose body is a Zstandard frame. */
+  static final byte COMPRESSED_FLAG = 0x40;
+
+  static final int ACCEPTS_COMPRESSION_OPTION = 1;
+  static final int BULK_OPTION = 2;
+
+  /** Compressing a smaller body saves less than one packet. */
+  static final int MIN_COMPRESSED_BYTES = 2048;
 
   static final int PROTOCOL_VERSION = 1;
   static final int HEADER_BYTES = 9;

@@ -42,7 +42,7 @@ public final class ServerCall {
   /** Ends the call with a response. {@code response} must not change afterwards. */
   public void respond(byte[] response) {
     Frames.checkPayloadSize(response);
-    connection.finishCall(this, Frames.RESPONSE, response);
+    connection.sendFrame(this, Frames.RESPONSE, response);
   }
 
   /** Ends the call with an error. Anything but a {@link DocfedException} is also logged. */
@@ -54,7 +54,7 @@ public final class ServerCall {
       LOG.error("A call of query {} failed", QueryId.format(queryId), failure);
       error = new DocfedException(ErrorCode.INTERNAL, failure.toString());
     }
-    connection.finishCall(this, Frames.ERROR, Frames.encodeError(error));
+    connection.sendFrame(this, Frames.ERROR, Frames.encodeError(error));
   }
 
   /**
@@ -72,7 +72,7 @@ public final class ServerCall {
       }
       creditBytes -= Frames.getCreditCost(item);
     }
-    connection.submit(() -> connection.writeFrame(Frames.ITEM, id, item));
+    connection.sendFrame(this, Frames.ITEM, item);
   }
 
   /** Runs {@code handler}, and ends the call with whatever it throws. */

@@ -28,6 +28,7 @@ final class ServerConnection extends FramedConnection {
   private final Map<Integer, Routes.Handler> handlers;
   private final Map<Integer, ServerCall> calls = new HashMap<>();
   private byte[] expectedProof = Frames.EMPTY;
+  private volatile boolean compresses;
   private long pongNanos = System.nanoTime();
 
   ServerConnection(
@@ -96,6 +97,11 @@ final class ServerConnection extends FramedConnection {
     } else if (type == Frames.PROOF
         && MessageDigest.isEqual(expectedProof, Frames.readBytes(body, Frames.PROOF_BYTES))) {
       authenticated = true;
+      int options = body.isReadable() ? body.readByte() : 0;
+      compresses = (options & Frames.ACCEPTS_COMPRESSION_OPTION) != 0 && ZstdCodec.isAvailable();
+      if ((options & Frames.BULK_OPTION) != 0) {
+        BulkWindow.limitSendBuffer(channel);
+      }
     } else {
       throw new CorruptedFrameException("the peer did not prove that it knows the cluster secret");
     }
@@ -127,12 +133,18 @@ final class ServerConnection extends FramedConnection {
     }
   }
 
-  void finishCall(ServerCall call, byte type, byte[] body) {
+  /** Compresses on the calling thread. Every type but ITEM ends the call. */
+  void sendFrame(ServerCall call, byte type, byte[] payload) {
+    byte[] compressed =
+        compresses && type != Frames.ERROR && payload.length >= Frames.MIN_COMPRESSED_BYTES
+            ? ZstdCodec.compress(payload)
+            : null;
+    byte frameType = compressed == null ? type : (byte) (type | Frames.COMPRESSED_FLAG);
+    byte[] body = compressed == null ? payload : compressed;
     submit(
         () -> {
-          if (calls.get(call.id) == call) {
-            calls.remove(call.id);
-            writeFrame(type, call.id, body);
+          if (type == Frames.ITEM || calls.remove(call.id, call)) {
+            writeFrame(frameType, call.id, body);
           }
         });
   }

@@ -1,5 +1,7 @@
 package io.docfed.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -36,6 +38,14 @@ public final class Transport implements AutoCloseable {
 
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
+  /**
+   * By default, responses from other machines are compressed. That halves their bytes for about 3
+   * us of CPU a KB, so turn it {@code off} where the network is idle and the cores are busy; {@code
+   * on} also compresses within a machine. See journal/compression.md.
+   */
+  static final String COMPRESSION_PROPERTY = "docfed.rpc.compression";
+
+  private final String compression = System.getProperty(COMPRESSION_PROPERTY, "auto");
   private final Credentials credentials;
   private final EventLoopGroup eventLoops;
   private final List<Outbox> pacedOutboxes;
@@ -44,6 +54,11 @@ public final class Transport implements AutoCloseable {
 
   /** Creates {@code threadCount} event loops, whose daemon threads start on first use. */
   public Transport(Credentials credentials, int threadCount) {
+    checkArgument(
+        Set.of("auto", "on", "off").contains(compression),
+        "%s is %s, but must be auto, on or off",
+        COMPRESSION_PROPERTY,
+        compression);
     this.credentials = credentials;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -119,6 +134,12 @@ public final class Transport implements AutoCloseable {
 
   void removePeer(Peer peer) {
     peers.remove(peer);
+  }
+
+  boolean acceptsCompression(Channel channel) {
+    return (compression.equals("on")
+            || (compression.equals("auto") && !BulkWindow.isLocal(channel)))
+        && ZstdCodec.isAvailable();
   }
 
   Credentials getCredentials() {

@@ -133,6 +133,33 @@ class TransportTest {
   }
 
   @Test
+  void compressedResponsesAndItemsArriveUnchanged() throws InterruptedException {
+    System.setProperty(Transport.COMPRESSION_PROPERTY, "on");
+    try (Transport compressing = new Transport(Credentials.ofSecret(SECRET), 1)) {
+      Peer client = compressing.connect(node);
+      Random random = new Random(1);
+      for (int i = 0; i < 100; i++) {
+        byte[] payload = new byte[random.nextInt(1 << random.nextInt(22))];
+        int valueCount = i % 2 == 0 ? 4 : 256;
+        for (int index = 0; index < payload.length; index++) {
+          payload[index] = (byte) random.nextInt(valueCount);
+        }
+        assertThat(client.call(Lane.INTERACTIVE, ECHO, payload, Deadline.unlimited()))
+            .isEqualTo(payload);
+      }
+      try (ResponseStream stream =
+          client.openStream(Lane.BULK, STREAM, Ints.toByteArray(100), Deadline.unlimited())) {
+        for (int i = 0; i < 100; i++) {
+          assertThat(stream.readItem()).hasSize(ITEM_BYTES).startsWith(i);
+        }
+        assertThat(stream.readItem()).isNull();
+      }
+    } finally {
+      System.clearProperty(Transport.COMPRESSION_PROPERTY);
+    }
+  }
+
+  @Test
   void pacedPeerAnswersEveryCallOfSuccessiveBursts() throws InterruptedException {
     Peer paced = clientTransport.connectPaced(node);
     for (int burst = 0; burst < 100; burst++) {

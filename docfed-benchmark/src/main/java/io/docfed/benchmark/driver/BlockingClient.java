@@ -59,10 +59,11 @@ public final class BlockingClient {
   }
 
   /** Returns an unsent GET request. Like searches, it skips mediators that do not listen. */
-  HttpURLConnection connectToLiveMediator(String path) throws IOException {
+  HttpURLConnection connectToLiveMediator(String path, Compression compression) throws IOException {
     int firstIndex = requestCount.getAndIncrement();
     for (int attempt = 1; ; attempt++) {
       HttpURLConnection connection = openConnection(path, firstIndex + attempt - 1);
+      connection.setRequestProperty("Accept-Encoding", compression.getCoding());
       try {
         connection.connect();
         return connection;

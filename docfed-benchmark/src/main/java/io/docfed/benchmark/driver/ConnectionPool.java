@@ -4,6 +4,7 @@ import io.docfed.benchmark.check.WrongAnswerException;
 import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.Outcome;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -25,11 +26,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -51,15 +53,16 @@ final class ConnectionPool {
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final long timeoutNanos;
+  private final Compression compression;
   private final List<Client> clients = new ArrayList<>();
   private final Deque<Client> idleClients = new ArrayDeque<>();
   private final Deque<Exchange> waitingExchanges = new ArrayDeque<>();
-  private byte[] responseBytes = new byte[0];
+  private byte[] responseBytes = new byte[MAX_READ_BYTES];
   private int unfinishedCount;
   private boolean closed;
 
   /** {@code bootstrap} names the channel type; its group is the pool's loop. */
-  ConnectionPool(EventLoop loop, Bootstrap bootstrap, Duration timeout) {
+  ConnectionPool(EventLoop loop, Bootstrap bootstrap, LoadSettings settings) {
     this.loop = loop;
     this.bootstrap =
         bootstrap
@@ -67,7 +70,8 @@ final class ConnectionPool {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(4096, 65_536, MAX_READ_BYTES));
-    timeoutNanos = timeout.toNanos();
+    timeoutNanos = settings.timeout().toNanos();
+    compression = settings.compression();
   }
 
   /** Blocks until the connection is open. The one method that is called from outside the loop. */
@@ -117,6 +121,21 @@ final class ConnectionPool {
   /** Stops reconnecting. The channels close with the event loop. */
   void close() {
     closed = true;
+  }
+
+  /** Decodes the body into responseBytes, and returns its length. */
+  private int readBody(FullHttpResponse response) throws IOException {
+    try (InputStream body =
+        Compression.decodeBody(
+            response.headers().get(HttpHeaderNames.CONTENT_ENCODING),
+            new ByteBufInputStream(response.content()))) {
+      int length = body.readNBytes(responseBytes, 0, responseBytes.length);
+      while (length == responseBytes.length) {
+        responseBytes = Arrays.copyOf(responseBytes, 2 * length);
+        length += body.readNBytes(responseBytes, length, length);
+      }
+      return length;
+    }
   }
 
   /** One client's successive channels. */
@@ -173,6 +192,7 @@ final class ConnectionPool {
           .headers()
           .set(HttpHeaderNames.HOST, mediator.getAuthority())
           .set(HttpHeaderNames.AUTHORIZATION, authorization)
+          .set(HttpHeaderNames.ACCEPT_ENCODING, compression.getCoding())
           .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
           .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
       sentTime = System.nanoTime();
@@ -223,16 +243,18 @@ final class ConnectionPool {
     }
 
     private void handleResponse(FullHttpResponse response) {
-      long completionTime = System.nanoTime();
       if (exchange == null || response.decoderResult().isFailure()) {
         failExchange(Outcome.DISCONNECTED, "truncated or malformed HTTP response");
         return;
       }
-      int length = response.content().readableBytes();
-      if (responseBytes.length < length) {
-        responseBytes = new byte[2 * length];
+      int length;
+      try {
+        length = readBody(response);
+      } catch (IOException e) {
+        failExchange(Outcome.WRONG, "cannot decompress the body: " + e.getMessage());
+        return;
       }
-      response.content().readBytes(responseBytes, 0, length);
+      long completionTime = System.nanoTime();
       Completion completion;
       try {
         completion = exchange.checkResponse(response.status().code(), responseBytes, length);

@@ -103,14 +103,16 @@ final class HugeFetcher implements AutoCloseable {
     long id = hugeIds[ThreadLocalRandom.current().nextInt(hugeIds.length)];
     HttpURLConnection connection = null;
     try {
-      connection = client.connectToLiveMediator("/v1/documents/dossiers/" + id);
+      connection =
+          client.connectToLiveMediator(
+              "/v1/documents/dossiers/" + id, workload.settings().compression());
       if (connection.getResponseCode() != 200) {
         BlockingClient.Response response = BlockingClient.readResponse(connection);
         return Completion.ofErrorStatus(response.status(), new String(response.body(), UTF_8));
       }
-      PacedInput input =
+      try (PacedInput input =
           new PacedInput(
-              connection.getInputStream(),
+              Compression.decodeBody(connection.getContentEncoding(), connection.getInputStream()),
               deadline,
               bytesPerSecond,
               () ->
@@ -118,9 +120,10 @@ final class HugeFetcher implements AutoCloseable {
                       seriesName + "_start",
                       scheduledTime,
                       System.nanoTime(),
-                      Completion.ofSuccess(0, 0)));
-      new AnswerChecker(workload.data()).checkDossier(id, input);
-      return Completion.ofSuccess(1, input.byteCount);
+                      Completion.ofSuccess(0, 0)))) {
+        new AnswerChecker(workload.data()).checkDossier(id, input);
+        return Completion.ofSuccess(1, input.byteCount);
+      }
     } catch (WrongAnswerException e) {
       return Completion.ofMiss(Outcome.WRONG, String.valueOf(e.getMessage()));
     } catch (IOException | UncheckedIOException e) {

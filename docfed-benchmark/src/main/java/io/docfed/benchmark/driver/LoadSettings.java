@@ -19,6 +19,7 @@ public record LoadSettings(
     int threadCount,
     boolean uniformParameters,
     boolean useViews,
+    Compression compression,
     Duration timeout,
     long trafficSeed,
     HugeFetches hugeFetches,

@@ -62,8 +62,8 @@ final class LoadWorker {
     this.loop = loop;
     this.random = random;
     checker = new AnswerChecker(workload.data());
-    searchPool = new ConnectionPool(loop, bootstrap, workload.settings().timeout());
-    amendmentPool = new ConnectionPool(loop, bootstrap, workload.settings().timeout());
+    searchPool = new ConnectionPool(loop, bootstrap, workload.settings());
+    amendmentPool = new ConnectionPool(loop, bootstrap, workload.settings());
   }
 
   /** Opens one connection at a time, so that the mediator's listen backlog cannot overflow. */

@@ -198,6 +198,7 @@ class LoadDriverTest {
             2,
             false,
             true,
+            Compression.ZSTD,
             Duration.ofSeconds(3),
             1,
             new LoadSettings.HugeFetches(0, 0, 0, 1),

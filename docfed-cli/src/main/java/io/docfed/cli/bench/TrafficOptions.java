@@ -1,5 +1,6 @@
 package io.docfed.cli.bench;
 
+import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,6 +29,12 @@ final class TrafficOptions {
 
   @Option(names = "--no-views", description = "Answer searches from the sources alone.")
   private boolean noViews;
+
+  @Option(
+      names = "--compression",
+      paramLabel = "zstd|gzip|none",
+      description = "How answers are compressed. Latency includes decompression. Default: zstd.")
+  private Compression compression = Compression.ZSTD;
 
   @Option(
       names = "--connections",
@@ -114,6 +121,7 @@ final class TrafficOptions {
         threadCount,
         uniform,
         !noViews,
+        compression,
         Duration.ofSeconds(timeoutSeconds),
         trafficSeed,
         new LoadSettings.HugeFetches(

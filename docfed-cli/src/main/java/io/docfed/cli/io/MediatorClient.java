@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.driver.ClientTrust;
+import io.docfed.benchmark.driver.Compression;
 import io.docfed.model.json.JsonInput;
+import io.docfed.rpc.ZstdCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -34,6 +36,9 @@ public final class MediatorClient implements AutoCloseable {
       return body;
     }
   }
+
+  /** A response whose decompressed body is still arriving. */
+  public record StreamedResponse(int statusCode, InputStream body) {}
 
   /** Trusts the certificates in the PEM file {@code authority}, or the system's if it is null. */
   public MediatorClient(URI baseUrl, String token, @Nullable Path authority) throws IOException {
@@ -70,17 +75,25 @@ public final class MediatorClient implements AutoCloseable {
   }
 
   public Response send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    HttpResponse<InputStream> response = openStream(request);
+    StreamedResponse response = openStream(request);
     try (InputStream body = response.body()) {
       return new Response(response.statusCode(), JsonInput.MAPPER.readTree(body));
     }
   }
 
   /** Returns the response as soon as its head arrives. The caller closes the body. */
-  public HttpResponse<InputStream> openStream(HttpRequest.Builder request)
+  public StreamedResponse openStream(HttpRequest.Builder request)
       throws IOException, InterruptedException {
     try {
-      return http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+      if (ZstdCodec.isAvailable()) {
+        request.setHeader("Accept-Encoding", Compression.ZSTD.getCoding());
+      }
+      HttpResponse<InputStream> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+      return new StreamedResponse(
+          response.statusCode(),
+          Compression.decodeBody(
+              response.headers().firstValue("Content-Encoding").orElse(null), response.body()));
     } catch (ConnectException e) {
       throw new ConnectException("no mediator accepts connections at " + baseUrl);
     }

@@ -9,11 +9,9 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -52,7 +50,7 @@ final class StatementRunner {
 
   /** Throws {@link CommandException} if the mediator refuses the statement or fails during it. */
   void run(String sql) throws IOException, InterruptedException {
-    HttpResponse<InputStream> response =
+    MediatorClient.StreamedResponse response =
         client.openStream(
             client
                 .createRequest("/v1/query")

@@ -9,6 +9,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonSink;
 import io.docfed.planner.sql.SqlException;
+import io.docfed.rpc.BulkWindow;
 import io.docfed.rpc.QueryId;
 import io.docfed.server.json.Json;
 import io.docfed.server.json.JsonFields;
@@ -54,6 +55,9 @@ public final class Exchange implements JsonSink {
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
 
+  /** The rest of a larger body is a bulk transfer. */
+  private static final long MAX_INTERACTIVE_BYTES = 4 << 20;
+
   private final HttpProtocol protocol;
   private final Channel channel;
   private final HttpRequest head;
@@ -65,6 +69,8 @@ public final class Exchange implements JsonSink {
   private HttpResponseStatus status = HttpResponseStatus.OK;
   private @Nullable RequestBody body;
   private @Nullable ByteWriter buffer;
+  private @Nullable ContentEncoder encoder;
+  private long sentBodyBytes;
   private boolean keepAlive;
 
   Exchange(
@@ -169,15 +175,36 @@ public final class Exchange implements JsonSink {
     if (content.size() >= ClientOutput.CHUNK_BYTES) {
       request.awaitAudit();
       boolean isFirst = !output.hasStarted();
+      if (isFirst) {
+        startEncoder();
+      }
+      if (sentBodyBytes <= MAX_INTERACTIVE_BYTES
+          && sentBodyBytes + content.size() > MAX_INTERACTIVE_BYTES) {
+        BulkWindow.limitSendBuffer(channel);
+      }
+      sentBodyBytes += content.size();
       output.writeChunk(
           content,
           request.ticket(),
           requireNonNull(request.findContext()).deadline(),
-          chunk ->
-              isFirst
-                  ? List.of(createChunkedHead(), new DefaultHttpContent(chunk))
-                  : List.of(new DefaultHttpContent(chunk)));
+          chunk -> {
+            Object message = new DefaultHttpContent(encodeChunk(chunk, false));
+            return isFirst ? List.of(createChunkedHead(), message) : List.of(message);
+          });
     }
+  }
+
+  private void startEncoder() {
+    headers.set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+    encoder =
+        ContentEncoder.negotiateEncoder(head.headers().getAll(HttpHeaderNames.ACCEPT_ENCODING));
+    if (encoder != null) {
+      headers.set(HttpHeaderNames.CONTENT_ENCODING, encoder.getName());
+    }
+  }
+
+  private ByteBuf encodeChunk(ByteBuf content, boolean isLast) {
+    return encoder == null ? content : encoder.encodeChunk(content, isLast);
   }
 
   void startHandler(RequestBody received) {
@@ -197,7 +224,11 @@ public final class Exchange implements JsonSink {
     try {
       match.route().handler().handle(this);
       request.awaitAudit();
-      sendLast(ClientOutput.drainBuffer(channel, buffer()));
+      int byteCount = buffer().size();
+      if (!output.hasStarted() && byteCount >= ContentEncoder.MIN_BODY_BYTES) {
+        startEncoder();
+      }
+      sendLast(encodeChunk(ClientOutput.drainBuffer(channel, buffer()), true), byteCount);
     } catch (IOException e) {
       sendFailure(
           e.getCause() instanceof DocfedException cause
@@ -207,6 +238,9 @@ public final class Exchange implements JsonSink {
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError e) {
       sendFailure(e);
     } finally {
+      if (encoder != null) {
+        encoder.close();
+      }
       if (buffer != null) {
         protocol.buffers.release(buffer);
       }
@@ -250,11 +284,12 @@ public final class Exchange implements JsonSink {
     if (failure instanceof SqlException positioned) {
       error.put("position", positioned.position());
     }
-    sendLast(Unpooled.wrappedBuffer(Json.encode(response)));
+    byte[] content = Json.encode(response);
+    sendLast(Unpooled.wrappedBuffer(content), content.length);
   }
 
-  private void sendLast(ByteBuf content) {
-    request.ticket().finishWork(content.readableBytes());
+  private void sendLast(ByteBuf content, int decodedByteCount) {
+    request.ticket().finishWork(decodedByteCount);
     Object message;
     if (output.hasStarted()) {
       message = new DefaultLastHttpContent(content);

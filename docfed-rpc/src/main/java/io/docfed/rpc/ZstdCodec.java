@@ -1,0 +1,91 @@
+package io.docfed.rpc;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.Arrays;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Zstandard at the settings of journal/compression.md, with reused contexts. Thread-safe. */
+public final class ZstdCodec {
+  private static final int LEVEL = 1;
+
+  /** Bounds the context that a slow client's stream holds to about 600 KiB. */
+  private static final int WINDOW_LOG = 17;
+
+  /** A stack, because the most recently used context is the likeliest to be in a cache. */
+  private static final BlockingDeque<ZstdCompressCtx> IDLE_COMPRESSORS =
+      new LinkedBlockingDeque<>(2 * Runtime.getRuntime().availableProcessors());
+
+  private static final FastThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      new FastThreadLocal<>() {
+        @Override
+        protected ZstdDecompressCtx initialValue() {
+          return new ZstdDecompressCtx();
+        }
+
+        @Override
+        protected void onRemoval(ZstdDecompressCtx context) {
+          context.close();
+        }
+      };
+
+  private static final boolean AVAILABLE = loadLibrary();
+
+  private ZstdCodec() {}
+
+  /** Returns false if the native library cannot be loaded. */
+  public static boolean isAvailable() {
+    return AVAILABLE;
+  }
+
+  /** Returns a context for one frame, which the caller passes to {@link #releaseCompressor}. */
+  public static ZstdCompressCtx acquireCompressor() {
+    ZstdCompressCtx idle = IDLE_COMPRESSORS.pollFirst();
+    return (idle == null ? new ZstdCompressCtx() : idle).setLevel(LEVEL).setWindowLog(WINDOW_LOG);
+  }
+
+  public static void releaseCompressor(ZstdCompressCtx context) {
+    context.reset();
+    if (!IDLE_COMPRESSORS.offerFirst(context)) {
+      context.close();
+    }
+  }
+
+  /** Returns null unless compression saves an eighth of the payload. */
+  static byte @Nullable [] compress(byte[] payload) {
+    byte[] target = new byte[(int) Zstd.compressBound(payload.length)];
+    ZstdCompressCtx context = acquireCompressor();
+    try {
+      int length = context.compress(target, payload);
+      return length > payload.length - payload.length / 8 ? null : Arrays.copyOf(target, length);
+    } finally {
+      releaseCompressor(context);
+    }
+  }
+
+  /** For event loops. */
+  static byte[] decompress(byte[] frame) {
+    long length = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+    if (length < 0 || length > Transport.MAX_PAYLOAD_BYTES) {
+      throw new CorruptedFrameException("a compressed frame declares " + length + " bytes");
+    }
+    return DECOMPRESSOR.get().decompress(frame, (int) length);
+  }
+
+  private static boolean loadLibrary() {
+    try {
+      Native.load();
+      return true;
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(ZstdCodec.class).warn("Cannot load Zstandard: {}", e.toString());
+      return false;
+    }
+  }
+}
