@@ -34,12 +34,21 @@ import picocli.CommandLine.Option;
     name = "demo",
     description = "Run the customs federation on generated data until interrupted.")
 final class DemoCommand implements Callable<Integer> {
-  private static final String CONDITIONS =
+  private static final String FAILED_AND_UNPAID =
       """
       EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')
         AND EXISTS (SELECT 1 FROM d.payments p
-                    WHERE p.tax_type = 'DUTY' AND p.status = 'UNPAID' AND p.amount > 10000)
+                    WHERE p.tax_type = 'DUTY' AND p.status = 'UNPAID' AND p.amount > %d)
       """;
+
+  /** From the strictest to the weakest. A small data set has no match for the first ones. */
+  private static final List<String> EXAMPLE_CONDITIONS =
+      List.of(
+          FAILED_AND_UNPAID.formatted(10_000),
+          FAILED_AND_UNPAID.formatted(1000),
+          FAILED_AND_UNPAID.formatted(0),
+          "EXISTS (SELECT 1 FROM d.payments p WHERE p.status = 'UNPAID')\n");
+
   private static final int QUERY_TIMEOUT_MILLIS = 120_000;
   private static final int PRINTED_ITEM_COUNT = 3;
   private static final int PRINTED_DOSSIER_COUNT = 3;
@@ -145,22 +154,30 @@ final class DemoCommand implements Callable<Integer> {
     return answer.path("snapshot").asLong() == 0 && answer.path("rows").isEmpty();
   }
 
-  /** Few dossiers meet the conditions, so the example searches the carrier that has the most. */
-  private static void runExample(MediatorClient client) throws IOException, InterruptedException {
-    String carrier =
-        runQuery(
-                client,
-                "SELECT carrier, count(*) FROM dossiers d WHERE "
-                    + CONDITIONS
-                    + "GROUP BY carrier ORDER BY 2 DESC, 1 LIMIT 1")
-            .at("/rows/0/carrier")
-            .asText("C0001");
-    String sql =
-        "SELECT * FROM dossiers d\nWHERE d.carrier = '"
-            + carrier.replace("'", "''")
+  /** Returns a search for the strictest conditions that match, at the carrier with most matches. */
+  private static String chooseExample(MediatorClient client)
+      throws IOException, InterruptedException {
+    for (String conditions : EXAMPLE_CONDITIONS) {
+      JsonNode carrier =
+          runQuery(
+                  client,
+                  "SELECT carrier, count(*) FROM dossiers d WHERE "
+                      + conditions
+                      + "GROUP BY carrier ORDER BY 2 DESC, 1 LIMIT 1")
+              .at("/rows/0/carrier");
+      if (carrier.isTextual()) {
+        return "SELECT * FROM dossiers d\nWHERE d.carrier = '"
+            + carrier.asText().replace("'", "''")
             + "'\n  AND "
-            + CONDITIONS
+            + conditions
             + "ORDER BY d.dossier_id DESC LIMIT 50";
+      }
+    }
+    return "SELECT * FROM dossiers LIMIT 50";
+  }
+
+  private static void runExample(MediatorClient client) throws IOException, InterruptedException {
+    String sql = chooseExample(client);
     System.out.println("\n" + sql + "\n");
     JsonNode answer = runQuery(client, sql);
     for (JsonNode dossier : Iterables.limit(answer.path("rows"), PRINTED_DOSSIER_COUNT)) {

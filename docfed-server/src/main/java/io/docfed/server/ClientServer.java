@@ -114,7 +114,7 @@ public final class ClientServer implements AutoCloseable {
                 new ImportEndpoint(mediator).listRoutes(),
                 monitoring.listRoutes(),
                 viewEndpoint.listRoutes(),
-                StaticFiles.listRoutes())
+                new StaticFiles(options.oidc()).listRoutes())
             .flatMap(List::stream)
             .toList();
     try {

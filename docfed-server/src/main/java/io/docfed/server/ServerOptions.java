@@ -96,16 +96,34 @@ public record ServerOptions(
   }
 
   private static OidcSettings parseOidc(ConfigNode node) {
-    node.checkKeys("issuer", "audience", "jwks_url", "user_claim", "role_claim");
+    node.checkKeys("issuer", "audience", "jwks_url", "user_claim", "role_claim", "console");
     String issuer = node.get("issuer").asString();
     String audience = node.get("audience").asString();
     String userClaim = node.find("user_claim").map(ConfigNode::asString).orElse("sub");
     String roleClaim = node.find("role_claim").map(ConfigNode::asString).orElse(null);
-    String jwksUrl = node.get("jwks_url").asString();
+    return new OidcSettings(
+        issuer,
+        audience,
+        parseProviderUrl(node.get("jwks_url")),
+        userClaim,
+        roleClaim,
+        node.find("console").map(ServerOptions::parseConsoleClient).orElse(null));
+  }
+
+  private static OidcSettings.ConsoleClient parseConsoleClient(ConfigNode node) {
+    node.checkKeys("client_id", "authorization_url", "token_url", "scope");
+    return new OidcSettings.ConsoleClient(
+        node.get("client_id").asString(),
+        parseProviderUrl(node.get("authorization_url")),
+        parseProviderUrl(node.get("token_url")),
+        node.find("scope").map(ConfigNode::asString).orElse("openid"));
+  }
+
+  private static URI parseProviderUrl(ConfigNode node) {
     try {
-      return new OidcSettings(issuer, audience, URI.create(jwksUrl), userClaim, roleClaim);
+      return OidcSettings.parseUrl(node.asString());
     } catch (IllegalArgumentException e) {
-      throw node.get("jwks_url").createError(String.valueOf(e.getMessage()));
+      throw node.createError(String.valueOf(e.getMessage()));
     }
   }
 }

@@ -64,6 +64,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/MaxChanges"
         - $ref: "#/components/parameters/NumbersAsStrings"
+        - {name: change_offset, in: query, description: Skips this many changed rows of each amendment., schema: {type: integer, minimum: 0, default: 0}}
         - {name: before, in: query, description: The `next_before` of the previous page., schema: {type: integer}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -413,6 +414,7 @@ components:
         max_collection_size: {type: [integer, "null"], minimum: 0}
         numbers_as_strings: {type: boolean, default: false}
         snapshot: {type: [integer, "null"], minimum: 0}
+        describe_columns: {type: boolean, default: false}
         cursor: {type: string}
         timeout_ms: {type: integer, minimum: 1, maximum: 86400000, default: 30000}
     Page:
@@ -421,6 +423,10 @@ components:
       additionalProperties: false
       properties:
         rows: {type: array, items: {type: object}}
+        columns:
+          description: Only with `describe_columns`. The keys of a row, in order. The type of a collection is null.
+          type: array
+          items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: [string, "null"]}}}
         snapshot: {type: integer}
         complete: {type: boolean}
         unreachable_sources: {$ref: "#/components/schemas/Names"}
@@ -503,8 +509,9 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [source, read_only, header_values, item_values]
+                  required: [source, read_only, fields, header_values, item_values]
                   properties:
+                    fields: {$ref: "#/components/schemas/Names"}
                     header_values:
                       description: The values of header fields that select this source.
                       additionalProperties: {$ref: "#/components/schemas/Names"}

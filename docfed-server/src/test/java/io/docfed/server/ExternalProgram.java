@@ -49,10 +49,6 @@ final class ExternalProgram {
                 "PGUSER",
                 "anyone",
                 "PGPASSWORD",
-                TestCluster.ADMIN_TOKEN,
-                "DOCFED_URL",
-                "http://127.0.0.1:" + server.getHttpPort(),
-                "DOCFED_TOKEN",
                 TestCluster.ADMIN_TOKEN));
     Process process = builder.start();
     try {

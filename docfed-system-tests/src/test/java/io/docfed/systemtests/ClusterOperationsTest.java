@@ -111,6 +111,7 @@ class ClusterOperationsTest {
       Polling.waitUntil(
           "the demo is ready",
           () -> !demo.isAlive() || Files.readString(output).contains("Ctrl-C"));
+      // The dossier owes less than the example first asks for.
       assertThat(Files.readString(output)).contains("\"mrn\":\"MRN0\"", "Console:");
     } catch (Exception | AssertionError e) {
       demo.destroyForcibly();
@@ -140,7 +141,7 @@ class ClusterOperationsTest {
                 id ->
                     new DossierBuilder(id, ports[id])
                         .addInspection("VISUAL", "FAILED")
-                        .addPayment("UNPAID", "20000.00")
+                        .addPayment("UNPAID", "20.00")
                         .build()
                         .toString())
             .toList();

@@ -228,10 +228,10 @@ final class ChangeReport {
       JsonGenerator json, ChangeList changes, PeekingIterator<ShardChange> parts, boolean hasMore)
       throws IOException {
     json.writeArrayFieldStart("changes");
-    long count = 0;
+    long count = -format.changeOffset();
     while (changes.size() > 0 && count <= format.maxChangeCount()) {
       for (ChangeList.Entry entry : changes.takeEntries()) {
-        if (isShown(entry) && ++count <= format.maxChangeCount()) {
+        if (isShown(entry) && ++count > 0 && count <= format.maxChangeCount()) {
           writeEntry(json, entry);
         }
       }

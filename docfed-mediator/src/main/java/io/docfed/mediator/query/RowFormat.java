@@ -17,10 +17,8 @@ import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the columns of a plan's tuples, and writes them as JSON objects. Immutable. */
@@ -38,20 +36,11 @@ final class RowFormat {
     wholeDocuments = plan.wholeDocuments();
     keys = new byte[columns.size()][];
     tupleIndexes = new int[columns.size()];
-    Set<String> names = new HashSet<>(columns.stream().map(OutputColumn::name).toList());
-    Set<String> usedNames = new HashSet<>();
+    List<String> keyNames =
+        ResultColumn.toJsonKeys(columns.stream().map(OutputColumn::name).toList());
     int tupleIndex = plan.sortKeys().size();
     for (int i = 0; i < keys.length; i++) {
-      // A JSON object cannot repeat a key, so later columns of one name get a suffix.
-      String name = columns.get(i).name();
-      String key = name;
-      for (int suffix = 2;
-          usedNames.contains(key) || (!key.equals(name) && names.contains(key));
-          suffix++) {
-        key = name + "_" + suffix;
-      }
-      usedNames.add(key);
-      keys[i] = JsonValues.encodeKey(key);
+      keys[i] = JsonValues.encodeKey(keyNames.get(i));
       tupleIndexes[i] = columns.get(i) instanceof OutputColumn.Scalar ? tupleIndex++ : -1;
     }
   }

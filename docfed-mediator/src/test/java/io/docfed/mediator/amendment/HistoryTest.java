@@ -56,12 +56,16 @@ class HistoryTest extends AmendmentFixture {
     commit("'drop': true");
     FEDERATION.sources().forEach(source -> sources.unreachable.add(source.name()));
 
-    JsonNode page = readHistory(2, 10, new ChangeFormat(2, true), Principal.ADMINISTRATOR);
+    JsonNode page = readHistory(2, 10, new ChangeFormat(0, 2, true), Principal.ADMINISTRATOR);
     assertThat(page.findValuesAsText("operation")).containsExactly("create");
     assertThat(page.at("/amendments/0/changes")).hasSize(2);
     assertThat(page.at("/amendments/0/changes/0/after/total").textValue()).isEqualTo("10.00");
     assertThat(page.at("/amendments/0/changes_truncated").asBoolean()).isTrue();
     assertThat(page.get("next_before").isNull()).isTrue();
+
+    JsonNode rest = readHistory(2, 10, new ChangeFormat(1, 100, true), Principal.ADMINISTRATOR);
+    assertThat(rest.at("/amendments/0/changes/0")).isEqualTo(page.at("/amendments/0/changes/1"));
+    assertThat(rest.at("/amendments/0/changes_truncated").asBoolean()).isFalse();
   }
 
   @Test

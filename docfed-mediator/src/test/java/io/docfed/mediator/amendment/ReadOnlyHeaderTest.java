@@ -87,7 +87,7 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
     Principal user = new Principal("ann", Role.OFFICER, new AccessPolicy("region = 'N'", Set.of()));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-    coordinator.writeHistory(ID, Long.MAX_VALUE, 10, new ChangeFormat(10, false), user, output);
+    coordinator.writeHistory(ID, Long.MAX_VALUE, 10, new ChangeFormat(0, 10, false), user, output);
     assertThat(output.toString(UTF_8)).contains("\"after\":{\"number\":7}");
   }
 

@@ -35,7 +35,7 @@ class StatementErrorsTest {
         "SELECT * FROM ordres | column 15: the table \"ordres\" does not exist; did you mean \"orders\"?",
         "SELECT 1 FROM orders o, o.line | the collection \"line\" does not exist; did you mean \"lines\"?",
         "SELECT * FORM orders | did you mean \"FROM\"?",
-        "SELECT * FROM orders WEHRE id = 1 | syntax error at or near \"id\"; did you mean \"WHERE\"?",
+        "SELECT * FROM orders WEHRE id = 1 | column 22: syntax error at or near \"WEHRE\"; did you mean \"WHERE\"?",
         "SELECT * FROM orders WHERE | syntax error at end of input",
         "SELECT * FROM orders WHERE region = 'r1 | column 37: the opening ' is not closed",
         "SELECT * FROM orders  WHERE placed_on > 'soon' | column 29: invalid input for type DATE: \"soon\"",

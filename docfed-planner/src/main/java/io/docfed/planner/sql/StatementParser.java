@@ -134,23 +134,23 @@ final class StatementParser {
     if (token.getType() == Token.EOF) {
       return new SqlException(ErrorCode.INVALID_QUERY, token, "syntax error at end of input");
     }
-    String message = "syntax error at or near " + SqlValues.quote(token.getText());
-    return new SqlException(
-        ErrorCode.INVALID_QUERY, token, message + suggestKeyword(tokens, index));
+    // A misspelled keyword is often accepted as an alias, so parsing fails at the token after it.
+    Token cause =
+        index > 0 && !suggestKeyword(tokens.get(index - 1)).isEmpty()
+            ? tokens.get(index - 1)
+            : token;
+    String message = "syntax error at or near " + SqlValues.quote(cause.getText());
+    return new SqlException(ErrorCode.INVALID_QUERY, cause, message + suggestKeyword(cause));
   }
 
-  /** A misspelled keyword is often accepted as an alias, so the error is at the token after it. */
-  private static String suggestKeyword(List<Token> tokens, int index) {
+  private static String suggestKeyword(Token token) {
     List<String> keywords =
         List.of(
             "SELECT", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "BETWEEN",
             "EXPLAIN");
-    return tokens.subList(Math.max(0, index - 1), index + 1).stream()
-        .filter(token -> token.getType() == SqlParser.IDENTIFIER)
-        .map(token -> Suggestions.forName(token.getText(), keywords))
-        .filter(suggestion -> !suggestion.isEmpty())
-        .findFirst()
-        .orElse("");
+    return token.getType() == SqlParser.IDENTIFIER
+        ? Suggestions.forName(token.getText(), keywords)
+        : "";
   }
 
   private static @Nullable String findUnsupportedConstruct(List<Token> tokens, int index) {

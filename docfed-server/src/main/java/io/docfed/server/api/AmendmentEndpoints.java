@@ -113,7 +113,8 @@ public final class AmendmentEndpoints {
   private void readHistory(Exchange exchange) throws IOException {
     DocumentId id = QueryEndpoints.parseDocumentPath(schema, exchange);
     JsonFields parameters =
-        exchange.getQueryParameters("before", "limit", "max_changes", "numbers_as_strings");
+        exchange.getQueryParameters(
+            "before", "limit", "change_offset", "max_changes", "numbers_as_strings");
     long before = parameters.getLong("before", 0, Long.MAX_VALUE, Long.MAX_VALUE);
     int limit = (int) parameters.getLong("limit", 1, MAX_HISTORY_PAGE, 100);
     exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
@@ -128,6 +129,7 @@ public final class AmendmentEndpoints {
 
   private static ChangeFormat parseFormat(JsonFields parameters) {
     return new ChangeFormat(
+        parameters.getLong("change_offset", 0, Long.MAX_VALUE, 0),
         parameters.getLong("max_changes", 0, Long.MAX_VALUE, ChangeFormat.DEFAULT.maxChangeCount()),
         parameters.getBoolean("numbers_as_strings", false));
   }

@@ -84,6 +84,10 @@ public final class CatalogEndpoints {
   private static void describeView(
       ObjectNode node, Source source, FragmentView view, DocumentAccess access) {
     node.put("source", source.name()).put("read_only", source.readOnly());
+    ArrayNode fields = node.putArray("fields");
+    view.fragment().declaredFields().stream()
+        .filter(field -> view.fields().contains(field) && access.isVisible(field))
+        .forEach(field -> fields.add(field.name()));
     describeSelection(node.putObject("header_values"), source.headerSelection(), access);
     describeSelection(
         node.putObject("item_values"),

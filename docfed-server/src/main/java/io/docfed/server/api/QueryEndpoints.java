@@ -3,6 +3,7 @@ package io.docfed.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.access.Role;
@@ -10,6 +11,7 @@ import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.mediator.query.QuerySummary;
+import io.docfed.mediator.query.ResultColumn;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
@@ -50,7 +52,9 @@ public final class QueryEndpoints {
           "use_views",
           "snapshot");
   private static final List<String> QUERY_FIELDS =
-      Stream.concat(FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms")).toList();
+      Stream.concat(
+              FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
+          .toList();
   private static final byte[] ROWS_START = "{\"rows\":[".getBytes(UTF_8);
 
   private final Schema schema;
@@ -72,6 +76,7 @@ public final class QueryEndpoints {
     JsonFields fields = new JsonFields(exchange.getBody(), QUERY_FIELDS);
     long timeoutMillis =
         fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
+    boolean describesColumns = fields.getBoolean("describe_columns", false);
     try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
       ByteWriter output = exchange.buffer();
       output.writeBytes(ROWS_START);
@@ -85,7 +90,7 @@ public final class QueryEndpoints {
       }
       QuerySummary summary = result.getSummary();
       exchange.request().recordResult(rowCount, summary.snapshot());
-      writeSummary(exchange, summary);
+      writeSummary(exchange, summary, describesColumns ? result.getColumns() : null);
     }
   }
 
@@ -147,7 +152,8 @@ public final class QueryEndpoints {
   }
 
   /** Ends the array of rows, and the body. */
-  private static void writeSummary(Exchange exchange, QuerySummary summary) {
+  private static void writeSummary(
+      Exchange exchange, QuerySummary summary, @Nullable List<ResultColumn> columns) {
     ObjectNode trailer =
         Json.createObject()
             .put("snapshot", summary.snapshot())
@@ -156,6 +162,9 @@ public final class QueryEndpoints {
             .put("next_cursor", summary.nextCursor());
     if (!summary.unversionedSources().isEmpty()) {
       trailer.putPOJO("unversioned_sources", summary.unversionedSources());
+    }
+    if (columns != null) {
+      describeColumns(trailer.putArray("columns"), columns);
     }
     if (summary.plan() != null) {
       trailer.putPOJO("plan", summary.plan());
@@ -171,6 +180,17 @@ public final class QueryEndpoints {
     encoded[0] = ',';
     exchange.buffer().writeByte(']');
     exchange.buffer().writeBytes(encoded);
+  }
+
+  private static void describeColumns(ArrayNode output, List<ResultColumn> columns) {
+    List<String> keys = ResultColumn.toJsonKeys(columns.stream().map(ResultColumn::name).toList());
+    for (int i = 0; i < keys.size(); i++) {
+      DataType type = columns.get(i).type();
+      output
+          .addObject()
+          .put("name", keys.get(i))
+          .put("type", type == null ? null : type.toString());
+    }
   }
 
   private void getDocument(Exchange exchange) {

@@ -1,18 +1,35 @@
 // Calls the HTTP API. Values are requested as strings, because a JavaScript number cannot hold every id.
 
 const TOKEN_KEY = "docfed.token";
+const DEFAULT_TIMEOUT_MILLIS = 30_000;
 
+/** How long after its own timeout a mediator may still answer. Later, it is taken to be frozen. */
+const RESPONSE_GRACE_MILLIS = 4000;
+
+/** Emits "unauthenticated" when the mediator refuses the current token. */
+export const apiEvents = new EventTarget();
+
+/** A refusal, or the code NO_RESPONSE if it is unknown whether the mediator received the request. */
 export class ApiError extends Error {
-  constructor(status, error) {
-    super(error?.message ?? `The mediator answered with status ${status}.`);
-    Object.assign(this, { status, code: error?.code, position: error?.position });
+  /** @param {{code: string, message: string, position?: number, unreachable_sources?: string[]}} error */
+  constructor({ code, message, position, unreachable_sources: unreachableSources = [] }) {
+    super(message);
+    this.code = code;
+    this.position = position;
+    this.unreachableSources = unreachableSources;
   }
 }
 
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+/** @param {unknown} error @param {...string} codes */
+export function hasErrorCode(error, ...codes) {
+  return error instanceof ApiError && codes.includes(error.code);
 }
 
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+/** @param {string | null} token */
 export function setToken(token) {
   if (token === null) {
     sessionStorage.removeItem(TOKEN_KEY);
@@ -21,17 +38,72 @@ export function setToken(token) {
   }
 }
 
-export async function callApi(path, { body, method = body ? "POST" : "GET", signal } = {}) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, "Content-Type": "application/json" };
-  const response = await fetch(`v1/${path}`, { method, headers, signal, body: body && JSON.stringify(body) });
-  const answer = await response.json();
-  if (!response.ok) {
-    throw new ApiError(response.status, answer.error);
+/**
+ * @typedef {object} CallOptions
+ * @property {object} [body]
+ * @property {string} [method]
+ * @property {AbortSignal} [signal]
+ * @property {number} [timeoutMillis] how long the mediator may work on the request
+ * @property {(key: string, value: unknown, context?: any) => unknown} [reviver] as in JSON.parse
+ */
+
+/** @param {string} path @param {CallOptions} [options] @returns {Promise<any>} */
+export async function callApi(path, options = {}) {
+  const { body, method = body ? "POST" : "GET", signal, timeoutMillis = DEFAULT_TIMEOUT_MILLIS } = options;
+  const token = getToken();
+  const timeout = AbortSignal.timeout(timeoutMillis + RESPONSE_GRACE_MILLIS);
+  let response, answer;
+  try {
+    response = await fetch(`v1/${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      body: body && JSON.stringify(body),
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    answer = JSON.parse(await response.text(), options.reviver);
+  } catch {
+    // The connection failed or timed out, or a proxy answered in the mediator's place.
   }
-  return answer;
+  signal?.throwIfAborted();
+  if (response?.ok && answer) {
+    return answer;
+  }
+  if (response?.status === 401 && token === getToken()) {
+    apiEvents.dispatchEvent(new Event("unauthenticated"));
+  }
+  throw new ApiError(
+    answer?.error?.code
+      ? answer.error
+      : { code: "NO_RESPONSE", message: `The mediator at ${location.host} does not answer.` },
+  );
 }
 
-/** Runs a query, or reads the next page of a cursor. Aborting the signal cancels it at the mediator. */
-export function runQuery(request, signal) {
-  return callApi("query", { body: request.cursor ? request : { numbers_as_strings: true, ...request }, signal });
+/**
+ * Runs a query, or reads the next page of a cursor. Aborting the signal cancels it at the mediator.
+ * @param {QueryRequest} request @param {AbortSignal} [signal] @param {CallOptions["reviver"]} [reviver]
+ * @returns {Promise<ResultPage>}
+ */
+export function runQuery(request, signal, reviver) {
+  const body = request.cursor ? request : { numbers_as_strings: true, ...request };
+  return callApi("query", { body, signal, reviver, timeoutMillis: request.timeout_ms });
+}
+
+/** @param {QueryRequest} request @param {AbortSignal} signal @param {CallOptions["reviver"]} [reviver] */
+export async function* readAllPages(request, signal, reviver) {
+  let page = await runQuery(request, signal, reviver);
+  yield page;
+  while (page.next_cursor) {
+    page = await runQuery({ cursor: page.next_cursor, timeout_ms: request.timeout_ms }, signal, reviver);
+    yield page;
+  }
+}
+
+/** Returns a function that aborts the signal that it last returned, and returns a new one. */
+export function createSignalSource() {
+  let controller = new AbortController();
+  return () => {
+    controller.abort();
+    controller = new AbortController();
+    return controller.signal;
+  };
 }

@@ -1,82 +1,106 @@
 // Signs the user in, and shows the page that the URL's fragment names.
-import { callApi, hasToken, setToken } from "./api.js";
-import { createButton, createElement, createErrorBanner, setChildren } from "./dom.js";
-import { createDocumentPage } from "./document-page.js";
-import { createSearchPage } from "./search-page.js";
-import { createSourcesPage } from "./sources-page.js";
-import { createSqlPage } from "./sql-page.js";
+import { finishOidcSignIn } from "./account/oidc.js";
+import { createSignInPage } from "./account/sign-in-page.js";
+import { deleteDraft, listDraftIds } from "./amendment/drafts.js";
+import { apiEvents, callApi, createSignalSource, getToken, hasErrorCode, setToken } from "./api.js";
+import { createErrorBanner, describeError } from "./banners.js";
+import { createDocumentPage } from "./document/document-page.js";
+import { createButton, createElement, setChildren } from "./dom.js";
+import { getDocumentLink } from "./schema.js";
+import { createSearchPage } from "./search/search-page.js";
+import { createSourcesPage } from "./sources/sources-page.js";
+import { createSqlPage } from "./sql/sql-page.js";
 
-const main = document.querySelector("main");
+const [main, navigation, account] = ["main", "nav", "#account"].map(
+  (selector) => /** @type {HTMLElement} */ (document.querySelector(selector)),
+);
+const renewPageSignal = createSignalSource();
 
-function showSignIn(error) {
-  const input = createElement("input", { type: "password", required: true, ariaLabel: "Token", autocomplete: "off" });
-  const onsubmit = (event) => {
-    event.preventDefault();
-    setToken(input.value.trim());
-    startConsole();
-  };
-  setChildren(
-    main,
-    createElement(
-      "form.card.sign-in",
-      { onsubmit },
-      createElement("h1", "Sign in"),
-      createElement("span.muted", "Paste your token. It is kept until you close this tab."),
-      error && createErrorBanner(error),
-      input,
-      createElement("button.primary", "Sign in"),
-    ),
-  );
-  input.focus();
+/** Keeps the URL, the forms and the drafts, so that work continues after the sign-in. @param {string} [problem] */
+function showSignIn(problem) {
+  setToken(null);
+  renewPageSignal();
+  window.onhashchange = null;
+  setChildren(navigation);
+  setChildren(account);
+  setChildren(main, createSignInPage(problem, startConsole));
+  main.querySelector("input")?.focus();
 }
 
-function signOut() {
-  setToken(null);
-  location.reload();
+/** Leaves nothing of the user's in the browser. @param {User} user */
+function signOut(user) {
+  const draftIds = listDraftIds(user);
+  if (draftIds.length === 0 || confirm(`Signing out discards your drafts for ${draftIds.join(", ")}.`)) {
+    draftIds.forEach((id) => deleteDraft(user, id));
+    sessionStorage.clear();
+    location.replace(location.pathname);
+  }
+}
+
+/** @param {Schema} schema @param {User} user */
+function showPages(schema, user) {
+  // These two pages are kept, so that going back from a document returns to the same results.
+  const sqlPage = createSqlPage(schema);
+  const searchPage = createSearchPage(schema, sqlPage.replaceSql);
+
+  window.onhashchange = () => {
+    const [path, query] = location.hash.split("?");
+    const [, name = "search", id = ""] = path.split("/");
+    const signal = renewPageSignal();
+    let page;
+    if (name === "document") {
+      page = createDocumentPage({ schema, user, id: decodeURIComponent(id), signal });
+    } else if (name === "sources") {
+      page = createSourcesPage(schema, signal);
+    } else {
+      const queryPage = name === "sql" ? sqlPage : searchPage;
+      queryPage.state.openLink(new URLSearchParams(query).get("q"));
+      page = queryPage.element;
+    }
+    if (page.parentNode !== main) {
+      setChildren(main, page);
+      main.tabIndex = -1;
+      main.focus({ preventScroll: true });
+    }
+    const links = [
+      ["Search", searchPage.state.getLink()],
+      ["SQL", sqlPage.state.getLink()],
+      ["Sources", "#/sources"],
+      ...listDraftIds(user)
+        .map((draftId) => [`Draft ${draftId}`, getDocumentLink(draftId)])
+        .filter(([, href]) => href !== path),
+    ];
+    setChildren(
+      navigation,
+      links.map(([label, href]) =>
+        createElement("a", { href, ariaCurrent: href.split("?")[0] === `#/${name}` ? "page" : null }, label),
+      ),
+    );
+  };
+  setChildren(
+    account,
+    `${user.name} (${user.role})`,
+    createButton("Sign out", () => signOut(user)),
+  );
+  window.dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
 async function startConsole() {
-  let user, schema;
-  try {
-    [user, schema] = await Promise.all([callApi("me"), callApi("schema")]);
-  } catch (error) {
-    showSignIn(error);
+  if (getToken() === null) {
+    showSignIn();
     return;
   }
-  // These two pages are kept, so that going back from a document returns to the same results.
-  const sqlPage = createSqlPage(schema);
-  const searchPage = createSearchPage(schema, (sql) => {
-    sqlPage.setSql(sql);
-    location.hash = "#/sql";
-  });
-  const links = [
-    ["search", "Search"],
-    ["sql", "SQL"],
-    ["sources", "Sources"],
-  ].map(([name, label]) => createElement("a", { href: `#/${name}` }, label));
-  setChildren(document.querySelector("nav"), links);
-  setChildren(document.querySelector("#account"), `${user.name} (${user.role})`, createButton("Sign out", signOut));
-
-  let pageLifetime = new AbortController();
-  const showPage = () => {
-    pageLifetime.abort();
-    pageLifetime = new AbortController();
-    const [, name = "search", id = ""] = location.hash.split("/");
-    links.forEach((link) => (link.ariaCurrent = link.hash === `#/${name}` ? "page" : null));
-    if (name === "document") {
-      setChildren(main, createDocumentPage({ schema, user, id: decodeURIComponent(id), signal: pageLifetime.signal }));
-    } else if (name === "sources") {
-      setChildren(main, createSourcesPage(schema, pageLifetime.signal));
-    } else {
-      setChildren(main, name === "sql" ? sqlPage.element : searchPage);
+  try {
+    const [schema, user] = await Promise.all([callApi("schema"), callApi("me")]);
+    showPages(schema, user);
+  } catch (error) {
+    if (!hasErrorCode(error, "UNAUTHENTICATED")) {
+      setChildren(main, createErrorBanner(error, startConsole));
     }
-  };
-  window.onhashchange = showPage;
-  showPage();
+  }
 }
 
-if (hasToken()) {
-  startConsole();
-} else {
-  showSignIn();
-}
+apiEvents.addEventListener("unauthenticated", () =>
+  showSignIn("The token is unknown, expired or revoked. Sign in to continue where you were."),
+);
+finishOidcSignIn().then(startConsole, (error) => showSignIn(describeError(error)));

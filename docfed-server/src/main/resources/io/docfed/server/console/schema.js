@@ -1,27 +1,60 @@
 // Reads the answer of GET /v1/schema.
 
+/** @param {Schema} schema */
 export function getHeader(schema) {
   return schema.fragments[0];
 }
 
+/** @param {Schema} schema */
 export function getCollections(schema) {
   return schema.fragments.slice(1);
 }
 
-export function isNumeric(field) {
-  return /^(INTEGER|BIGINT|DECIMAL)/.test(field.type);
+/** Returns the field that identifies an item within one document. @param {Fragment} collection */
+export function getKeyField(collection) {
+  return collection.fields[0];
 }
 
+/** @param {string | null} type */
+export function isNumericType(type) {
+  return /^(INTEGER|BIGINT|DECIMAL)/.test(type ?? "");
+}
+
+/** @param {string} name */
 export function quoteName(name) {
   return `"${name.replaceAll('"', '""')}"`;
 }
 
+/** Returns the LIKE pattern that matches exactly the text. @param {string} text */
+export function escapeLikePattern(text) {
+  return text.replace(/[\\%_]/g, "\\$&");
+}
+
+/** Returns the FROM and WHERE clauses for one document's rows; $1 is its id. @param {Schema} schema @param {string} table */
+export function formatDocumentScope(schema, table) {
+  return `FROM ${quoteName(table)} WHERE ${quoteName(schema.identity.name)} = $1`;
+}
+
+/** @param {string} id */
 export function getDocumentLink(id) {
   return `#/document/${encodeURIComponent(id)}`;
 }
 
-/** Returns the sources whose views select this document's part of the fragment. */
-export function findSources(fragment, header) {
-  const selects = ([name, values]) => header[name] == null || values.includes(String(header[name]));
-  return fragment.views.filter((view) => Object.entries(view.header_values).every(selects)).map((view) => view.source);
+/**
+ * Returns the views that hold this document's part of the fragment, or this item of it.
+ * @param {Fragment} fragment @param {ResultRow} header @param {Row} [item]
+ */
+export function findViews(fragment, header, item = {}) {
+  /** @param {SourceView["header_values"]} selection @param {ResultRow} row */
+  const selects = (selection, row) =>
+    Object.entries(selection).every(([name, values]) => row[name] == null || values.includes(String(row[name])));
+  return fragment.views.filter((view) => selects(view.header_values, header) && selects(view.item_values, item));
+}
+
+/** Returns the values of a field by which the fragment is partitioned, or null. @param {Fragment} fragment @param {Field} field */
+export function findPartitionValues(fragment, field) {
+  const selections = fragment.views
+    .filter((view) => view.fields.includes(field.name))
+    .map((view) => (fragment.kind === "header" ? view.header_values : view.item_values)[field.name]);
+  return selections.length > 0 && selections.every(Boolean) ? [...new Set(selections.flat())] : null;
 }

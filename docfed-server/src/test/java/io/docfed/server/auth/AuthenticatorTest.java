@@ -120,7 +120,7 @@ class AuthenticatorTest {
   private Authenticator createAuthenticator(Duration offset) throws IOException {
     URI keys = URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
     JwtVerifier verifier =
-        new JwtVerifier(new OidcSettings(ISSUER, "docfed", keys, "sub", "roles"));
+        new JwtVerifier(new OidcSettings(ISSUER, "docfed", keys, "sub", "roles", null));
     return new Authenticator(
         Tokens.hashToken("root"),
         createDirectory(),

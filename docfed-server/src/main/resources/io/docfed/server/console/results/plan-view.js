@@ -1,8 +1,10 @@
 // Draws a plan as a tree, with the rows, bytes and time of each source.
-import { createElement, createTable, formatBytes, formatCount } from "./dom.js";
+import { createCard, createElement, createScrollRegion, createTable } from "../dom.js";
+import { formatBytes, formatCount, formatRowCount } from "../format.js";
 
 const MAX_NAMED_SOURCES = 3;
 
+/** @param {PlanStep} step @returns {HTMLElement} */
 function createStep(step) {
   const sources = step.sources.length > MAX_NAMED_SOURCES ? `${step.sources.length} sources` : step.sources.join(", ");
   return createElement(
@@ -19,7 +21,9 @@ function createStep(step) {
   );
 }
 
+/** @param {SubqueryTrace[]} subqueries */
 function createSourceTable(subqueries) {
+  /** @param {SubqueryTrace[]} calls @param {"row_count" | "byte_count" | "elapsed_millis"} name */
   const sum = (calls, name) => calls.reduce((total, call) => total + call[name], 0);
   const totals = [...Map.groupBy(subqueries, (call) => call.source)]
     .map(([source, calls]) => ({
@@ -30,10 +34,19 @@ function createSourceTable(subqueries) {
       millis: sum(calls, "elapsed_millis"),
     }))
     .sort((left, right) => right.bytes - left.bytes);
+  /** @param {(typeof totals)[number]} total @param {"rows" | "bytes" | "millis"} name */
   const createMeter = (total, name) =>
-    createElement("meter", { max: Math.max(...totals.map((other) => other[name])), value: total[name] });
+    createElement("meter", {
+      ariaHidden: "true",
+      max: Math.max(...totals.map((other) => other[name])),
+      value: total[name],
+    });
   return createTable(
-    ["Source", ...["Subqueries", "Rows", "Bytes", "Time"].map((title) => ({ title, numeric: true })), "First subquery"],
+    [
+      { title: "Source" },
+      ...["Subqueries", "Rows", "Bytes", "Time"].map((title) => ({ title, isNumeric: true })),
+      { title: "First subquery" },
+    ],
     totals.map((total) => [
       total.source,
       total.calls.length,
@@ -45,26 +58,20 @@ function createSourceTable(subqueries) {
   );
 }
 
+/** @param {Plan} plan */
 export function createPlanView({ root, execution }) {
+  const summary = execution && `${formatRowCount(execution.row_count)} in ${execution.elapsed_millis.toFixed(1)} ms`;
   return [
-    createElement(
-      "section.card",
-      createElement(
-        "div.bar",
-        createElement("h2", "Plan"),
-        execution &&
-          createElement(
-            "span.muted",
-            `${formatCount(execution.row_count)} rows in ${execution.elapsed_millis.toFixed(1)} ms`,
-          ),
-      ),
-      createElement("div.scroll", createElement("ul.plan", createStep(root))),
+    createCard(
+      "Plan",
+      createElement("span.muted", summary),
+      createScrollRegion("Plan", createElement("ul.plan", createStep(root))),
     ),
     execution &&
-      createElement(
-        "section.card",
-        createElement("div.bar", createElement("h2", "Work at each source")),
-        createElement("div.scroll", createSourceTable(execution.subqueries)),
+      createCard(
+        "Work at each source",
+        null,
+        createScrollRegion("Work at each source", createSourceTable(execution.subqueries)),
       ),
   ];
 }

@@ -1,0 +1,243 @@
+// Collects changes to one document in a draft, previews them, and commits them as one amendment.
+import { callApi, createSignalSource, hasErrorCode } from "../api.js";
+import { createBanner, createErrorBanner } from "../banners.js";
+import { createChangeTable } from "../document/changes.js";
+import { createHistory } from "../document/history.js";
+import { createButton, createCard, createElement, revealElement, setChildren } from "../dom.js";
+import { focusFirstProblem } from "../values/value-input.js";
+import { deleteDraft, findDraft, saveDraft } from "./drafts.js";
+import { markInvalidValue, markRepeatedKeys, markTakenKeys, readVersion } from "./refusals.js";
+import { createRowEditor, formatRowTitle } from "./row-editor.js";
+
+/** Covers the mediator's queue and its wait for the commit log. */
+const COMMIT_TIMEOUT_MILLIS = 60_000;
+
+function generateAmendmentId() {
+  return "console-" + [...crypto.getRandomValues(new Uint32Array(4))].map((word) => word.toString(36)).join("-");
+}
+
+/**
+ * Returns the outcome, whose status is "pending" if it is unknown. Throws if nothing was saved.
+ * @param {Amendment} body @param {boolean} isRepeated whether an earlier attempt has an unknown outcome
+ * @returns {Promise<{status: string, version: number}>}
+ */
+async function sendAmendment(body, isRepeated) {
+  const pending = { status: "pending", version: 0 };
+  try {
+    return await callApi("amendments", { body, timeoutMillis: COMMIT_TIMEOUT_MILLIS });
+  } catch (error) {
+    if (hasErrorCode(error, "NO_RESPONSE")) return pending;
+    // The refusal of a repetition says nothing about the earlier attempt, but the status is final.
+    const outcome = isRepeated && (await callApi(`amendments/${body.amendment_id}`).catch(() => pending));
+    if (outcome && outcome.status !== "aborted") return outcome;
+    throw error;
+  }
+}
+
+/**
+ * @param {object} options
+ * @param {Schema} options.schema
+ * @param {User} options.user
+ * @param {string} options.id
+ * @param {string} options.version the version that the page shows
+ * @param {AbortSignal} options.signal
+ * @param {(version: number) => void} options.onCommitted
+ * @param {() => void} options.onDiscarded
+ */
+export function createAmendmentForm({ schema, user, id, version, signal: pageSignal, onCommitted, onDiscarded }) {
+  const draft = findDraft(user, id) ?? { version, reason: "", edits: [] };
+  /** @type {import("./row-editor.js").RowEditor[]} */
+  const editors = [];
+  const editorList = createElement("div");
+  const outcome = createElement("div.outcome");
+  const reason = createElement("input.spacer", { value: draft.reason, maxLength: 10_000 });
+  const inputs = createElement(
+    "div",
+    { oninput: recordEdit },
+    editorList,
+    createElement(
+      "div.bar",
+      createElement("label.bar.spacer", "Reason", reason),
+      createButton("Discard", () => confirm("Discard this draft?") && discardDraft()),
+      createButton("Preview", showPreview, ".primary"),
+    ),
+  );
+  const hint = createElement("span.muted", "A draft. It stays in this browser until you commit or discard it.");
+  const element = createCard("Amendment", hint, inputs, outcome);
+  const renewSignal = createSignalSource();
+
+  function storeDraft() {
+    element.hidden = editors.length === 0;
+    Object.assign(draft, { reason: reason.value, edits: editors.map((editor) => editor.getEdit()) });
+    if (editors.length > 0) {
+      saveDraft(user, id, draft);
+    } else {
+      deleteDraft(user, id);
+      draft.version = version;
+    }
+  }
+
+  /** Withdraws the preview, also one that is loading, so that a commit always holds what the inputs show. */
+  function recordEdit() {
+    renewSignal();
+    setChildren(outcome);
+    storeDraft();
+  }
+
+  function discardDraft() {
+    deleteDraft(user, id);
+    onDiscarded();
+  }
+
+  /** @param {...Child} content */
+  function showOutcome(...content) {
+    setChildren(outcome, content);
+    revealElement(outcome);
+  }
+
+  /** @param {Fragment} fragment @param {RowEdit} edit */
+  function addEditor(fragment, edit) {
+    const editor = createRowEditor(fragment, edit, () => {
+      editors.splice(editors.indexOf(editor), 1);
+      editor.element.remove();
+      recordEdit();
+      reason.focus();
+    });
+    editors.push(editor);
+    editorList.append(editor.element);
+    return editor;
+  }
+
+  /** Opens the editor of a row, or of a new item if `original` is null. @param {Fragment} fragment @param {Row | null} original */
+  function editRow(fragment, original) {
+    if (draft.unresolved) {
+      revealElement(outcome);
+      return;
+    }
+    const editor =
+      editors.find(({ title, isNew }) => !isNew && title === formatRowTitle(fragment, original)) ??
+      addEditor(fragment, { fragment: fragment.name, original, texts: {}, isDeleted: false });
+    recordEdit();
+    editor.focus();
+  }
+
+  async function showPreview() {
+    const signal = AbortSignal.any([pageSignal, renewSignal()]);
+    /** @type {Changes} */
+    const changes = {};
+    editors.forEach((editor) => editor.addChanges(changes));
+    markRepeatedKeys(editors);
+    setChildren(outcome);
+    if (focusFirstProblem(editorList)) {
+      return;
+    } else if (Object.keys(changes).length === 0) {
+      showOutcome(createBanner("info", "No value has been changed yet."));
+      return;
+    }
+    const body = {
+      type: schema.type,
+      id,
+      expected_version: draft.version,
+      reason: reason.value || undefined,
+      ...changes,
+    };
+    setChildren(outcome, createElement("progress", { ariaLabel: "Loading the preview" }));
+    try {
+      /** @type {ChangeList} */
+      const preview = await callApi("amendment-previews?numbers_as_strings=true", { body, signal });
+      const amendment = { ...body, amendment_id: generateAmendmentId() };
+      showOutcome(
+        createChangeTable(schema, preview.changes),
+        preview.changes_truncated && createElement("p.muted", "Further rows change, and are not shown."),
+        createButton("Commit", () => commitAmendment(amendment), ".primary"),
+      );
+    } catch (error) {
+      if (!signal.aborted) showRefusal(error, showPreview);
+    }
+  }
+
+  /** Lists the amendments since the draft began. The next preview expects a version that the list includes. @param {AbortSignal} signal */
+  async function showConflict(signal) {
+    const latestVersion = await readVersion(schema, id, undefined, signal);
+    const previewAgain = () => {
+      draft.version = latestVersion ?? draft.version;
+      storeDraft();
+      showPreview();
+    };
+    showOutcome(
+      createBanner(
+        "error",
+        "This document has been amended since you began, as listed below. Nothing of yours was saved.",
+        createButton("Preview against the new version", previewAgain),
+        createButton("Discard and reload", discardDraft),
+      ),
+      createHistory({ schema, id, signal, afterVersion: Number(draft.version) }),
+    );
+  }
+
+  /** @param {unknown} error @param {() => void} retry */
+  async function showRefusal(error, retry) {
+    const signal = AbortSignal.any([pageSignal, renewSignal()]);
+    let cause = error;
+    try {
+      if (hasErrorCode(error, "VERSION_CONFLICT")) {
+        await showConflict(signal);
+        return;
+      } else if (hasErrorCode(error, "ALREADY_EXISTS")) {
+        await markTakenKeys(schema, id, editors, signal);
+      }
+    } catch (lookupError) {
+      if (signal.aborted) return;
+      cause = lookupError;
+    }
+    markInvalidValue(error, editors);
+    setChildren(outcome);
+    if (!focusFirstProblem(editorList)) {
+      showOutcome(createErrorBanner(cause, retry, createElement("strong", " Nothing was saved.")));
+    }
+  }
+
+  /** @param {Amendment | undefined} amendment locks the inputs until its outcome is known */
+  function setUnresolved(amendment) {
+    draft.unresolved = amendment;
+    inputs.inert = amendment !== undefined;
+    storeDraft();
+  }
+
+  /** @param {Amendment} amendment */
+  function createUnknownOutcomeBanner(amendment) {
+    return createBanner(
+      "warning",
+      "It is not yet known whether the amendment was saved. Sending it again never applies it twice.",
+      createButton("Send again", () => commitAmendment(amendment)),
+    );
+  }
+
+  /** Continues after the user has left the page, so that the stored draft learns the outcome. @param {Amendment} amendment */
+  async function commitAmendment(amendment) {
+    const isRepeated = draft.unresolved !== undefined;
+    setUnresolved(amendment);
+    showOutcome(createElement("div.bar", createElement("progress", { ariaLabel: "Committing" }), "Committing…"));
+    try {
+      const answer = await sendAmendment(amendment, isRepeated);
+      if (answer.status === "committed") {
+        deleteDraft(user, id);
+        onCommitted(answer.version);
+      } else {
+        showOutcome(createUnknownOutcomeBanner(amendment));
+      }
+    } catch (error) {
+      setUnresolved(undefined);
+      showRefusal(error, () => commitAmendment(amendment));
+    }
+  }
+
+  for (const edit of draft.edits) {
+    const fragment = schema.fragments.find(({ name }) => name === edit.fragment);
+    if (fragment) addEditor(fragment, edit);
+  }
+  element.hidden = editors.length === 0;
+  inputs.inert = draft.unresolved !== undefined;
+  setChildren(outcome, draft.unresolved && createUnknownOutcomeBanner(draft.unresolved));
+  return { element, editRow };
+}

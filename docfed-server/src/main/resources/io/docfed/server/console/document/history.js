@@ -1,0 +1,94 @@
+// Lists a document's amendments, and pages through them and through each one's changes.
+import { callApi } from "../api.js";
+import { createErrorBanner } from "../banners.js";
+import { createButton, createElement, setChildrenKeepingFocus } from "../dom.js";
+import { formatCount, formatName, formatValue } from "../format.js";
+import { createChangeTable } from "./changes.js";
+
+const AMENDMENT_PAGE_SIZE = 10;
+const CHANGE_PAGE_SIZE = 50;
+
+/**
+ * @param {object} options
+ * @param {Schema} options.schema
+ * @param {string} options.id
+ * @param {AbortSignal} options.signal
+ * @param {number} [options.afterVersion] leaves out this version and the older ones
+ */
+export function createHistory({ schema, id, signal, afterVersion = 0 }) {
+  const path = `documents/${encodeURIComponent(schema.type)}/${encodeURIComponent(id)}/history`;
+
+  /**
+   * Replaces the slot's content with a page, or with the failure to read it.
+   * @param {HTMLElement} slot @param {Record<string, number>} parameters @param {(page: HistoryPage) => Child} render
+   */
+  async function loadPage(slot, parameters, render) {
+    const query = Object.entries({ ...parameters, max_changes: CHANGE_PAGE_SIZE, numbers_as_strings: true });
+    setChildrenKeepingFocus(slot, createElement("progress", { ariaLabel: "Loading" }));
+    try {
+      const page = await callApi(`${path}?${query.map((pair) => pair.join("=")).join("&")}`, { signal });
+      setChildrenKeepingFocus(slot, render(page));
+    } catch (error) {
+      const retry = () => loadPage(slot, parameters, render);
+      setChildrenKeepingFocus(slot, createErrorBanner(error, retry));
+    }
+  }
+
+  /** @param {PastAmendment} amendment @param {number} offset @returns {Child} */
+  function createChangePage({ version, changes, changes_truncated: hasMore }, offset) {
+    /** @param {string} label @param {number} nextOffset */
+    const createPageButton = (label, nextOffset) =>
+      createButton(label, () =>
+        loadPage(slot, { before: version + 1, limit: 1, change_offset: nextOffset }, ({ amendments }) =>
+          createChangePage(amendments[0], nextOffset),
+        ),
+      );
+    /** @type {HTMLElement} */
+    const slot = createElement(
+      "div",
+      createChangeTable(schema, changes),
+      (hasMore || offset > 0) &&
+        createElement(
+          "div.bar",
+          createElement(
+            "span.muted",
+            `Changed rows ${formatCount(offset + 1)} to ${formatCount(offset + changes.length)}`,
+          ),
+          hasMore && createPageButton("Next changes", offset + CHANGE_PAGE_SIZE),
+          offset > 0 && createPageButton("Previous changes", offset - CHANGE_PAGE_SIZE),
+        ),
+    );
+    return slot;
+  }
+
+  /** @param {PastAmendment} amendment */
+  function createEntry(amendment) {
+    const time = formatValue(amendment.time, "TIMESTAMP").slice(0, 19);
+    return createElement(
+      "div.entry",
+      createElement(
+        "div.bar",
+        createElement("strong", `Version ${amendment.version}`),
+        createElement("span.muted", `${formatName(amendment.operation)} by ${amendment.user} at ${time} UTC`),
+        amendment.reason,
+      ),
+      createChangePage(amendment, 0),
+    );
+  }
+
+  /** @param {HistoryPage} page @returns {Child} */
+  function createEntries({ amendments, next_before: before }) {
+    const olderSlot = createElement("div");
+    if (before && before > afterVersion) {
+      const loadOlder = () => loadPage(olderSlot, { before, limit: AMENDMENT_PAGE_SIZE }, createEntries);
+      olderSlot.append(createButton("Older amendments", loadOlder));
+    }
+    return amendments.length > 0
+      ? [amendments.filter(({ version }) => version > afterVersion).map(createEntry), olderSlot]
+      : createElement("span.muted", "No amendments.");
+  }
+
+  const element = createElement("div");
+  loadPage(element, { limit: AMENDMENT_PAGE_SIZE }, createEntries);
+  return element;
+}

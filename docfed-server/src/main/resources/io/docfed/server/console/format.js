@@ -1,0 +1,35 @@
+// Formats values, counts and names for display.
+import { createElement } from "./dom.js";
+
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+
+/** @param {number | string} count */
+export function formatCount(count) {
+  return Number(count).toLocaleString("en-US");
+}
+
+/** @param {number} rowCount */
+export function formatRowCount(rowCount) {
+  return `${formatCount(rowCount)} ${rowCount === 1 ? "row" : "rows"}`;
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const unitIndex = BYTE_UNITS.findLastIndex((_, index) => index === 0 || byteCount >= 10 * 1000 ** index);
+  return `${formatCount(Math.round(byteCount / 1000 ** unitIndex))} ${BYTE_UNITS[unitIndex]}`;
+}
+
+/** Turns line_items into "Line items". @param {string} name */
+export function formatName(name) {
+  return name.charAt(0).toUpperCase() + name.slice(1).replaceAll("_", " ");
+}
+
+/** Returns the text of a value, with a TIMESTAMP as "2026-03-01 08:30:00". @param {Value} value @param {string} [type] */
+export function formatValue(value, type) {
+  return type === "TIMESTAMP" ? String(value).replace("T", " ").replace("Z", "") : String(value);
+}
+
+/** @param {Value | undefined} value @param {string} [type] */
+export function createValue(value, type) {
+  return value === null || value === undefined ? createElement("span.null", "empty") : formatValue(value, type);
+}

@@ -1,0 +1,90 @@
+// Saves all pages of a result as one CSV or JSON file.
+import { readAllPages } from "../api.js";
+import { createElement } from "../dom.js";
+import { getItemCount } from "./result-table.js";
+
+const ROW_PAGE_SIZE = 10_000;
+const DOCUMENT_PAGE_SIZE = 500;
+const PAGE_TIMEOUT_MILLIS = 600_000;
+const URL_LIFETIME_MILLIS = 60_000;
+
+/** Without it, Excel does not read a CSV file as UTF-8. */
+const BYTE_ORDER_MARK = "\uFEFF";
+
+/** Quotes text, and keeps a spreadsheet from evaluating it as a formula. @param {string} text */
+function formatCsvText(text) {
+  return `"${text.replace(/^(?=[=+\-@\t\r\n])/, "'").replaceAll('"', '""')}"`;
+}
+
+/** @param {ResultRow} row @param {ResultColumn} column */
+function formatCsvCell(row, { name, type }) {
+  if (row._missing?.[name]) {
+    return "#N/A";
+  } else if (row[name] === null || row[name] === undefined) {
+    return "";
+  }
+  return type === null ? getItemCount(row, name) : type === "VARCHAR" ? formatCsvText(row[name]) : row[name];
+}
+
+/** Keeps a number's digits, which a JavaScript number would round. @param {string} _key @param {unknown} value @param {{source: string}} context */
+function keepNumberText(_key, value, context) {
+  return typeof value === "number" ? /** @type {any} */ (JSON).rawJSON(context.source) : value;
+}
+
+/** @param {ResultColumn[]} columns */
+function createCsvFormat(columns) {
+  const headings = columns.map(({ name, type }) => formatCsvText(type === null ? `${name}_count` : name));
+  return {
+    options: { page_size: ROW_PAGE_SIZE, max_collection_size: 0 },
+    reviver: undefined,
+    start: `${BYTE_ORDER_MARK}${headings.join(",")}`,
+    /** @param {ResultRow} row */
+    formatRow: (row) => `\r\n${columns.map((column) => formatCsvCell(row, column)).join(",")}`,
+    separator: "",
+    end: "\r\n",
+  };
+}
+
+/** @param {ResultColumn[]} columns */
+function createJsonFormat(columns) {
+  const hasCollections = columns.some(({ type }) => type === null);
+  return {
+    options: { page_size: hasCollections ? DOCUMENT_PAGE_SIZE : ROW_PAGE_SIZE, numbers_as_strings: false },
+    reviver: keepNumberText,
+    start: "[",
+    /** @param {ResultRow} row */
+    formatRow: (row) => `\n${JSON.stringify(row)}`,
+    separator: ",",
+    end: "\n]\n",
+  };
+}
+
+/**
+ * Saves nothing unless every page arrives. Returns the sources that the file lacks.
+ * @param {object} download
+ * @param {"csv" | "json"} download.extension
+ * @param {string} download.baseName
+ * @param {QueryRequest} download.request names the snapshot
+ * @param {ResultColumn[]} download.columns
+ * @param {AbortSignal} download.signal
+ * @param {(rowCount: number) => void} download.onProgress
+ */
+export async function downloadResult({ extension, baseName, request, columns, signal, onProgress }) {
+  const format = extension === "csv" ? createCsvFormat(columns) : createJsonFormat(columns);
+  // A browser can move a Blob to disk, so the file need not fit in the tab's memory.
+  const parts = [new Blob([format.start])];
+  let rowCount = 0;
+  /** @type {string[]} */
+  let unreachableSources = [];
+  const pageRequest = { ...request, ...format.options, timeout_ms: PAGE_TIMEOUT_MILLIS };
+  for await (const page of readAllPages(pageRequest, signal, format.reviver)) {
+    parts.push(new Blob(page.rows.map((row) => (rowCount++ > 0 ? format.separator : "") + format.formatRow(row))));
+    unreachableSources = page.unreachable_sources;
+    onProgress(rowCount);
+  }
+  const href = URL.createObjectURL(new Blob([...parts, format.end]));
+  const download = `${baseName}${unreachableSources.length > 0 ? "-partial" : ""}.${extension}`;
+  createElement("a", { href, download }).click();
+  setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MILLIS);
+  return unreachableSources;
+}

@@ -1,0 +1,40 @@
+// Shows result rows under the columns that the mediator describes.
+import { createElement, createRow, createScrollRegion, createTable } from "../dom.js";
+import { createValue, formatCount, formatName } from "../format.js";
+import { getDocumentLink, isNumericType } from "../schema.js";
+
+/** Returns the full size of a collection in a row. @param {ResultRow} row @param {string} name */
+export function getItemCount(row, name) {
+  return Number(row._truncated?.[name] ?? row[name].length);
+}
+
+/** @param {Schema} schema @param {ResultColumn[]} columns @param {boolean} hasPlainHeadings */
+export function createResultTable(schema, columns, hasPlainHeadings) {
+  const shownColumns = columns.filter(({ name }) => !hasPlainHeadings || name !== "_version");
+  const tableColumns = shownColumns.map(({ name, type }) => ({
+    title: hasPlainHeadings ? formatName(name) : type === null ? `# ${name}` : name,
+    isNumeric: type === null || isNumericType(type),
+  }));
+  const table = createTable(tableColumns, []);
+  table.classList.add("results");
+
+  /** @param {ResultRow} row @param {ResultColumn} column */
+  function createCell(row, { name, type }) {
+    if (row._missing?.[name] || !Object.hasOwn(row, name)) {
+      return createElement("span.null", "unknown");
+    } else if (name === schema.identity.name && row[name] !== null) {
+      return createElement("a", { href: getDocumentLink(row[name]) }, row[name]);
+    }
+    return Array.isArray(row[name]) ? formatCount(getItemCount(row, name)) : createValue(row[name], type ?? undefined);
+  }
+
+  /** @param {ResultRow[]} rows */
+  function appendRows(rows) {
+    for (const row of rows) {
+      const cells = shownColumns.map((column) => createCell(row, column));
+      table.tBodies[0].append(createRow(tableColumns, cells));
+    }
+  }
+
+  return { element: createScrollRegion("Results", table), appendRows };
+}

@@ -1,0 +1,77 @@
+// Runs a query, and shows its rows, its plan or its failure.
+import { createSignalSource, hasErrorCode, runQuery } from "../api.js";
+import { createBanner, createErrorBanner, createPartialBanner } from "../banners.js";
+import { createButton, createElement, setChildrenKeepingFocus } from "../dom.js";
+import { createPlanView } from "./plan-view.js";
+import { createRowsCard } from "./rows-card.js";
+
+// A table shows only the size of a collection, so no items are fetched.
+const FIRST_PAGE_OPTIONS = { page_size: 50, max_collection_size: 0, describe_columns: true };
+
+/**
+ * @param {object} options
+ * @param {Schema} options.schema
+ * @param {boolean} options.hasPlainHeadings whether line_items is shown as "Line items"
+ * @param {(allowPartial: boolean) => void} options.rerun runs what the page's form holds now
+ * @param {(error: unknown) => void} [options.onError] is called before the error is shown
+ */
+export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
+  const content = createElement("div");
+  const outdatedNotice = createBanner(
+    "warning",
+    "The query above has been edited. This is the result before the edit.",
+  );
+  const element = createElement("div", outdatedNotice, content);
+  const renewSignal = createSignalSource();
+  const retry = () => rerun(false);
+  let isOutdated = false;
+  let hasAnswer = false;
+
+  /** @param {boolean} value */
+  function setOutdated(value) {
+    isOutdated = value;
+    outdatedNotice.hidden = !(isOutdated && hasAnswer);
+  }
+
+  /** @param {boolean} isAnswer @param {...Child} children */
+  function showContent(isAnswer, ...children) {
+    hasAnswer = isAnswer;
+    setOutdated(isOutdated);
+    setChildrenKeepingFocus(content, children);
+  }
+
+  function clear() {
+    renewSignal();
+    showContent(false);
+  }
+
+  /** @param {Statement & {countSql?: string}} query @param {boolean} [allowPartial] */
+  async function run({ countSql, ...statement }, allowPartial = false) {
+    const signal = renewSignal();
+    const request = { ...statement, allow_partial: allowPartial };
+    const progress = createElement("progress", { ariaLabel: "Running" });
+    showContent(false, createElement("div.card.bar", progress, "Running…", createButton("Cancel", clear)));
+    try {
+      const firstPage = await runQuery({ ...request, ...FIRST_PAGE_OPTIONS }, signal);
+      showContent(
+        true,
+        firstPage.plan
+          ? [
+              !firstPage.complete && createPartialBanner(firstPage.unreachable_sources, retry),
+              createPlanView(firstPage.plan),
+            ]
+          : createRowsCard({ schema, request, countSql, firstPage, hasPlainHeadings, rerun: retry, signal }),
+      );
+    } catch (error) {
+      if (!signal.aborted) {
+        onError?.(error);
+        const offersPartial = !allowPartial && hasErrorCode(error, "SOURCE_UNREACHABLE");
+        const partialButton = offersPartial && createButton("Show a partial answer", () => rerun(true));
+        showContent(false, createErrorBanner(error, retry, partialButton));
+      }
+    }
+  }
+
+  clear();
+  return { element, run, clear, setOutdated };
+}

@@ -1,0 +1,135 @@
+// The rows of the search form. Each is built from its state, which is also what a link holds.
+import { createButton, createElement, createSelect, setChildren } from "../dom.js";
+import { formatName } from "../format.js";
+import { getCollections, getHeader } from "../schema.js";
+import { createSearchControl } from "../values/controls.js";
+import { parseValue } from "../values/parse-value.js";
+import { createValueInput } from "../values/value-input.js";
+import { listOperators, needsValue } from "./search-sql.js";
+
+/**
+ * @typedef {{field?: string, operator?: string, text?: string}} ComparisonState
+ * @typedef {{collection?: string, quantifier?: string, where: ComparisonState[]}} ConditionState
+ */
+
+const QUANTIFIERS = [
+  ["EXISTS", "Has"],
+  ["NOT EXISTS", "Has no"],
+];
+
+/** @param {Fragment} fragment @param {Field} field @param {ComparisonState} state */
+function createOperands(fragment, field, state) {
+  const operator = createSelect("Operator", listOperators(field), state.operator);
+  const control = createSearchControl(field);
+  const input = createValueInput({
+    fragment,
+    field,
+    control,
+    label: "Value",
+    parse: (text) =>
+      text.trim() ? parseValue(field, text.trim()) : { problem: "Enter a value, or remove this condition." },
+    getCaseSensitivity: () =>
+      operator.value === "contains" ? "none" : operator.value === "prefix" ? "prefix" : "whole",
+  });
+  function applyOperator() {
+    input.element.hidden = !needsValue(operator.value);
+    input.refreshNote();
+  }
+  control.setText(state.text ?? "");
+  operator.oninput = applyOperator;
+  applyOperator();
+  return { field, operator, control, input };
+}
+
+/** A field, an operator and a value. Until a field is chosen, it restricts nothing. @param {Fragment} fragment @param {Field[]} fields @param {ComparisonState} state */
+function createComparison(fragment, fields, state) {
+  const options = [
+    ["", fragment.kind === "header" ? "Choose a field" : "any item"],
+    ...fields.map(({ name }) => [name, formatName(name)]),
+  ];
+  const fieldSelect = createSelect("Field", options, state.field);
+  const slot = createElement("div.comparison");
+  /** @type {ReturnType<typeof createOperands> | undefined} */
+  let operands;
+
+  /** @param {ComparisonState} initialState */
+  function showOperands(initialState) {
+    const field = fields.find(({ name }) => name === fieldSelect.value);
+    operands = field && createOperands(fragment, field, initialState);
+    setChildren(slot, operands?.operator, operands?.input.element);
+  }
+
+  /** Shows a value's problem, in which case the caller must not use the result. */
+  function readComparisons() {
+    if (!operands) return [];
+    const { field, operator, input } = operands;
+    return [
+      { field, operator: operator.value, value: needsValue(operator.value) ? (input.readValue() ?? null) : null },
+    ];
+  }
+
+  fieldSelect.oninput = () => showOperands({});
+  showOperands(state);
+  return {
+    element: createElement("div.comparison", fieldSelect, slot),
+    focus: () => fieldSelect.focus(),
+    /** @returns {ComparisonState} */
+    getState: () => ({
+      field: operands?.field.name,
+      operator: operands?.operator.value,
+      text: operands?.control.getText(),
+    }),
+    readComparisons,
+  };
+}
+
+/**
+ * A condition on the header, or one that a single item of a collection satisfies as a whole.
+ * Throws if the state names a collection, field or operator that the user's schema lacks.
+ * @param {Schema} schema @param {ConditionState} state @param {() => void} onRemove
+ */
+export function createCondition(schema, state, onRemove) {
+  const collection = getCollections(schema).find(({ name }) => name === state.collection);
+  if (state.collection && !collection) {
+    throw new Error(`"${state.collection}" is not available as collection.`);
+  }
+  const fragment = collection ?? getHeader(schema);
+  const fields = collection?.fields ?? [schema.identity, ...fragment.fields];
+  const quantifier = collection && createSelect("Quantifier", QUANTIFIERS, state.quantifier);
+  const comparisons = state.where.map((comparison) => createComparison(fragment, fields, comparison));
+  const list = createElement(
+    "div.stack",
+    comparisons.map(({ element }) => element),
+  );
+
+  function addComparison() {
+    const comparison = createComparison(fragment, fields, {});
+    comparisons.push(comparison);
+    list.append(comparison.element);
+    comparison.focus();
+  }
+
+  return {
+    element: createElement(
+      "div.condition",
+      collection && [quantifier, createElement("span", `${formatName(collection.name).toLowerCase()} where`)],
+      list,
+      collection && createButton("+ and", addComparison, ".link"),
+      createElement("span.spacer"),
+      createButton("Remove", onRemove, ".link"),
+    ),
+    focus: () => (quantifier ?? comparisons[0]).focus(),
+    /** @returns {ConditionState} */
+    getState: () => ({
+      collection: collection?.name,
+      quantifier: quantifier?.value,
+      where: comparisons.map((comparison) => comparison.getState()),
+    }),
+    /** @returns {import("./search-sql.js").Condition} */
+    readCondition: () => ({
+      collection,
+      quantifier: quantifier?.value,
+      comparisons: comparisons.flatMap((comparison) => comparison.readComparisons()),
+    }),
+  };
+}

@@ -1,0 +1,53 @@
+// The live state of the sources, and the queries running on this mediator.
+import { callApi } from "../api.js";
+import { createBanner, describeError } from "../banners.js";
+import { createElement, setChildren } from "../dom.js";
+import { createRunningQueries } from "./running-queries.js";
+import { createSourceMap } from "./source-map.js";
+
+const REFRESH_MILLIS = 1500;
+const STATUS_TIMEOUT_MILLIS = 1000;
+
+/** @param {Cluster} cluster */
+function describeCluster({ source_nodes: nodes, snapshot }) {
+  const readyCount = nodes.filter(({ state }) => state === "ready").length;
+  return `${readyCount} of ${nodes.length} nodes ready · ${snapshot === null ? "the commit log is unavailable" : `snapshot ${snapshot}`}`;
+}
+
+/** @param {Schema} schema @param {AbortSignal} signal */
+export function createSourcesPage(schema, signal) {
+  const sourceMap = createSourceMap(schema);
+  const runningQueries = createRunningQueries();
+  const summary = createElement("span.muted");
+  const failure = createElement("div");
+  const cards = createElement(
+    "div",
+    { hidden: true },
+    createElement("section.card", sourceMap.element),
+    runningQueries.element,
+  );
+
+  /** After a failure nothing of the last answer is shown, because it would pass for the present. */
+  async function refreshStatus() {
+    const options = { signal, timeoutMillis: STATUS_TIMEOUT_MILLIS };
+    try {
+      const [cluster, { queries }] = await Promise.all([callApi("cluster", options), callApi("queries", options)]);
+      setChildren(summary, describeCluster(cluster));
+      sourceMap.showNodes(cluster.source_nodes);
+      runningQueries.showQueries(queries);
+      setChildren(failure);
+      cards.hidden = false;
+    } catch (error) {
+      const message = `${describeError(error)} The state of the sources is unknown. Trying again…`;
+      if (failure.textContent !== message) setChildren(failure, createBanner("error", message));
+      setChildren(summary);
+      cards.hidden = true;
+    }
+    if (!signal.aborted) {
+      setTimeout(refreshStatus, REFRESH_MILLIS);
+    }
+  }
+
+  refreshStatus();
+  return createElement("div", createElement("div.bar", createElement("h1", "Sources"), summary), failure, cards);
+}
