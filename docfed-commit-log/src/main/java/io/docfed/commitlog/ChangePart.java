@@ -1,5 +1,7 @@
 package io.docfed.commitlog;
 
+import java.util.List;
+
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 
@@ -11,6 +13,16 @@ public sealed interface ChangePart {
     ByteWriter output = new ByteWriter();
     change.change().write(output);
     return new Inline(change.shardName(), output.toByteArray());
+  }
+
+  /** Returns a number that identifies the parts of one upload, or 0 if all are inline. */
+  static long findUploadId(List<ChangePart> parts) {
+    for (ChangePart part : parts) {
+      if (part instanceof Chunk chunk) {
+        return chunk.nonce();
+      }
+    }
+    return 0;
   }
 
   default void write(ByteWriter output) {

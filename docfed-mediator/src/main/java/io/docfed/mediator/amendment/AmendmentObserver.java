@@ -12,7 +12,7 @@ public interface AmendmentObserver {
   enum Step {
     /** The header was read. No source has been written to. */
     READ,
-    /** One chunk of a large amendment is prepared and in the log. */
+    /** One chunk of a large amendment is in the log. */
     CHUNK_UPLOADED,
     /** One more shard was sent its prepare. */
     PREPARE_SENT,

@@ -1,5 +1,13 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import java.util.Collections;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
@@ -23,12 +31,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Takes the changes of one batch to the sources and the log. Changes beyond one chunk are prepared
- * and uploaded as they are computed, so memory does not depend on the amendment's size.
+ * Takes the changes of one batch to the sources and the log. Changes beyond one chunk are uploaded as they are computed, so memory does not depend on the amendment's size, and their shards read them from the log.
  */
 final class BatchWriter {
   /** Small enough that a chunk delays the commits behind it by a few milliseconds. */
   private static final int CHUNK_BYTES = 256 << 10;
+
+  /** Added to a large prepare's timeout for each chunk. The prepare may wait behind others. */
+  private static final Duration TIMEOUT_PER_CHUNK = Duration.ofSeconds(1);
 
   private final Federation federation;
   private final ShardWriter shards;
@@ -38,7 +48,8 @@ final class BatchWriter {
   private final Snapshot snapshot;
   private final List<AmendmentBatch.Member> members = new ArrayList<>();
   private final Map<Source, List<DocumentChange>> unprepared = new LinkedHashMap<>();
-  private final ByteWriter scratch = new ByteWriter();
+  private final Map<Source, List<ChangePart>> uploaded = new LinkedHashMap<>();
+private final ByteWriter scratch = new ByteWriter();
   private long inlineByteCount;
 
   BatchWriter(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
@@ -51,7 +62,7 @@ final class BatchWriter {
   }
 
   boolean isFull() {
-    return inlineByteCount >= CHUNK_BYTES;
+    return inlineByteCount >= CHUNK_BYTES || !uploaded.isEmpty();
   }
 
   /**
@@ -65,76 +76,96 @@ final class BatchWriter {
 
   /** Returns once every affected shard holds the changes durably. */
   AmendmentBatch prepare() {
-    prepareChanges(unprepared).awaitAll();
-    observer.onStep(AmendmentObserver.Step.PREPARED, id);
-    return new AmendmentBatch(id, snapshot.number(), members);
-  }
-
-  private SourceCalls<Void> prepareChanges(Map<Source, List<DocumentChange>> changes) {
     SourceCalls<Void> calls = new SourceCalls<>();
-    Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT);
-    changes.forEach(
-        (source, own) -> {
-          calls.add(
-              source, shards.prepare(federation.getShard(source, id), own, snapshot, deadline));
+    unprepared.forEach(
+        (source, changes) -> {
+          Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT);
+          calls.add(source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
           observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
         });
-    return calls;
+    uploaded.forEach(
+        (source, parts) -> {
+          Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
+          calls.add(source, shards.prepareUploaded(federation.getShard(source, id), id, parts, snapshot, deadline));
+          observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
+        });
+    calls.awaitAll();
+    observer.onStep(AmendmentObserver.Step.PREPARED, id);
+    return new AmendmentBatch(id, snapshot.number(), members);
   }
 
   private ShardChange createChange(Source source, List<RowChange> rows) {
     return new ShardChange(federation.getShard(source, id).name(), new DocumentChange(id, rows));
   }
 
-  /** One amendment's changes. Header rows are never uploaded, and their parts come first. */
+  /** The changes of one amendment at one source. Its header row is never uploaded. */
+  private static final class SourceChanges {
+    final List<RowChange> headerRows = new ArrayList<>();
+    final List<RowChange> itemRows = new ArrayList<>();
+    final List<ChangePart> chunks = new ArrayList<>();
+    long itemByteCount;
+  }
+
+  /** One amendment's changes. The parts with header rows come first. */
   private final class MemberChanges implements ChangeRouter.Sink {
-    private final Map<Source, List<RowChange>> headerRows = new LinkedHashMap<>();
-    private final Map<Source, List<RowChange>> itemRows = new LinkedHashMap<>();
-    private final List<ChangePart> chunks = new ArrayList<>();
+    private final Map<Source, SourceChanges> changesBySource = new LinkedHashMap<>();
     private long itemByteCount;
 
     @Override
     public void accept(Source source, RowChange change) {
+      SourceChanges own = changesBySource.computeIfAbsent(source, _ -> new SourceChanges());
       if (change.fragmentIndex() == Schema.HEADER_INDEX) {
-        headerRows.put(source, List.of(change));
+        own.headerRows.add(change);
         return;
       }
-      itemRows.computeIfAbsent(source, _ -> new ArrayList<>()).add(change);
+      own.itemRows.add(change);
       scratch.setSize(0);
       change.write(scratch);
+      own.itemByteCount += scratch.size();
       itemByteCount += scratch.size();
       if (itemByteCount >= CHUNK_BYTES) {
-        uploadItems();
+        uploadItems(
+            Collections.max(
+                changesBySource.keySet(),
+                Comparator.comparingLong(key -> requireNonNull(changesBySource.get(key)).itemByteCount)));
       }
     }
 
-    private void uploadItems() {
-      Map<Source, List<DocumentChange>> changes = new LinkedHashMap<>();
-      itemRows.forEach(
-          (source, rows) -> changes.put(source, List.of(new DocumentChange(id, rows))));
-      SourceCalls<Void> prepares = prepareChanges(changes);
-      itemRows.forEach(
-          (source, rows) ->
-              chunks.add(
-                  log.uploadChunk(
-                      snapshot.number(), createChange(source, rows), Deadline.unlimited())));
-      prepares.awaitAll();
+    private void uploadItems(Source source) {
+      if (!members.isEmpty()) {
+        // Sources stage uploaded changes against the snapshot. The next batch begins with this one.
+        throw new DocfedException(ErrorCode.OVERLOADED, "a large amendment must be alone in its batch");
+      }
+      SourceChanges own = requireNonNull(changesBySource.get(source));
+      own.chunks.add(log.uploadChunk(snapshot.number(), createChange(source, own.itemRows), Deadline.unlimited()));
       observer.onStep(AmendmentObserver.Step.CHUNK_UPLOADED, id);
-      itemRows.clear();
-      itemByteCount = 0;
+      own.itemRows.clear();
+      itemByteCount -= own.itemByteCount;
+      own.itemByteCount = 0;
     }
 
     List<ChangePart> finish() {
       List<ChangePart> parts = new ArrayList<>();
-      for (Source source : Sets.union(headerRows.keySet(), itemRows.keySet())) {
-        List<RowChange> rows = new ArrayList<>(headerRows.getOrDefault(source, List.of()));
-        rows.addAll(itemRows.getOrDefault(source, List.of()));
-        ShardChange change = createChange(source, rows);
-        ChangePart.Inline part = ChangePart.encode(change);
-        parts.add(part);
-        inlineByteCount += part.bytes().length;
-        unprepared.computeIfAbsent(source, _ -> new ArrayList<>()).add(change.change());
-      }
+      List<ChangePart> chunks = new ArrayList<>();
+      changesBySource.forEach(
+          (source, own) -> {
+            ShardChange change =
+                createChange(source, Stream.concat(own.headerRows.stream(), own.itemRows.stream()).toList());
+            List<ChangePart> ownParts = new ArrayList<>();
+            if (!change.change().rows().isEmpty()) {
+              ChangePart.Inline part = ChangePart.encode(change);
+              ownParts.add(part);
+              inlineByteCount += part.bytes().length;
+            }
+            parts.addAll(ownParts);
+            if (own.chunks.isEmpty()) {
+              unprepared.computeIfAbsent(source, _ -> new ArrayList<>()).add(change.change());
+            } else {
+              chunks.addAll(own.chunks);
+              ownParts.addAll(own.chunks);
+              uploaded.put(source, ownParts);
+            }
+          });
       parts.addAll(chunks);
       return parts;
     }

@@ -1,5 +1,8 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.commitlog.ChangePart;
+import com.google.common.collect.Lists;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.commitlog.Commit;
@@ -142,6 +145,12 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       largestPrepareRowCount.accumulateAndGet(change.rows().size(), Math::max);
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+    return prepare(shard, Lists.transform(parts, part -> log.readChange(part, deadline)), snapshot, deadline);
   }
 
   private static <T> CompletableFuture<T> failUnreachable(Shard shard) {

@@ -1,5 +1,7 @@
 package io.docfed.mediator.load;
 
+import io.docfed.commitlog.ChangePart;
+
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
@@ -61,7 +63,12 @@ final class StagingShards implements ShardWriter, SourceClient {
   }
 
   @Override
-  public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
+  public CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+    throw new AssertionError("imports do not prepare amendments");
+  }
+
+  @Override public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
     Map<Shard, Queue<Document>> parts =
         imports.computeIfAbsent(importId, _ -> new ConcurrentHashMap<>());
     Queue<Document> part = parts.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>());

@@ -11,6 +11,18 @@ import org.jspecify.annotations.Nullable;
  * null before is an insert, and a null after is a delete.
  */
 public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row after) {
+  /**
+   * Returns the change that deletes all rows of a fragment without listing them. It has no
+   * before-image, so it never enters the commit log: a source's wrapper gives it to a store.
+   */
+  public static RowChange deleteAll(int fragmentIndex) {
+    return new RowChange(fragmentIndex, null, null);
+  }
+
+  public boolean isDeleteAll() {
+    return before == null && after == null;
+  }
+
   /** Returns the key of the changed item. Only for collections. */
   public Object key() {
     return Objects.requireNonNull(after != null ? after : before).key();

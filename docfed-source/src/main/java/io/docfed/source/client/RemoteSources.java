@@ -1,5 +1,9 @@
 package io.docfed.source.client;
 
+import io.docfed.commitlog.ChangePart;
+import io.docfed.model.id.DocumentId;
+import io.docfed.commitlog.state.Codecs;
+
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -71,9 +75,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public CompletableFuture<Void> prepare(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
-    ByteWriter request = new ByteWriter(512);
-    request.writeVarLong(snapshot.number());
-    request.writeVarLong(snapshot.getLastCommit(shard));
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
     changes.forEach(change -> change.write(request));
     ReplicaSet replicaSet = replicaSets.get(shard.index());
     Lane lane = request.size() > 64 << 10 ? Lane.BULK : Lane.INTERACTIVE;
@@ -83,7 +85,30 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   }
 
   @Override
-  public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
+  public CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
+    id.write(request);
+    Codecs.writeList(request, parts, ChangePart::write);
+    ReplicaSet replicaSet = replicaSets.get(shard.index());
+    QuorumWrite write = new QuorumWrite(replicaSet);
+    long startNanos = System.nanoTime();
+    write.send(replicaSet.replicas, Lane.BULK, SourceMethods.PREPARE_UPLOADED, request.toByteArray(), deadline);
+    return write
+        .quorumReached
+        .thenCompose(
+            _ -> write.allAnswered.completeOnTimeout(List.of(), System.nanoTime() - startNanos, TimeUnit.NANOSECONDS))
+        .thenAccept(_ -> {});
+  }
+
+  private static ByteWriter beginPrepareRequest(Shard shard, Snapshot snapshot) {
+    ByteWriter request = new ByteWriter(512);
+    request.writeVarLong(snapshot.number());
+    request.writeVarLong(snapshot.getLastCommit(shard));
+    return request;
+  }
+
+  @Override public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
     return new RemoteImport(replicaSets.get(shard.index()), importId, deadline);
   }
 

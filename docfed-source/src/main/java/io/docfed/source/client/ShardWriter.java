@@ -1,5 +1,8 @@
 package io.docfed.source.client;
 
+import io.docfed.commitlog.ChangePart;
+import io.docfed.model.id.DocumentId;
+
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
@@ -24,7 +27,14 @@ public interface ShardWriter {
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
 
   /**
-   * Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.
+   * Like {@link #prepare}, for the shard's parts of a large amendment, whose chunks it reads from
+   * the log. Nothing may change the document between the snapshot and that amendment. Gives slow
+   * replicas time to finish as well, because they would otherwise stall at the commit.
+   */
+  CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline);
+
+  /** Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.
    */
   ShardImport beginImport(Shard shard, String importId, Deadline deadline);
 }

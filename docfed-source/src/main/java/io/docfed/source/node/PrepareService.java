@@ -1,5 +1,13 @@
 package io.docfed.source.node;
 
+import java.util.concurrent.Executors;
+import io.docfed.model.id.DocumentId;
+import java.util.concurrent.ExecutorService;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.state.Codecs;
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.ChangePart;
+
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -27,28 +35,43 @@ final class PrepareService implements Runnable, AutoCloseable {
   private static final int MAX_QUEUE_SIZE = 4096;
   private static final int MAX_BATCH_SIZE = 256;
 
+  /** Each takes a core for seconds, which subqueries must not miss. */
+  private static final int UPLOAD_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+
   private final Shard shard;
+  private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
   private final BlockingQueue<ServerCall> queue = new LinkedBlockingQueue<>(MAX_QUEUE_SIZE);
+  private final ExecutorService uploadExecutor =
+      Executors.newFixedThreadPool(UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
   private volatile boolean closed;
 
-  PrepareService(Shard shard, NodeState state, ShardStorage storage) {
+  PrepareService(Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
+  this.log = log;
     this.shard = shard;
     this.state = state;
     this.storage = storage;
   }
 
-  /**
-   * Runs on the event loop. A node that lags must not acknowledge, as its disk may be an old one.
-   */
+  /** Runs on the event loop. */
   void submit(ServerCall call) {
+    runWhenCurrent(call, () -> enqueue(call));
+  }
+
+  /** Runs on the event loop. */
+  void submitUploaded(ServerCall call) {
+    runWhenCurrent(call, () -> uploadExecutor.execute(() -> call.runHandler(this::prepareUploaded)));
+  }
+
+  /** A node that lags must not acknowledge, as its disk may be an old one. */
+  private void runWhenCurrent(ServerCall call, Runnable action) {
     state.checkReady();
     ByteReader input = new ByteReader(call.getPayload());
     input.readVarLong();
     long lastCommit = input.readVarLong();
     state.getVisibility().checkAmendable(lastCommit);
-    state.runAfterCommit(lastCommit, call.getDeadline(), () -> enqueue(call), call::fail);
+    state.runAfterCommit(lastCommit, call.getDeadline(), action, call::fail);
   }
 
   private void enqueue(ServerCall call) {
@@ -85,6 +108,7 @@ final class PrepareService implements Runnable, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+uploadExecutor.shutdown();
   }
 
   private void saveBatch(ShardData data, List<ServerCall> batch) {
@@ -100,9 +124,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             input.readVarLong();
             boolean reservesValues = false;
             while (input.remaining() > 0) {
-              DocumentChange change = DocumentChange.read(input);
-              checkChange(change);
-              state.getVisibility().checkChange(change);
+              DocumentChange change = checkChange(DocumentChange.read(input));
               intents.add(data.intents.checkAndEncode(snapshot, change, puts));
               reservesValues |= !intents.getLast().constraintValues().isEmpty();
             }
@@ -115,7 +137,47 @@ final class PrepareService implements Runnable, AutoCloseable {
     accepted.forEach((call, acknowledgement) -> call.respond(acknowledgement.encode()));
   }
 
-  private void checkChange(DocumentChange change) {
+  private void prepareUploaded(ServerCall call) {
+    ByteReader input = new ByteReader(call.getPayload());
+    long snapshot = input.readVarLong();
+    input.readVarLong();
+    DocumentId id = DocumentId.read(input);
+    List<ChangePart> parts = Codecs.readList(input, ChangePart::read);
+    Iterable<DocumentChange> changes =
+        Iterables.transform(
+            parts,
+            part -> {
+              call.getDeadline().check();
+              state.checkReady();
+              storage.checkFreeSpace();
+              return checkChange(log.readChange(part, call.getDeadline()));
+            });
+    try {
+      boolean reservesValues =
+          storage.call(
+              data ->
+                  !data.documents.tryPrepare(ChangePart.findUploadId(parts), id, snapshot, changes)
+                      && saveIntents(data, snapshot, changes));
+      call.respond(WriteAcknowledgement.of(reservesValues).encode());
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
+  }
+
+  /** Returns whether the changes reserve constraint values. */
+  private static boolean saveIntents(ShardData data, long snapshot, Iterable<DocumentChange> changes) {
+    boolean reservesValues = false;
+    for (DocumentChange change : changes) {
+      Map<String, byte[]> puts = new HashMap<>();
+      Intents.Intent intent = data.intents.checkAndEncode(snapshot, change, puts);
+      data.intents.save(List.of(intent), puts);
+      reservesValues |= !intent.constraintValues().isEmpty();
+    }
+    return reservesValues;
+  }
+
+  /** Returns its argument. */
+  private DocumentChange checkChange(DocumentChange change) {
     Source source = shard.source();
     if (source.readOnly()) {
       throw new DocfedException(ErrorCode.INVALID_REQUEST, "source " + source + " is read-only");
@@ -134,8 +196,8 @@ final class PrepareService implements Runnable, AutoCloseable {
                       && (after == null || view.coversRow(after)))) {
         throw new DocfedException(
             ErrorCode.SOURCE_ERROR,
-            "a row of document %s is outside the view of source %s".formatted(change.id(), source));
-      }
-    }
+            "a row of document %s is outside the view of source %s".formatted(change.id(), source)); } }
+    state.getVisibility().checkChange(change);
+    return change;
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The amendments by which a shard's position advances in one step: consecutive small ones, which
- * share a store transaction, or a single large one, which needs a transaction for each change.
+ * share a store transaction, or a single large one, which needs a transaction for each change unless {@link DocumentStaging} can commit it.
  *
  * @param changesByNumber empty for a large amendment
  */
@@ -63,11 +63,14 @@ record ReplayBatch(
     }
     Commit.Amendment last = amendments.getLast();
     JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
-    if (changesByNumber.isEmpty()) {
+    if (last.chunked() && data.documents.tryCommit(last, update)) {
+return;
+}
+if (changesByNumber.isEmpty()) {
       data.versions.apply(
           last.number(), Iterables.transform(last.changes(), ShardChange::change), update);
     } else {
-      data.versions.applyBatch(changesByNumber, update);
+data.versions.applyBatch(changesByNumber, update);
     }
   }
 }

@@ -32,25 +32,28 @@ final class ShardData implements AutoCloseable {
   final VersionedStore versions;
   final Intents intents;
   final ImportStaging imports;
+final DocumentStaging documents;
 
   /** Scans the store at most once. Valid only before the store's first commit. */
   final Supplier<String> initialChecksum;
 
-  private ShardData(Schema schema, Shard shard, Store store) {
+  private ShardData(Schema schema, Shard shard, Path directory, Store store) {
     this.store = store;
     initialChecksum = Suppliers.memoize(store::computeChecksum);
     versions = new VersionedStore(shard.source(), store, !shard.source().readOnly());
     intents = new Intents(store, versions);
     imports = new ImportStaging(schema, shard, store, versions);
+documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
   }
 
   static ShardData open(Schema schema, Shard shard, Path directory) {
     Store store = StoreProvider.forSource(shard.source()).open(schema, shard, directory, true);
     try {
-      ShardData data = new ShardData(schema, shard, store);
+      ShardData data = new ShardData(schema, shard, directory, store);
       if (!shard.source().readOnly()) {
         data.intents.load();
         data.imports.load();
+data.documents.discardLeftovers();
       }
       return data;
     } catch (RuntimeException e) {

@@ -76,7 +76,7 @@ public final class SourceNode implements AutoCloseable {
             new ViewPoll.Client(topology, transport, SourceViews.of(shard.source())));
     subqueries = new SubqueryService(federation.schema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
-    prepares = new PrepareService(shard, state, storage);
+    prepares = new PrepareService(shard, log, state, storage);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);
@@ -146,7 +146,8 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
             .addInline(SourceMethods.SUBQUERY, subqueries::submit)
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
-            .addInline(SourceMethods.PREPARE, prepares::submit);
+            .addInline(SourceMethods.PREPARE, prepares::submit)
+.addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, federation);
     transport.listen(node, routes);

@@ -53,6 +53,15 @@ public interface Store extends AutoCloseable {
   /** Applies the whole write in one local transaction. */
   void write(StoreWrite write);
 
+  /**
+   * Returns whether a {@link #write} attaches a staged document, or applies {@link
+   * io.docfed.model.change.RowChange#deleteAll}, in a time that does not grow with the rows. The
+   * wrapper then commits large creates and drops that way. Such a store has no constraint values.
+   */
+  default boolean hasWholeDocumentWrites() {
+    return false;
+  }
+
   /** Makes all earlier writes durable. May overlap a write, which it should not delay. */
   void sync();
 

@@ -1,5 +1,7 @@
 package io.docfed.source.version;
 
+import io.docfed.model.id.DocumentId;
+
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -93,16 +95,23 @@ final class History {
       Map<String, byte[]> journalPuts) {
     int encodedSize = 0;
     if (durable) {
-      ByteWriter output = new ByteWriter(512);
-      output.writeVarLong(position);
-      output.writeVarLong(partIndex);
-      output.writeVarLong(importPosition);
-      change.write(output);
+      ByteWriter output = encodeRevision(position, partIndex, importPosition, change);
       encodedSize = output.size();
       journalPuts.put(formatKey(position, partIndex), output.toByteArray());
     }
     evictRows();
     Revision revision = new Revision(position, partIndex, importPosition, change, encodedSize);
+    publish(revision);
+    return revision;
+  }
+
+  /** Like {@link #addRevision}, for a change that is already in the journal, and then owns it. */
+  Revision addStagedRevision(
+      long position, int partIndex, long importPosition, DocumentId id, StagedImage image, Map<String, byte[]> journalPuts) {
+    ByteWriter output = encodeRevision(position, partIndex, importPosition, new DocumentChange(id, List.of()));
+    image.write(output);
+    journalPuts.put(formatKey(position, partIndex), output.toByteArray());
+    Revision revision = new Revision(position, partIndex, importPosition, id, image);
     publish(revision);
     return revision;
   }
@@ -132,9 +141,10 @@ final class History {
       if (durable) {
         journalDeletes.add(formatKey(revision.position, revision.partIndex));
       }
-      expiredCount++;
-    }
-    while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
+      if (revision.imageKey != null) {
+journalDeletes.add(revision.imageKey);
+}
+expiredCount++; } while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
       oldestSnapshot = Math.max(oldestSnapshot, importPositions.removeFirst());
       expiredCount++;
     }
@@ -155,12 +165,12 @@ final class History {
   List<RowChange> readRows(Revision revision, long snapshot) {
     DocumentChange change = revision.change;
     if (change == null) {
-      List<Revision> stored = new ArrayList<>(1);
+      List<byte[]> stored = new ArrayList<>(1);
       store.scanJournal(
-          formatKey(revision.position, revision.partIndex),
-          (_, value) -> stored.add(decodeRevision(value)));
+          Objects.requireNonNullElse(revision.imageKey, formatKey(revision.position, revision.partIndex)),
+          (_, value) -> stored.add(value));
       checkReadable(snapshot);
-      change = Objects.requireNonNull(stored.getFirst().change);
+      change = revision.imageKey == null ? Objects.requireNonNull(decodeRevision(stored.getFirst()).change) : DocumentChange.read(new ByteReader(stored.getFirst()));
     }
     return change.rows();
   }
@@ -168,8 +178,7 @@ final class History {
   private void publish(Revision revision) {
     revision.previous = newest;
     revisions.addLast(revision);
-    if (durable) {
-      residentRevisions.addLast(revision);
+    if (durable && revision.change != null) { residentRevisions.addLast(revision);
       residentBytes += revision.encodedSize;
     }
     revisionCount = revisions.size();
@@ -189,14 +198,24 @@ final class History {
     return REVISION_PREFIX + hex.toHexDigits(position) + hex.toHexDigits(partIndex);
   }
 
+  private static ByteWriter encodeRevision(long position, int partIndex, long importPosition, DocumentChange change) {
+    ByteWriter output = new ByteWriter(512);
+    output.writeVarLong(position);
+    output.writeVarLong(partIndex);
+    output.writeVarLong(importPosition);
+    change.write(output);
+    return output;
+  }
+
   private static Revision decodeRevision(byte[] value) {
     ByteReader input = new ByteReader(value);
-    return new Revision(
-        input.readVarLong(),
-        input.readVarInt(),
-        input.readVarLong(),
-        DocumentChange.read(input),
-        value.length);
+    long position = input.readVarLong();
+    int partIndex = input.readVarInt();
+    long importPosition = input.readVarLong();
+    DocumentChange change = DocumentChange.read(input);
+    return input.remaining() == 0
+        ? new Revision(position, partIndex, importPosition, change, value.length)
+        : new Revision(position, partIndex, importPosition, change.id(), StagedImage.read(input));
   }
 
   private void writeState(Map<String, byte[]> journalPuts) {

@@ -117,7 +117,7 @@ final class PatchedRows extends AbstractIterator<Row> {
 
   private void collectImages(Revision revision, NavigableMap<Object, RowChange> images) {
     Fragment fragment = projection.fragment();
-    Revision.KeySpan span = revision.keySpan;
+    KeySpan span = revision.keySpan;
     if (span != null
         && (span.fragmentIndex() != fragment.index()
             || (afterKey != null && Values.compare(span.maxKey(), afterKey) <= 0)

@@ -10,11 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to one document, linked to the revision that was applied before it. */
 final class Revision {
-  private static final int MIN_SUMMARIZED_ROW_COUNT = 64;
-
-  /** The keys of a large change to one collection, so that reads of other keys can skip it. */
-  record KeySpan(int fragmentIndex, Object minKey, Object maxKey) {}
-
   final long position;
   final int partIndex;
   final DocumentId id;
@@ -33,29 +28,27 @@ final class Revision {
   /** False while the store may show a mixture of the old and the new rows. */
   volatile boolean written;
 
-  Revision(
-      long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
+  /** The journal key of the change, if it was written ahead of the commit. */
+  final @Nullable String imageKey;
+
+  Revision(long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
     this.position = position;
     this.partIndex = partIndex;
     this.importPosition = importPosition;
     this.change = change;
     this.encodedSize = encodedSize;
     id = change.id();
-    keySpan = summarizeKeys(change.rows());
+    keySpan = KeySpan.summarize(change.rows());
+    imageKey = null;
   }
 
-  private static @Nullable KeySpan summarizeKeys(List<RowChange> rows) {
-    if (rows.size() < MIN_SUMMARIZED_ROW_COUNT) {
-      return null;
-    }
-    int fragmentIndex = rows.getFirst().fragmentIndex();
-    if (rows.stream().anyMatch(row -> row.fragmentIndex() != fragmentIndex)) {
-      return null;
-    }
-    List<Object> keys = rows.stream().map(RowChange::key).toList();
-    return new KeySpan(
-        fragmentIndex,
-        Collections.min(keys, Values::compare),
-        Collections.max(keys, Values::compare));
+  Revision(long position, int partIndex, long importPosition, DocumentId id, StagedImage image) {
+    this.position = position;
+    this.partIndex = partIndex;
+    this.importPosition = importPosition;
+    this.id = id;
+    keySpan = image.keySpan();
+    imageKey = image.key();
+    encodedSize = 0;
   }
 }

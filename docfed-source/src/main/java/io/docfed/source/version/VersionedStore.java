@@ -1,5 +1,8 @@
 package io.docfed.source.version;
 
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.change.RowChange;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
@@ -215,6 +218,49 @@ public final class VersionedStore {
         .find(find, new ReadOptions(Deadline.unlimited(), maxImportPosition, IdList.EMPTY))
         .ids()
         .isEmpty();
+  }
+
+  /**
+   * Commits the creation of a document that was staged as a load of its own. The store must hold no
+   * row with its id, and must have {@link Store#hasWholeDocumentWrites}.
+   */
+  public synchronized void attachDocument(long number, DocumentId id, String importId, JournalUpdate update) {
+    checkArgument(number > position, "commit %s is not above position %s", number, position);
+    Map<String, byte[]> puts = new HashMap<>(update.puts());
+    // Its import position says that the document was absent, so it needs no before-image.
+    Revision revision = history.addRevision(number, 0, number, new DocumentChange(id, List.of()), puts);
+    store.write(new StoreWrite(number, List.of(), importId, puts, update.deletes(), false));
+    position = number;
+    revision.written = true;
+  }
+
+  /**
+   * Writes before-images for {@link #deleteDocument} to the journal, where no other key may start
+   * with {@code key}. The caller deletes the record if that commit never happens.
+   */
+  public StagedImage stageImage(String key, DocumentChange deletes) {
+    ByteWriter output = new ByteWriter();
+    deletes.write(output);
+    writeJournal(new JournalUpdate(Map.of(key, output.toByteArray()), List.of()));
+    return new StagedImage(key, KeySpan.summarize(deletes.rows()));
+  }
+
+  /**
+   * Commits the deletion of a whole document, all of whose rows are in {@code images}. The store
+   * must have {@link Store#hasWholeDocumentWrites}.
+   */
+  public synchronized void deleteDocument(long number, DocumentId id, List<StagedImage> images, JournalUpdate update) {
+    checkArgument(number > position, "commit %s is not above position %s", number, position);
+    Map<String, byte[]> puts = new HashMap<>(update.puts());
+    long importPosition = getImportPosition(id);
+    List<Revision> revisions = new ArrayList<>();
+    for (StagedImage image : images) {
+      revisions.add(history.addStagedRevision(number, revisions.size(), importPosition, id, image, puts));
+    }
+    List<RowChange> deletes =
+        source.views().stream().map(view -> RowChange.deleteAll(view.fragment().index())).toList();
+    write(number, List.of(new DocumentChange(id, deletes)), null, puts, update.deletes());
+    revisions.forEach(revision -> revision.written = true);
   }
 
   /** Makes staged documents, whose ids are all new, visible from snapshot {@code number} on. */

@@ -43,5 +43,11 @@ public final class SourceMethods {
   /** Response: the names of the columns or properties whose data an {@link #EXPORT} lacks. */
   public static final int LIST_UNMAPPED_DATA = 112;
 
+  /**
+   * A {@link #PREPARE} of a large amendment. Request: the snapshot, the shard's last commit in it,
+   * the document's id, and the shard's parts of the commit, whose chunks are in the log.
+   */
+  public static final int PREPARE_UPLOADED = 120;
+
   private SourceMethods() {}
 }

@@ -1,5 +1,7 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.Lists;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.HashCode;
@@ -183,15 +185,27 @@ final class ShardCluster implements AutoCloseable {
   void amend(int amendmentCount) {
     for (int i = 0; i < amendmentCount; i++) {
       LogHead head = log.readHead(Deadline.unlimited());
-      DocumentChange change = prepareChange(head.snapshot());
-      AmendmentInfo info =
+DocumentChange change = prepareChange(head.snapshot());
+commitParts(head, change, List.of(ChangePart.encode(new ShardChange(shard.name(), change))));
+}
+}
+
+/** Uploads the change in chunks of 100 rows, as a mediator does with a large amendment. */
+List<ChangePart> uploadChange(LogHead head, DocumentChange change) {
+return Lists.partition(change.rows(), 100).stream()
+.map(rows -> new ShardChange(shard.name(), new DocumentChange(change.id(), rows)))
+.map(chunk -> log.uploadChunk(head.snapshot().number(), chunk, Deadline.unlimited())).toList();
+}
+
+void commitParts(LogHead head, DocumentChange change, List<ChangePart> parts) {
+AmendmentInfo info =
           new AmendmentInfo(
               "a" + random.nextLong(),
               HashCode.fromInt(0),
               AmendmentInfo.Kind.UPDATE,
               "test",
               null);
-      List<ChangePart> parts = List.of(ChangePart.encode(new ShardChange(shard.name(), change)));
+      
       AmendmentBatch batch =
           new AmendmentBatch(
               change.id(),
@@ -200,7 +214,6 @@ final class ShardCluster implements AutoCloseable {
       assertThat(log.commitAmendments(batch, Deadline.unlimited()))
           .isInstanceOf(Decision.Accepted.class);
       expected.write(new StoreWrite(0, List.of(change), null, Map.of(), List.of(), false));
-    }
   }
 
   <R> CompletableFuture<SourceClient.Response<R>> send(

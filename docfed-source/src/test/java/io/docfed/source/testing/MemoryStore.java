@@ -216,8 +216,9 @@ public final class MemoryStore implements Store {
     }
     for (RowChange row : change.rows()) {
       if (row.fragmentIndex() == Schema.HEADER_INDEX) {
-        header = Stream.ofNullable(row.after()).toList();
-      } else {
+        header = Stream.ofNullable(row.after()).toList(); } else if (row.isDeleteAll()) {
+items.clear();
+} else {
         items.compute(row.key(), (_, _) -> row.after());
       }
     }
@@ -226,7 +227,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public void sync() {}
+  public boolean hasWholeDocumentWrites() {
+    return constraintValues.isEmpty();
+  }
+
+  @Override public void sync() {}
 
   @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {

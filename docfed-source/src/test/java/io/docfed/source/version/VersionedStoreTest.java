@@ -1,5 +1,7 @@
 package io.docfed.source.version;
 
+import io.docfed.model.schema.Fragment;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,10 +43,12 @@ class VersionedStoreTest {
   private final List<MemoryStore> statesBySnapshot = new ArrayList<>();
   private MemoryStore store;
   private VersionedStore versions;
-  private boolean writing;
+  private boolean isDurable;
+private boolean writing;
 
   private void openStore(boolean durable) {
-    store = new MemoryStore();
+    isDurable = durable;
+store = new MemoryStore();
     versions = new VersionedStore(SOURCE, store, durable);
     statesBySnapshot.clear();
     statesBySnapshot.add(store.copy());
@@ -83,6 +87,29 @@ class VersionedStoreTest {
     writing = false;
   }
 
+  /** Deletes the document if it is stored, and else creates it, from staged data. */
+  private void commitWholeDocument(long numericId) {
+    DocumentId id = DocumentId.of(numericId);
+    long number = statesBySnapshot.size();
+    Document stored = store.findDocument(id);
+    if (stored == null) {
+      try (BulkLoad load = store.beginLoad("document")) {
+        load.add(orders.drawDocument(numericId, random.nextInt(5)));
+        load.finish();
+      }
+      versions.attachDocument(number, id, "document", JournalUpdate.NONE);
+    } else {
+      List<StagedImage> images = new ArrayList<>();
+      for (Fragment fragment : Orders.SCHEMA.fragments()) {
+        List<RowChange> deletes =
+            Lists.transform(stored.getRows(fragment), row -> new RowChange(fragment.index(), row, null));
+        images.add(versions.stageImage("image/" + number + "/" + fragment.index(), new DocumentChange(id, deletes)));
+      }
+      versions.deleteDocument(number, id, images, JournalUpdate.NONE);
+    }
+    statesBySnapshot.add(store.copy());
+  }
+
   private void commitRandomWrite() {
     writing = true;
     if (random.nextInt(15) == 0) {
@@ -91,8 +118,9 @@ class VersionedStoreTest {
               .filter(id -> store.findDocument(DocumentId.of(id)) == null && random.nextBoolean())
               .mapToObj(id -> orders.drawDocument(id, random.nextInt(5)))
               .toList());
-    } else {
-      DocumentId id = DocumentId.of(random.nextInt(Orders.ID_COUNT));
+ } else if (isDurable && random.nextInt(5) == 0) {
+ commitWholeDocument(random.nextInt(Orders.ID_COUNT));
+ } else { DocumentId id = DocumentId.of(random.nextInt(Orders.ID_COUNT));
       commitChanges(List.of(orders.drawChange(id, store.findDocument(id))));
     }
     writing = false;

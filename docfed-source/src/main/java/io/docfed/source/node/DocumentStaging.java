@@ -1,0 +1,209 @@
+package io.docfed.source.node;
+
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import java.io.UncheckedIOException;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.Deadline;
+import java.util.Optional;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.catalog.Source;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.store.Store;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.source.version.VersionedStore;
+import io.docfed.model.subquery.FetchResult;
+import java.util.HexFormat;
+import com.google.common.collect.Iterables;
+import io.docfed.model.change.DocumentChange;
+import java.util.Map;
+import io.docfed.source.store.BulkLoad;
+import io.docfed.source.version.StagedImage;
+import io.docfed.model.id.DocumentId;
+import java.util.ArrayList;
+import io.docfed.commitlog.Commit;
+import java.util.stream.IntStream;
+import io.docfed.model.id.IdList;
+import java.util.UUID;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.docfed.source.version.JournalUpdate;
+import io.docfed.model.subquery.Atom;
+
+/**
+ * Stages the large amendments that insert or delete a shard's whole part of a document, so that
+ * their commit is one small write. An inserted part becomes a bulk load, and a deleted one becomes
+ * before-images in the journal. See journal/large-commits.md. Thread-safe.
+ *
+ * <p>The commit log holds the same rows. So a restart discards what is staged, and a node that
+ * meets a commit that it has not staged does so then.
+ */
+final class DocumentStaging {
+  /** A record with this prefix and a staging id exists from before any data until the commit. */
+  private static final String MARKER_PREFIX = "staging/";
+
+  private static final String IMAGE_PREFIX = "image/";
+
+  /** The images are empty for an insert, whose import id is the staging id. */
+  private record Staged(String stagingId, DocumentId id, long snapshot, List<StagedImage> images) {}
+
+  private final Schema schema;
+  private final Source source;
+  private final Path directory;
+  private final Store store;
+  private final VersionedStore versions;
+
+  /** By {@link Commit.Amendment#uploadId}. A result is empty if nothing could be staged. */
+  private final Map<Long, CompletableFuture<Optional<Staged>>> stagings = new ConcurrentHashMap<>();
+
+  DocumentStaging(Schema schema, Source source, Path directory, Store store, VersionedStore versions) {
+    this.schema = schema;
+    this.source = source;
+    this.directory = directory;
+    this.store = store;
+    this.versions = versions;
+  }
+
+  /** Deletes what an earlier process staged and did not commit. */
+  void discardLeftovers() {
+    listKeys(MARKER_PREFIX).forEach(key -> discard(key.substring(MARKER_PREFIX.length())));
+  }
+
+  /**
+   * Stages durably the changes that were computed at {@code snapshot}. Returns false, and keeps
+   * nothing, unless they insert or delete the whole part and the store can commit that in one step.
+   */
+  boolean tryPrepare(long uploadId, DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
+    CompletableFuture<Optional<Staged>> result = new CompletableFuture<>();
+    if (stagings.putIfAbsent(uploadId, result) != null) {
+      return false;
+    }
+    Optional<Staged> staged = Optional.empty();
+    try {
+      staged = stage(id, snapshot, changes);
+    } finally {
+      result.complete(staged);
+      if (staged.isEmpty()) {
+        stagings.remove(uploadId);
+      }
+    }
+    return staged.isPresent();
+  }
+
+  /** Applies a chunked commit in one write, or returns false if it must be applied row by row. */
+  boolean tryCommit(Commit.Amendment commit, JournalUpdate update) {
+    CompletableFuture<Optional<Staged>> prepared = stagings.remove(commit.uploadId());
+    Optional<Staged> result = prepared == null ? Optional.empty() : prepared.join();
+    if (result.isEmpty() && versions.getPartialCommit() == 0) {
+      result =
+          stage(commit.documentId(), versions.getPosition(), Iterables.transform(commit.changes(), ShardChange::change));
+    }
+    if (result.isEmpty()) {
+      return false;
+    }
+    Staged staged = result.get();
+    List<String> deletes = new ArrayList<>(update.deletes());
+    deletes.add(MARKER_PREFIX + staged.stagingId());
+    JournalUpdate wholeUpdate = new JournalUpdate(update.puts(), deletes);
+    if (staged.images().isEmpty()) {
+      versions.attachDocument(commit.number(), staged.id(), staged.stagingId(), wholeUpdate);
+    } else {
+      versions.deleteDocument(commit.number(), staged.id(), staged.images(), wholeUpdate);
+    }
+    return true;
+  }
+
+  /** Deletes what was staged below {@code horizon}. Every commit that the log holds must be applied. */
+  void expire(long horizon) {
+    stagings.forEach(
+        (uploadId, result) ->
+            result
+                .getNow(Optional.empty())
+                .filter(staged -> staged.snapshot() < horizon && stagings.remove(uploadId, result))
+                .ifPresent(staged -> discard(staged.stagingId())));
+  }
+
+  private Optional<Staged> stage(DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
+    if (!store.hasWholeDocumentWrites()) {
+      return Optional.empty();
+    }
+    long storedRowCount = countRows(id, snapshot);
+    Staged staged = new Staged(UUID.randomUUID().toString(), id, snapshot, new ArrayList<>());
+    versions.writeJournal(new JournalUpdate(Map.of(MARKER_PREFIX + staged.stagingId(), new byte[0]), List.of()));
+    boolean isComplete = false;
+    try {
+      isComplete = storedRowCount == 0 ? stageInserts(staged, changes) : stageDeletes(staged, changes, storedRowCount);
+      return isComplete ? Optional.of(staged) : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      if (!isComplete) {
+        discard(staged.stagingId());
+      }
+    }
+  }
+
+  private long countRows(DocumentId id, long snapshot) {
+    List<RowProjection> projections =
+        source.views().stream()
+            .map(view -> new RowProjection(Atom.of(view.fragment()), view.fields(), 1))
+            .toList();
+    FetchResult result =
+        versions.execute(new Subquery.Fetch(IdList.of(id), projections, null, 1), snapshot, Deadline.unlimited());
+    return result.ids().isEmpty()
+        ? 0
+        : IntStream.range(0, projections.size()).mapToLong(i -> result.getTotalCount(0, i)).sum();
+  }
+
+  private boolean stageInserts(Staged staged, Iterable<DocumentChange> changes) throws IOException {
+    try (RowSpool spool = new RowSpool(directory, schema.fragments().size());
+        BulkLoad load = store.beginLoad(staged.stagingId())) {
+      for (DocumentChange change : changes) {
+        store.checkChanges(List.of(change));
+        for (RowChange row : change.rows()) {
+          Row after = row.after();
+          if (after == null) {
+            return false;
+          }
+          // The attaching write supplies the version.
+          boolean isHeader = row.fragmentIndex() == Schema.HEADER_INDEX;
+          spool.addRow(row.fragmentIndex(), isHeader ? after.with(Schema.VERSION_FIELD, null) : after);
+        }
+      }
+      load.add(spool.readDocument(staged.id()));
+      load.finish();
+      return true;
+    }
+  }
+
+  private boolean stageDeletes(Staged staged, Iterable<DocumentChange> changes, long storedRowCount) {
+    long rowCount = 0;
+    for (DocumentChange change : changes) {
+      if (change.rows().stream().anyMatch(row -> row.after() != null)) {
+        return false;
+      }
+      String key = IMAGE_PREFIX + staged.stagingId() + HexFormat.of().toHexDigits(staged.images().size());
+      staged.images().add(versions.stageImage(key, change));
+      // One flush of all images would delay the prepares of other documents.
+      store.sync();
+      rowCount += change.rows().size();
+    }
+    return rowCount == storedRowCount;
+  }
+
+  private void discard(String stagingId) {
+    store.discardImport(stagingId);
+    List<String> keys = listKeys(IMAGE_PREFIX + stagingId);
+    keys.add(MARKER_PREFIX + stagingId);
+    versions.writeJournal(new JournalUpdate(Map.of(), keys));
+  }
+
+  private List<String> listKeys(String prefix) {
+    List<String> keys = new ArrayList<>();
+    store.scanJournal(prefix, (key, _) -> keys.add(key));
+    return keys;
+  }
+}

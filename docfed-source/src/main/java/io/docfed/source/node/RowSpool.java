@@ -1,0 +1,121 @@
+package io.docfed.source.node;
+
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
+import java.nio.channels.Channels;
+import java.io.UncheckedIOException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.docfed.model.io.ByteReader;
+import java.util.stream.Stream;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import com.google.common.collect.Lists;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import java.lang.foreign.MemorySegment;
+import io.docfed.model.value.Document;
+import java.nio.ByteOrder;
+import java.io.Closeable;
+import java.lang.foreign.Arena;
+import io.docfed.model.id.DocumentId;
+import java.util.ArrayList;
+import java.util.UUID;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+import it.unimi.dsi.fastutil.longs.LongComparator;
+import com.google.common.collect.Comparators;
+
+/**
+ * The rows of one large document, in a temporary file. Only their offsets are on the heap, so that
+ * collections stay short while a node stages it. For one thread.
+ *
+ * <p>A record is the length of a row, its CRC-32C, and the row.
+ */
+final class RowSpool implements Closeable {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Path path;
+  private final FileChannel channel;
+  private final Arena arena = Arena.ofConfined();
+  private final ByteWriter buffer = new ByteWriter();
+  private final List<LongArrayList> offsetsByFragment;
+  private long flushedBytes;
+
+  RowSpool(Path directory, int fragmentCount) throws IOException {
+    path = directory.resolve(UUID.randomUUID() + ".spool");
+    channel =
+        FileChannel.open(
+            path,
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    offsetsByFragment = Stream.generate(LongArrayList::new).limit(fragmentCount).toList();
+  }
+
+  /** Rows may come in any order. */
+  void addRow(int fragmentIndex, Row row) throws IOException {
+    int start = buffer.size();
+    offsetsByFragment.get(fragmentIndex).add(flushedBytes + start);
+    buffer.reserve(HEADER_BYTES);
+    buffer.setSize(start + HEADER_BYTES);
+    row.write(buffer);
+    int length = buffer.size() - start - HEADER_BYTES;
+    ByteBuffer.wrap(buffer.array(), start, HEADER_BYTES)
+        .order(ByteOrder.nativeOrder())
+        .putInt(length)
+        .putInt(computeChecksum(buffer.array(), start + HEADER_BYTES, length));
+    if (buffer.size() >= BUFFER_BYTES) {
+      flush();
+    }
+  }
+
+  /** Ends the input. The result decodes its rows on access, until the spool is closed. */
+  Document readDocument(DocumentId id) throws IOException {
+    flush();
+    MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, flushedBytes, arena);
+    LongComparator byKey =
+        (left, right) -> Values.compare(readRow(file, left).key(), readRow(file, right).key());
+    List<List<Row>> rowsByFragment = new ArrayList<>();
+    for (LongArrayList offsets : offsetsByFragment) {
+      List<Row> rows = Lists.transform(offsets, offset -> readRow(file, offset));
+      if (rows.size() > 1 && !Comparators.isInOrder(Lists.transform(rows, Row::key), Values::compare)) {
+        offsets.sort(byKey);
+      }
+      rowsByFragment.add(rows);
+    }
+    return new Document(id, rowsByFragment);
+  }
+
+  private Row readRow(MemorySegment file, long offset) {
+    int length = file.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
+    byte[] bytes = file.asSlice(offset + HEADER_BYTES, length).toArray(ValueLayout.JAVA_BYTE);
+    if (computeChecksum(bytes, 0, length) != file.get(ValueLayout.JAVA_INT_UNALIGNED, offset + Integer.BYTES)) {
+      throw new UncheckedIOException(new IOException(path + " does not match its checksum at offset " + offset));
+    }
+    return Row.read(new ByteReader(bytes));
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private void flush() throws IOException {
+    Channels.newOutputStream(channel).write(buffer.array(), 0, buffer.size());
+    flushedBytes += buffer.size();
+    buffer.setSize(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    arena.close();
+    channel.close();
+  }
+}
