@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.docfed</groupId>
       <artifactId>docfed-commit-log</artifactId>
       <version>${project.version}</version>

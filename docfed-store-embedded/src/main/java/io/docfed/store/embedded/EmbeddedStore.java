@@ -143,12 +143,14 @@ final class EmbeddedStore implements Store {
         compactor.applyBackpressure();
         holder.apply(batch, write.position(), changes);
       } else {
-        compactor.flush();
         staging.attach(
             write.attachedImportId(),
             write.position(),
             imported -> {
-              imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
+if (holder.hasLoggedChanges(imported)) {
+compactor.flush();
+}
+imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
               holder.attach(batch, write.position(), imported, changes);
             });
         compactor.scheduleMerge();
@@ -167,7 +169,11 @@ final class EmbeddedStore implements Store {
   }
 
   @Override
-  public void sync() {
+  public boolean hasWholeDocumentWrites() {
+    return true;
+  }
+
+  @Override public void sync() {
     manifest.sync();
   }
 

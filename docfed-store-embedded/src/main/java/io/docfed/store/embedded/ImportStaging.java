@@ -59,8 +59,12 @@ final class ImportStaging {
     }
   }
 
+  interface AttachAction {
+    void accept(List<SegmentView> views) throws IOException;
+  }
+
   /** Keeps a concurrent discard from deleting the files that the action attaches. */
-  void attach(String importId, long position, Consumer<List<SegmentView>> action)
+  void attach(String importId, long position, AttachAction action)
       throws IOException {
     lock.lock();
     try {

@@ -70,6 +70,18 @@ final class StateHolder implements AutoCloseable {
     return current;
   }
 
+  /** Returns whether the log has a change in the id range of one of the segments. */
+  boolean hasLoggedChanges(List<SegmentView> views) {
+    lock.lock();
+    try {
+      return log.stream()
+          .flatMap(logged -> logged.changes().stream())
+          .anyMatch(change -> views.stream().anyMatch(view -> view.idRange().contains(change.id())));
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Commits the batch with the changes. */
   void apply(Manifest.Batch batch, long position, List<DocumentChange> changes) {
     runLocked(
@@ -98,7 +110,7 @@ final class StateHolder implements AutoCloseable {
 
   /**
    * Commits the batch with imported segments, and then the changes. An id that the store already
-   * holds keeps its document. The log must have been flushed since the last change.
+   * holds keeps its document. The log must hold no change to an imported id: see {@link #hasLoggedChanges}.
    */
   void attach(
       Manifest.Batch batch,

@@ -136,7 +136,36 @@ class EmbeddedStoreTest {
   }
 
   @Test
-  void keepsExistingDocumentWhenImportRepeatsItsId() {
+  void attachesAndDeletesWholeDocumentsBetweenOtherWrites() {
+    for (int round = 0; round < 4; round++) {
+      try (Store store = openStore(schema, source)) {
+        exerciser.checkContent(store);
+        for (int index = 0; index < 30; index++) {
+          exerciser.applyWrites(store, 1);
+          Document document = documents.nextDocument(index % 5);
+          reference.setPosition(reference.getPosition() + 1);
+          Document stored = reference.findDocument(document.id());
+          if (stored == null) {
+            stage(store, "document", List.of(document));
+            store.write(createAttach(reference.getPosition(), "document"));
+            reference.attach(document);
+            continue;
+          }
+          List<RowChange> deletes = new ArrayList<>();
+          List<RowChange> wholeDeletes = new ArrayList<>();
+          for (Fragment fragment : schema.fragments()) {
+            stored.getRows(fragment).forEach(row -> deletes.add(new RowChange(fragment.index(), row, null)));
+            wholeDeletes.add(RowChange.deleteAll(fragment.index()));
+          }
+          store.write(createWrite(reference.getPosition(), new DocumentChange(document.id(), wholeDeletes)));
+          reference.apply(new DocumentChange(document.id(), deletes));
+        }
+        exerciser.checkContent(store);
+      }
+    }
+  }
+
+  @Test void keepsExistingDocumentWhenImportRepeatsItsId() {
     try (Store store = openStore(schema, source)) {
       exerciser.importDocuments(store, 0.5);
       exerciser.applyWrites(store, 30);
