@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import java.util.OptionalLong;
+
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.Decision;
@@ -53,7 +55,7 @@ final class BatchAttempt {
       if (members.isEmpty()) {
         return false;
       }
-      batch = writer.prepare();
+      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare());
     } catch (DocfedException e) {
       handleFailure(selected, draft, e);
       return false;
@@ -62,7 +64,39 @@ final class BatchAttempt {
   }
 
   /**
-   * Refuses the amendments that the failure concerns, and leaves the others to be batched again. If
+   * Commits a small create without reading anything, if {@link UnusedIds} knows its id. The id may
+   * have been taken since, so only {@link #run} can tell why the create must be refused.
+   */
+  void tryCreateWithoutReading(PendingAmendment amendment) {
+    AmendmentRequest request = amendment.request;
+    if (!(request.operation() instanceof AmendmentRequest.Create)
+        || amendment.maxBatchSize == 1
+        || amendment.guard.hasRowFilter()) {
+      return;
+    }
+    OptionalLong readSnapshot = context.unusedIds().findSnapshotWithout(id, snapshot);
+    if (readSnapshot.isEmpty()) {
+      return;
+    }
+    DocumentDraft draft = context.createDraft(id, snapshot, null);
+    context.observer().onStep(AmendmentObserver.Step.READ, id);
+    AmendmentBatch batch;
+    try {
+      BatchWriter writer = new BatchWriter(context, id, snapshot);
+      writer.addMember(request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
+      batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare());
+    } catch (DocfedException e) {
+      if (e.code() == ErrorCode.SOURCE_UNREACHABLE) {
+        amendment.refuse(e);
+      }
+      return;
+    }
+    if (commitBatch(batch, List.of(amendment), draft)) {
+      context.unusedIds().invalidate();
+    }
+  }
+
+  /** Refuses the amendments that the failure concerns, and leaves the others to be batched again. If
    * that is unknown, the next passes bisect the batch.
    */
   private static void handleFailure(

@@ -74,8 +74,8 @@ private final ByteWriter scratch = new ByteWriter();
     members.add(new AmendmentBatch.Member(info, epoch, changes.finish()));
   }
 
-  /** Returns once every affected shard holds the changes durably. */
-  AmendmentBatch prepare() {
+  /** Returns the members once every affected shard holds their changes durably. */
+List<AmendmentBatch.Member> prepare() {
     SourceCalls<Void> calls = new SourceCalls<>();
     unprepared.forEach(
         (source, changes) -> {
@@ -91,7 +91,7 @@ private final ByteWriter scratch = new ByteWriter();
         });
     calls.awaitAll();
     observer.onStep(AmendmentObserver.Step.PREPARED, id);
-    return new AmendmentBatch(id, snapshot.number(), members);
+    return members;
   }
 
   private ShardChange createChange(Source source, List<RowChange> rows) {

@@ -41,15 +41,14 @@ final class DocumentDraft {
   private @Nullable StoredHeader stored;
   private Map<Fragment, Map<Object, Row>> items = Map.of();
 
-  /** Reads the header. */
+  /** The header is null if the document does not exist. */
   DocumentDraft(
-      Schema schema, ChangeRouter router, SourceReader reader, DocumentId id, Snapshot snapshot) {
-    this.schema = schema;
+      Schema schema, ChangeRouter router, SourceReader reader, DocumentId id, Snapshot snapshot, @Nullable StoredHeader stored) { this.schema = schema;
     this.router = router;
     this.reader = reader;
     this.id = id;
     this.snapshot = snapshot;
-    stored = reader.readHeader(id, snapshot);
+    this.stored = stored;
   }
 
   @Nullable Row getHeader() {

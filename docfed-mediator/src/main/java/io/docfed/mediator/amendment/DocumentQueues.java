@@ -84,12 +84,17 @@ final class DocumentQueues {
     } while (takeArrivals(id, waiting));
   }
 
-  private void runAttempt(
+  /** Only the first attempt of a queue, which has one candidate, can have a known snapshot. */
+private void runAttempt(
       DocumentId id, List<PendingAmendment> candidates, @Nullable Snapshot knownSnapshot) {
     try {
       Snapshot snapshot =
           knownSnapshot == null ? context.log().readSnapshot(Deadline.unlimited()) : knownSnapshot;
-      if (new BatchAttempt(context, id, snapshot).run(candidates)) {
+      BatchAttempt attempt = new BatchAttempt(context, id, snapshot);
+if (knownSnapshot != null) {
+attempt.tryCreateWithoutReading(candidates.getFirst());
+}
+if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
         conflictListener.accept(id);
       }
     } catch (DocfedException e) {

@@ -1,5 +1,8 @@
 package io.docfed.mediator.amendment;
 
+import java.util.function.BiFunction;
+import java.util.UUID;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
@@ -166,7 +169,24 @@ class AmendmentOperationsTest extends AmendmentFixture {
   }
 
   @Test
-  void refusesMoreEditsThanTheLimit() {
+  void createsOfAscendingIdsStopAskingThePartitionsAndStillCollide() {
+    BiFunction<AmendmentService, Integer, AmendmentOutcome> create =
+        (service, id) ->
+            send(service, createBody(UUID.randomUUID().toString(), ORDER).replace("'id': 1", "'id': " + id), Principal.ADMINISTRATOR);
+    for (int id = 2; id <= 20; id++) {
+      sources.askedSources.clear();
+      assertThat(create.apply(coordinator, id)).isEqualTo(new AmendmentOutcome.Committed(id));
+    }
+    assertThat(sources.askedSources).isEmpty();
+
+    assertThat(create.apply(createCoordinator(AmendmentCoordinator.Peers.NONE), 21))
+        .isEqualTo(new AmendmentOutcome.Committed(21));
+    for (int id : List.of(1, 21, 20)) {
+      assertThat(describeRefusal(create.apply(coordinator, id))).contains("order_id " + id + " already exists");
+    }
+  }
+
+  @Test void refusesMoreEditsThanTheLimit() {
     String keys =
         IntStream.rangeClosed(0, RequestParser.MAX_EDIT_COUNT)
             .mapToObj(Integer::toString)

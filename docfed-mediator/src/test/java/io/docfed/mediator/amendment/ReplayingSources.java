@@ -1,5 +1,8 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.id.IdList;
+
 import io.docfed.commitlog.ChangePart;
 import com.google.common.collect.Lists;
 
@@ -70,6 +73,9 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       return failUnreachable(shard);
     }
     askedSources.add(shard.source().name());
+    if (subquery instanceof Subquery.Find) {
+      return CompletableFuture.completedFuture(new Response<>((R) findLargestId(shard, options.snapshot()), 0));
+    }
     Subquery.Fetch fetch = (Subquery.Fetch) subquery;
     DocumentId id = fetch.ids().getFirst();
     FetchResult.Builder result = new FetchResult.Builder(fetch);
@@ -85,13 +91,26 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     return CompletableFuture.completedFuture(new Response<>((R) built, 0));
   }
 
-  synchronized Iterable<Row> readRows(
-      Shard shard, DocumentId id, Fragment fragment, Object afterKey, long snapshot) {
-    while (position.number() < snapshot) {
+  private FindResult findLargestId(Shard shard, Snapshot snapshot) {
+    applyCommits(snapshot.number());
+    Fragment header = shard.source().views().getFirst().fragment();
+    List<DocumentId> ids =
+        List.copyOf(versions.keySet()).stream()
+            .map(RowId::id)
+            .distinct()
+            .filter(id -> readRows(shard, id, header, null, snapshot.number()).iterator().hasNext())
+            .toList();
+    return new FindResult(IdList.copyOf(ids).limit(1, true), List.of());
+  }
+
+  private void applyCommits(long snapshot) { while (position.number() < snapshot) {
       CommitPage page = log.readCommits(null, position, Deadline.unlimited());
       page.commits().forEach(commit -> applyCommit((Commit.Amendment) commit));
-      position = page.position();
-    }
+      position = page.position(); }
+  }
+
+  synchronized Iterable<Row> readRows(Shard shard, DocumentId id, Fragment fragment, Object afterKey, long snapshot) {
+  applyCommits(snapshot);
     NavigableMap<Object, List<Version>> rows =
         getRows(new RowId(shard.name(), id, fragment.index()));
     return () ->

@@ -1,0 +1,95 @@
+package io.docfed.mediator.amendment;
+
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.Deadline;
+import java.util.List;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import java.time.Duration;
+import io.docfed.model.subquery.Order;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import io.docfed.model.subquery.Subquery;
+import java.util.concurrent.CompletableFuture;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.change.Snapshot;
+import io.docfed.source.client.SourceClient;
+
+/**
+ * Saves a create from asking every partition whether its id is free. It remembers the largest id at
+ * a recent snapshot, so any larger one was unused then. A create commits with that snapshot as the
+ * one it read, and the log rejects it if the id has been created, or anything imported, since.
+ * Thread-safe.
+ */
+final class UnusedIds {
+  /** Also bounds how long a change that makes no commit, a forced adoption, can go unnoticed. */
+  private static final Duration LIFETIME = Duration.ofSeconds(10);
+
+  /** A refresh costs what a create's own check does, so it pays only if several creates follow. */
+  private static final int MIN_CREATES_PER_REFRESH = 4;
+
+  /** The largest id is null if there was no document. */
+  private record Bound(long snapshot, @Nullable DocumentId largestId, Deadline expiry) {}
+
+  private final SourceClient client;
+  private final List<Shard> rootShards;
+  private final boolean isEnabled;
+  private @Nullable Bound bound;
+  private int createCount;
+
+  UnusedIds(Federation federation, SourceClient client) {
+    this.client = client;
+    List<Source> roots = federation.rootGroup().sources();
+    rootShards = roots.stream().flatMap(root -> federation.getShards(root).stream()).toList();
+    // The owner of a read-only source adds ids without a commit.
+    isEnabled = roots.size() > 1 && roots.stream().noneMatch(Source::readOnly);
+  }
+
+  /** Returns a snapshot at which no document had the id, if one is known. */
+  OptionalLong findSnapshotWithout(DocumentId id, Snapshot current) {
+    if (!isEnabled || !rootShards.stream().allMatch(client::isReachable)) {
+      return OptionalLong.empty();
+    }
+    synchronized (this) {
+      Bound known = bound;
+      if (known != null && !known.expiry().isExpired()) {
+        DocumentId largestId = known.largestId();
+        return largestId == null || id.compareTo(largestId) > 0
+            ? OptionalLong.of(known.snapshot())
+            : OptionalLong.empty();
+      }
+      if (++createCount < MIN_CREATES_PER_REFRESH) {
+        return OptionalLong.empty();
+      }
+      createCount = 0;
+    }
+    refreshBound(current);
+    return OptionalLong.empty();
+  }
+
+  /** Forgets the bound, after the log has rejected a create that relied on it. */
+  synchronized void invalidate() {
+    bound = null;
+  }
+
+  /** Does not wait. A failure leaves the bound unknown. */
+  private void refreshBound(Snapshot snapshot) {
+    Deadline expiry = Deadline.after(LIFETIME);
+    Subquery.Find findLargest = new Subquery.Find(Selection.of(), Order.IDENTITY_DESCENDING, 1, List.of());
+    SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, expiry, false, 0);
+    CompletableFuture<IdList> largestIds = CompletableFuture.completedFuture(IdList.EMPTY);
+    for (Shard shard : rootShards) {
+      largestIds =
+          largestIds.thenCombine(
+              client.send(shard, findLargest, options), (ids, response) -> ids.union(response.result().ids()));
+    }
+    CompletableFuture<Void> _ =
+        largestIds.thenAccept(ids -> setBound(new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry)));
+  }
+
+  private synchronized void setBound(Bound next) {
+    bound = next;
+  }
+}
