@@ -1,9 +1,8 @@
 package io.docfed.commitlog;
 
-import java.util.List;
-
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import java.util.List;
 
 /** An encoded {@link ShardChange}, or a reference to one that was uploaded ahead of its commit. */
 public sealed interface ChangePart {

@@ -23,7 +23,7 @@ public sealed interface Commit {
    *     shard, which iteration reads from the log one at a time: it blocks, and may throw
    *     COMMIT_LOG_UNAVAILABLE. A row that moves is a delete at one shard and an insert at another,
    *     in either order
-   * @param chunked whether iterating over changes reads from the log
+   * @param uploadId the {@link ChangePart#findUploadId} of the parts behind changes
    */
   record Amendment(
       LogPosition position,
@@ -31,8 +31,13 @@ public sealed interface Commit {
       DocumentId documentId,
       AmendmentInfo info,
       Iterable<ShardChange> changes,
-      boolean chunked)
-      implements Commit {}
+      long uploadId)
+      implements Commit {
+    /** Returns whether iterating over changes reads from the log. */
+    public boolean chunked() {
+      return uploadId != 0;
+    }
+  }
 
   /**
    * Bulk-loaded segments that become visible. Copies of the ids in idBounds are incomplete after

@@ -1,6 +1,7 @@
 package io.docfed.commitlog;
 
 import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -69,6 +70,14 @@ public interface CommitLog extends AutoCloseable {
 
   /** Stores one chunk of a large amendment. It stays invisible until a commit refers to it. */
   ChangePart uploadChunk(long readSnapshot, ShardChange change, Deadline deadline);
+
+  /**
+   * Decodes a part of an amendment that need not have committed, so its {@code _version} is not
+   * filled in.
+   *
+   * @throws DocfedException SNAPSHOT_EXPIRED if the log does not hold the chunk
+   */
+  DocumentChange readChange(ChangePart part, Deadline deadline);
 
   /** Commits all amendments of the batch under consecutive numbers, or none, now or later. */
   Decision commitAmendments(AmendmentBatch batch, Deadline deadline);

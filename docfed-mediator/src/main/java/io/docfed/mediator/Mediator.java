@@ -67,7 +67,8 @@ public final class Mediator implements AutoCloseable {
             federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
 
     amendments =
-        new AmendmentCoordinator(federation, reader, sources.writer(), commitLog, peers, _ -> null);
+        new AmendmentCoordinator(
+            federation, reader, sources.writer(), commitLog, peers, (_, _) -> null);
   }
 
   public Federation federation() {

@@ -318,16 +318,25 @@ final class CommitLogClient implements CommitLog {
               body.documentId(),
               body.info(),
               Iterables.transform(body.parts(), part -> loadChange(part, number)),
-              body.parts().stream().anyMatch(ChangePart.Chunk.class::isInstance));
+              ChangePart.findUploadId(body.parts()));
     };
   }
 
-  private ShardChange loadChange(ChangePart part, long number) {
+  @Override
+  public DocumentChange readChange(ChangePart part, Deadline deadline) {
+    return readChange(part, 0, deadline);
+  }
+
+  private DocumentChange readChange(ChangePart part, long minimumNumber, Deadline deadline) {
     byte[] bytes =
         part instanceof ChangePart.Inline inline
             ? inline.bytes()
-            : connection.query(new Query.ChunkContent(part), number, Deadline.unlimited());
-    DocumentChange change = DocumentChange.read(new ByteReader(bytes));
+            : connection.query(new Query.ChunkContent(part), minimumNumber, deadline);
+    return DocumentChange.read(new ByteReader(bytes));
+  }
+
+  private ShardChange loadChange(ChangePart part, long number) {
+    DocumentChange change = readChange(part, number, Deadline.unlimited());
     List<RowChange> rows = new ArrayList<>(change.rows());
     rows.replaceAll(
         row ->

@@ -1,13 +1,12 @@
 package io.docfed.commitlog.protocol;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.CommitRecord;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -214,7 +213,7 @@ public sealed interface Query<R> {
     }
   }
 
-  /** The encoded document change of a committed chunk. */
+  /** The encoded document change of an uploaded chunk. */
   record ChunkContent(ChangePart part) implements Query<byte[]> {
     @Override
     public void write(ByteWriter output) {
@@ -225,8 +224,10 @@ public sealed interface Query<R> {
     @Override
     public void writeAnswer(Archive archive, ByteWriter output) {
       byte[] bytes = part instanceof ChangePart.Chunk chunk ? archive.findChunk(chunk) : null;
-      checkArgument(bytes != null, "%s is not in the archive", part);
-      output.writeByteArray(requireNonNull(bytes));
+      if (bytes == null) {
+        throw new DocfedException(ErrorCode.SNAPSHOT_EXPIRED, part + " is not in the archive");
+      }
+      output.writeByteArray(bytes);
     }
 
     @Override

@@ -98,7 +98,9 @@ public final class AmendmentCoordinator implements AmendmentService {
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
     SourceReader reader = new SourceReader(federation, sources, router, hint);
-    context = new CoordinatorContext(federation, shards, log, router, reader, new UnusedIds(federation, sources), observer);
+    context =
+        new CoordinatorContext(
+            federation, shards, log, router, reader, new UnusedIds(federation, sources), observer);
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     queues = new DocumentQueues(context, forwarder::recordConflict);

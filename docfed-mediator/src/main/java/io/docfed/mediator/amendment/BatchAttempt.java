@@ -1,7 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import java.util.OptionalLong;
-
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.Decision;
@@ -13,6 +11,7 @@ import io.docfed.model.id.DocumentId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -83,7 +82,8 @@ final class BatchAttempt {
     AmendmentBatch batch;
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot);
-      writer.addMember(request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
+      writer.addMember(
+          request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
       batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare());
     } catch (DocfedException e) {
       if (e.code() == ErrorCode.SOURCE_UNREACHABLE) {
@@ -96,7 +96,8 @@ final class BatchAttempt {
     }
   }
 
-  /** Refuses the amendments that the failure concerns, and leaves the others to be batched again. If
+  /**
+   * Refuses the amendments that the failure concerns, and leaves the others to be batched again. If
    * that is unknown, the next passes bisect the batch.
    */
   private static void handleFailure(

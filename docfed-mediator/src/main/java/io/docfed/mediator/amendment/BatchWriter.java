@@ -1,20 +1,15 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -24,14 +19,20 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.client.ShardWriter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Takes the changes of one batch to the sources and the log. Changes beyond one chunk are uploaded as they are computed, so memory does not depend on the amendment's size, and their shards read them from the log.
+ * Takes the changes of one batch to the sources and the log. Changes beyond one chunk are uploaded
+ * as they are computed, so memory does not depend on the amendment's size, and their shards read
+ * them from the log.
  */
 final class BatchWriter {
   /** Small enough that a chunk delays the commits behind it by a few milliseconds. */
@@ -49,7 +50,7 @@ final class BatchWriter {
   private final List<AmendmentBatch.Member> members = new ArrayList<>();
   private final Map<Source, List<DocumentChange>> unprepared = new LinkedHashMap<>();
   private final Map<Source, List<ChangePart>> uploaded = new LinkedHashMap<>();
-private final ByteWriter scratch = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
   private long inlineByteCount;
 
   BatchWriter(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
@@ -75,18 +76,24 @@ private final ByteWriter scratch = new ByteWriter();
   }
 
   /** Returns the members once every affected shard holds their changes durably. */
-List<AmendmentBatch.Member> prepare() {
+  List<AmendmentBatch.Member> prepare() {
     SourceCalls<Void> calls = new SourceCalls<>();
     unprepared.forEach(
         (source, changes) -> {
           Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT);
-          calls.add(source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
+          calls.add(
+              source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
           observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
         });
     uploaded.forEach(
         (source, parts) -> {
-          Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
-          calls.add(source, shards.prepareUploaded(federation.getShard(source, id), id, parts, snapshot, deadline));
+          Deadline deadline =
+              Deadline.after(
+                  SourceReader.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
+          calls.add(
+              source,
+              shards.prepareUploaded(
+                  federation.getShard(source, id), id, parts, snapshot, deadline));
           observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
         });
     calls.awaitAll();
@@ -127,17 +134,21 @@ List<AmendmentBatch.Member> prepare() {
         uploadItems(
             Collections.max(
                 changesBySource.keySet(),
-                Comparator.comparingLong(key -> requireNonNull(changesBySource.get(key)).itemByteCount)));
+                Comparator.comparingLong(
+                    key -> requireNonNull(changesBySource.get(key)).itemByteCount)));
       }
     }
 
     private void uploadItems(Source source) {
       if (!members.isEmpty()) {
         // Sources stage uploaded changes against the snapshot. The next batch begins with this one.
-        throw new DocfedException(ErrorCode.OVERLOADED, "a large amendment must be alone in its batch");
+        throw new DocfedException(
+            ErrorCode.OVERLOADED, "a large amendment must be alone in its batch");
       }
       SourceChanges own = requireNonNull(changesBySource.get(source));
-      own.chunks.add(log.uploadChunk(snapshot.number(), createChange(source, own.itemRows), Deadline.unlimited()));
+      own.chunks.add(
+          log.uploadChunk(
+              snapshot.number(), createChange(source, own.itemRows), Deadline.unlimited()));
       observer.onStep(AmendmentObserver.Step.CHUNK_UPLOADED, id);
       own.itemRows.clear();
       itemByteCount -= own.itemByteCount;
@@ -150,7 +161,8 @@ List<AmendmentBatch.Member> prepare() {
       changesBySource.forEach(
           (source, own) -> {
             ShardChange change =
-                createChange(source, Stream.concat(own.headerRows.stream(), own.itemRows.stream()).toList());
+                createChange(
+                    source, Stream.concat(own.headerRows.stream(), own.itemRows.stream()).toList());
             List<ChangePart> ownParts = new ArrayList<>();
             if (!change.change().rows().isEmpty()) {
               ChangePart.Inline part = ChangePart.encode(change);

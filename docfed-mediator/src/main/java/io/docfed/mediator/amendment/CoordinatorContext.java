@@ -1,12 +1,11 @@
 package io.docfed.mediator.amendment;
 
-import org.jspecify.annotations.Nullable;
-
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.source.client.ShardWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The collaborators that all attempts of one coordinator share. */
 record CoordinatorContext(
@@ -15,13 +14,15 @@ record CoordinatorContext(
     CommitLog log,
     ChangeRouter router,
     SourceReader reader,
-UnusedIds unusedIds,
+    UnusedIds unusedIds,
     AmendmentObserver observer) {
   DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
-    return createDraft(id, snapshot, reader.readHeader(id, snapshot)); }
+    return createDraft(id, snapshot, reader.readHeader(id, snapshot));
+  }
 
-DocumentDraft createDraft(DocumentId id, Snapshot snapshot, @Nullable StoredHeader header) {
-return new DocumentDraft(federation.schema(), router, reader, id, snapshot, header); }
+  DocumentDraft createDraft(DocumentId id, Snapshot snapshot, @Nullable StoredHeader header) {
+    return new DocumentDraft(federation.schema(), router, reader, id, snapshot, header);
+  }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
   DocumentDraft readDraft(DocumentId id, Snapshot snapshot, PolicyGuard guard) {

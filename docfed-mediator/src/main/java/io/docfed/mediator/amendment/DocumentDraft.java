@@ -43,7 +43,13 @@ final class DocumentDraft {
 
   /** The header is null if the document does not exist. */
   DocumentDraft(
-      Schema schema, ChangeRouter router, SourceReader reader, DocumentId id, Snapshot snapshot, @Nullable StoredHeader stored) { this.schema = schema;
+      Schema schema,
+      ChangeRouter router,
+      SourceReader reader,
+      DocumentId id,
+      Snapshot snapshot,
+      @Nullable StoredHeader stored) {
+    this.schema = schema;
     this.router = router;
     this.reader = reader;
     this.id = id;

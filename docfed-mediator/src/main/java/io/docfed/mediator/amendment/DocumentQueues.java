@@ -85,16 +85,16 @@ final class DocumentQueues {
   }
 
   /** Only the first attempt of a queue, which has one candidate, can have a known snapshot. */
-private void runAttempt(
+  private void runAttempt(
       DocumentId id, List<PendingAmendment> candidates, @Nullable Snapshot knownSnapshot) {
     try {
       Snapshot snapshot =
           knownSnapshot == null ? context.log().readSnapshot(Deadline.unlimited()) : knownSnapshot;
       BatchAttempt attempt = new BatchAttempt(context, id, snapshot);
-if (knownSnapshot != null) {
-attempt.tryCreateWithoutReading(candidates.getFirst());
-}
-if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
+      if (knownSnapshot != null) {
+        attempt.tryCreateWithoutReading(candidates.getFirst());
+      }
+      if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
         conflictListener.accept(id);
       }
     } catch (DocfedException e) {

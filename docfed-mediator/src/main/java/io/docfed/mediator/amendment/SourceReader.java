@@ -145,7 +145,7 @@ final class SourceReader {
   }
 
   private @Nullable Row findHeaderPart(HeaderPart part, Snapshot snapshot) {
-    Source guess = guessHolder(part);
+    Source guess = guessHolder(part, snapshot);
     if (guess != null) {
       try {
         Row row = askSources(part, List.of(guess), snapshot);
@@ -160,13 +160,14 @@ final class SourceReader {
     return askSources(part, part.group().sources(), snapshot);
   }
 
-  private @Nullable Source guessHolder(HeaderPart part) {
+  private @Nullable Source guessHolder(HeaderPart part, Snapshot snapshot) {
     List<Source> sources = part.group().sources();
     if (sources.size() == 1) {
       return null;
     }
     Source recent = recentHolders.getIfPresent(part);
-    Row location = recent == null && part.group().isRoot() ? hint.guessLocation(part.id()) : null;
+    Row location =
+        recent == null && part.group().isRoot() ? hint.guessLocation(part.id(), snapshot) : null;
     return location == null
         ? recent
         : sources.stream()

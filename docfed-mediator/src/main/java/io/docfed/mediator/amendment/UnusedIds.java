@@ -1,21 +1,21 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.subquery.Selection;
 import io.docfed.model.Deadline;
-import java.util.List;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import java.time.Duration;
 import io.docfed.model.subquery.Order;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.catalog.Source;
-import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.SourceClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a create from asking every partition whether its id is free. It remembers the largest id at
@@ -77,16 +77,21 @@ final class UnusedIds {
   /** Does not wait. A failure leaves the bound unknown. */
   private void refreshBound(Snapshot snapshot) {
     Deadline expiry = Deadline.after(LIFETIME);
-    Subquery.Find findLargest = new Subquery.Find(Selection.of(), Order.IDENTITY_DESCENDING, 1, List.of());
+    Subquery.Find findLargest =
+        new Subquery.Find(Selection.of(), Order.IDENTITY_DESCENDING, 1, List.of());
     SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, expiry, false, 0);
     CompletableFuture<IdList> largestIds = CompletableFuture.completedFuture(IdList.EMPTY);
     for (Shard shard : rootShards) {
       largestIds =
           largestIds.thenCombine(
-              client.send(shard, findLargest, options), (ids, response) -> ids.union(response.result().ids()));
+              client.send(shard, findLargest, options),
+              (ids, response) -> ids.union(response.result().ids()));
     }
     CompletableFuture<Void> _ =
-        largestIds.thenAccept(ids -> setBound(new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry)));
+        largestIds.thenAccept(
+            ids ->
+                setBound(
+                    new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry)));
   }
 
   private synchronized void setBound(Bound next) {

@@ -113,7 +113,7 @@ abstract class AmendmentFixture {
         sources,
         (CommitLog) faultyLog,
         peers,
-        _ -> hintedLocation,
+        (_, _) -> hintedLocation,
         (step, id) -> observer.onStep(step, id));
   }
 

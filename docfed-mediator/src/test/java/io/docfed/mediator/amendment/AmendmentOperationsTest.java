@@ -1,8 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import java.util.function.BiFunction;
-import java.util.UUID;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
@@ -10,6 +7,8 @@ import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.value.Row;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,7 +171,10 @@ class AmendmentOperationsTest extends AmendmentFixture {
   void createsOfAscendingIdsStopAskingThePartitionsAndStillCollide() {
     BiFunction<AmendmentService, Integer, AmendmentOutcome> create =
         (service, id) ->
-            send(service, createBody(UUID.randomUUID().toString(), ORDER).replace("'id': 1", "'id': " + id), Principal.ADMINISTRATOR);
+            send(
+                service,
+                createBody(UUID.randomUUID().toString(), ORDER).replace("'id': 1", "'id': " + id),
+                Principal.ADMINISTRATOR);
     for (int id = 2; id <= 20; id++) {
       sources.askedSources.clear();
       assertThat(create.apply(coordinator, id)).isEqualTo(new AmendmentOutcome.Committed(id));
@@ -182,11 +184,13 @@ class AmendmentOperationsTest extends AmendmentFixture {
     assertThat(create.apply(createCoordinator(AmendmentCoordinator.Peers.NONE), 21))
         .isEqualTo(new AmendmentOutcome.Committed(21));
     for (int id : List.of(1, 21, 20)) {
-      assertThat(describeRefusal(create.apply(coordinator, id))).contains("order_id " + id + " already exists");
+      assertThat(describeRefusal(create.apply(coordinator, id)))
+          .contains("order_id " + id + " already exists");
     }
   }
 
-  @Test void refusesMoreEditsThanTheLimit() {
+  @Test
+  void refusesMoreEditsThanTheLimit() {
     String keys =
         IntStream.rangeClosed(0, RequestParser.MAX_EDIT_COUNT)
             .mapToObj(Integer::toString)

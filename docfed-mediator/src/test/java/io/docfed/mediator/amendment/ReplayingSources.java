@@ -1,13 +1,9 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.id.IdList;
-
-import io.docfed.commitlog.ChangePart;
-import com.google.common.collect.Lists;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -20,8 +16,10 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
@@ -74,7 +72,8 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     }
     askedSources.add(shard.source().name());
     if (subquery instanceof Subquery.Find) {
-      return CompletableFuture.completedFuture(new Response<>((R) findLargestId(shard, options.snapshot()), 0));
+      return CompletableFuture.completedFuture(
+          new Response<>((R) findLargestId(shard, options.snapshot()), 0));
     }
     Subquery.Fetch fetch = (Subquery.Fetch) subquery;
     DocumentId id = fetch.ids().getFirst();
@@ -103,14 +102,17 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     return new FindResult(IdList.copyOf(ids).limit(1, true), List.of());
   }
 
-  private void applyCommits(long snapshot) { while (position.number() < snapshot) {
+  private void applyCommits(long snapshot) {
+    while (position.number() < snapshot) {
       CommitPage page = log.readCommits(null, position, Deadline.unlimited());
       page.commits().forEach(commit -> applyCommit((Commit.Amendment) commit));
-      position = page.position(); }
+      position = page.position();
+    }
   }
 
-  synchronized Iterable<Row> readRows(Shard shard, DocumentId id, Fragment fragment, Object afterKey, long snapshot) {
-  applyCommits(snapshot);
+  synchronized Iterable<Row> readRows(
+      Shard shard, DocumentId id, Fragment fragment, Object afterKey, long snapshot) {
+    applyCommits(snapshot);
     NavigableMap<Object, List<Version>> rows =
         getRows(new RowId(shard.name(), id, fragment.index()));
     return () ->
@@ -169,7 +171,8 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   @Override
   public CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
-    return prepare(shard, Lists.transform(parts, part -> log.readChange(part, deadline)), snapshot, deadline);
+    return prepare(
+        shard, Lists.transform(parts, part -> log.readChange(part, deadline)), snapshot, deadline);
   }
 
   private static <T> CompletableFuture<T> failUnreachable(Shard shard) {

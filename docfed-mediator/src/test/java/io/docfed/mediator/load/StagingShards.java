@@ -1,7 +1,6 @@
 package io.docfed.mediator.load;
 
 import io.docfed.commitlog.ChangePart;
-
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
@@ -68,7 +67,8 @@ final class StagingShards implements ShardWriter, SourceClient {
     throw new AssertionError("imports do not prepare amendments");
   }
 
-  @Override public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
+  @Override
+  public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
     Map<Shard, Queue<Document>> parts =
         imports.computeIfAbsent(importId, _ -> new ConcurrentHashMap<>());
     Queue<Document> part = parts.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>());

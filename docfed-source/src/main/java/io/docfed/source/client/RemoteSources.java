@@ -1,15 +1,14 @@
 package io.docfed.source.client;
 
 import io.docfed.commitlog.ChangePart;
-import io.docfed.model.id.DocumentId;
 import io.docfed.commitlog.state.Codecs;
-
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Lane;
@@ -93,11 +92,18 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     ReplicaSet replicaSet = replicaSets.get(shard.index());
     QuorumWrite write = new QuorumWrite(replicaSet);
     long startNanos = System.nanoTime();
-    write.send(replicaSet.replicas, Lane.BULK, SourceMethods.PREPARE_UPLOADED, request.toByteArray(), deadline);
+    write.send(
+        replicaSet.replicas,
+        Lane.BULK,
+        SourceMethods.PREPARE_UPLOADED,
+        request.toByteArray(),
+        deadline);
     return write
         .quorumReached
         .thenCompose(
-            _ -> write.allAnswered.completeOnTimeout(List.of(), System.nanoTime() - startNanos, TimeUnit.NANOSECONDS))
+            _ ->
+                write.allAnswered.completeOnTimeout(
+                    List.of(), System.nanoTime() - startNanos, TimeUnit.NANOSECONDS))
         .thenAccept(_ -> {});
   }
 
@@ -108,7 +114,8 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     return request;
   }
 
-  @Override public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
+  @Override
+  public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
     return new RemoteImport(replicaSets.get(shard.index()), importId, deadline);
   }
 

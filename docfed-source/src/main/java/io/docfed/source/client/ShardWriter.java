@@ -1,12 +1,11 @@
 package io.docfed.source.client;
 
 import io.docfed.commitlog.ChangePart;
-import io.docfed.model.id.DocumentId;
-
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,7 +33,8 @@ public interface ShardWriter {
   CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline);
 
-  /** Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.
+  /**
+   * Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.
    */
   ShardImport beginImport(Shard shard, String importId, Deadline deadline);
 }

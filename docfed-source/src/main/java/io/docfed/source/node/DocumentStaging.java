@@ -1,37 +1,37 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
-import java.io.UncheckedIOException;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.Deadline;
-import java.util.Optional;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.catalog.Source;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import io.docfed.model.schema.Schema;
-import io.docfed.source.store.Store;
-import io.docfed.commitlog.ShardChange;
-import io.docfed.source.version.VersionedStore;
-import io.docfed.model.subquery.FetchResult;
-import java.util.HexFormat;
-import com.google.common.collect.Iterables;
-import io.docfed.model.change.DocumentChange;
-import java.util.Map;
 import io.docfed.source.store.BulkLoad;
-import io.docfed.source.version.StagedImage;
-import io.docfed.model.id.DocumentId;
-import java.util.ArrayList;
-import io.docfed.commitlog.Commit;
-import java.util.stream.IntStream;
-import io.docfed.model.id.IdList;
-import java.util.UUID;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
-import io.docfed.model.subquery.Atom;
+import io.docfed.source.version.StagedImage;
+import io.docfed.source.version.VersionedStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Stages the large amendments that insert or delete a shard's whole part of a document, so that
@@ -59,7 +59,8 @@ final class DocumentStaging {
   /** By {@link Commit.Amendment#uploadId}. A result is empty if nothing could be staged. */
   private final Map<Long, CompletableFuture<Optional<Staged>>> stagings = new ConcurrentHashMap<>();
 
-  DocumentStaging(Schema schema, Source source, Path directory, Store store, VersionedStore versions) {
+  DocumentStaging(
+      Schema schema, Source source, Path directory, Store store, VersionedStore versions) {
     this.schema = schema;
     this.source = source;
     this.directory = directory;
@@ -76,7 +77,8 @@ final class DocumentStaging {
    * Stages durably the changes that were computed at {@code snapshot}. Returns false, and keeps
    * nothing, unless they insert or delete the whole part and the store can commit that in one step.
    */
-  boolean tryPrepare(long uploadId, DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
+  boolean tryPrepare(
+      long uploadId, DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
     CompletableFuture<Optional<Staged>> result = new CompletableFuture<>();
     if (stagings.putIfAbsent(uploadId, result) != null) {
       return false;
@@ -99,7 +101,10 @@ final class DocumentStaging {
     Optional<Staged> result = prepared == null ? Optional.empty() : prepared.join();
     if (result.isEmpty() && versions.getPartialCommit() == 0) {
       result =
-          stage(commit.documentId(), versions.getPosition(), Iterables.transform(commit.changes(), ShardChange::change));
+          stage(
+              commit.documentId(),
+              versions.getPosition(),
+              Iterables.transform(commit.changes(), ShardChange::change));
     }
     if (result.isEmpty()) {
       return false;
@@ -116,7 +121,9 @@ final class DocumentStaging {
     return true;
   }
 
-  /** Deletes what was staged below {@code horizon}. Every commit that the log holds must be applied. */
+  /**
+   * Deletes what was staged below {@code horizon}. Every commit that the log holds must be applied.
+   */
   void expire(long horizon) {
     stagings.forEach(
         (uploadId, result) ->
@@ -132,10 +139,14 @@ final class DocumentStaging {
     }
     long storedRowCount = countRows(id, snapshot);
     Staged staged = new Staged(UUID.randomUUID().toString(), id, snapshot, new ArrayList<>());
-    versions.writeJournal(new JournalUpdate(Map.of(MARKER_PREFIX + staged.stagingId(), new byte[0]), List.of()));
+    versions.writeJournal(
+        new JournalUpdate(Map.of(MARKER_PREFIX + staged.stagingId(), new byte[0]), List.of()));
     boolean isComplete = false;
     try {
-      isComplete = storedRowCount == 0 ? stageInserts(staged, changes) : stageDeletes(staged, changes, storedRowCount);
+      isComplete =
+          storedRowCount == 0
+              ? stageInserts(staged, changes)
+              : stageDeletes(staged, changes, storedRowCount);
       return isComplete ? Optional.of(staged) : Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -152,7 +163,10 @@ final class DocumentStaging {
             .map(view -> new RowProjection(Atom.of(view.fragment()), view.fields(), 1))
             .toList();
     FetchResult result =
-        versions.execute(new Subquery.Fetch(IdList.of(id), projections, null, 1), snapshot, Deadline.unlimited());
+        versions.execute(
+            new Subquery.Fetch(IdList.of(id), projections, null, 1),
+            snapshot,
+            Deadline.unlimited());
     return result.ids().isEmpty()
         ? 0
         : IntStream.range(0, projections.size()).mapToLong(i -> result.getTotalCount(0, i)).sum();
@@ -170,7 +184,8 @@ final class DocumentStaging {
           }
           // The attaching write supplies the version.
           boolean isHeader = row.fragmentIndex() == Schema.HEADER_INDEX;
-          spool.addRow(row.fragmentIndex(), isHeader ? after.with(Schema.VERSION_FIELD, null) : after);
+          spool.addRow(
+              row.fragmentIndex(), isHeader ? after.with(Schema.VERSION_FIELD, null) : after);
         }
       }
       load.add(spool.readDocument(staged.id()));
@@ -179,13 +194,15 @@ final class DocumentStaging {
     }
   }
 
-  private boolean stageDeletes(Staged staged, Iterable<DocumentChange> changes, long storedRowCount) {
+  private boolean stageDeletes(
+      Staged staged, Iterable<DocumentChange> changes, long storedRowCount) {
     long rowCount = 0;
     for (DocumentChange change : changes) {
       if (change.rows().stream().anyMatch(row -> row.after() != null)) {
         return false;
       }
-      String key = IMAGE_PREFIX + staged.stagingId() + HexFormat.of().toHexDigits(staged.images().size());
+      String key =
+          IMAGE_PREFIX + staged.stagingId() + HexFormat.of().toHexDigits(staged.images().size());
       staged.images().add(versions.stageImage(key, change));
       // One flush of all images would delay the prepares of other documents.
       store.sync();

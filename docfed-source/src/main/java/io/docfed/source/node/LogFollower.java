@@ -335,7 +335,7 @@ final class LogFollower implements Runnable, AutoCloseable {
           data.imports.discardAbandoned();
           if (page.position().number() >= page.headNumber()) {
             data.intents.expire(page.horizon());
-data.documents.expire(page.horizon());
+            data.documents.expire(page.horizon());
           }
         });
   }

@@ -1,19 +1,16 @@
 package io.docfed.source.node;
 
-import java.util.concurrent.Executors;
-import io.docfed.model.id.DocumentId;
-import java.util.concurrent.ExecutorService;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.state.Codecs;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.ChangePart;
-
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.state.Codecs;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.ServerCall;
@@ -24,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +35,8 @@ final class PrepareService implements Runnable, AutoCloseable {
   private static final int MAX_BATCH_SIZE = 256;
 
   /** Each takes a core for seconds, which subqueries must not miss. */
-  private static final int UPLOAD_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+  private static final int UPLOAD_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
 
   private final Shard shard;
   private final CommitLog log;
@@ -44,11 +44,12 @@ final class PrepareService implements Runnable, AutoCloseable {
   private final ShardStorage storage;
   private final BlockingQueue<ServerCall> queue = new LinkedBlockingQueue<>(MAX_QUEUE_SIZE);
   private final ExecutorService uploadExecutor =
-      Executors.newFixedThreadPool(UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
+      Executors.newFixedThreadPool(
+          UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
   private volatile boolean closed;
 
   PrepareService(Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
-  this.log = log;
+    this.log = log;
     this.shard = shard;
     this.state = state;
     this.storage = storage;
@@ -61,7 +62,8 @@ final class PrepareService implements Runnable, AutoCloseable {
 
   /** Runs on the event loop. */
   void submitUploaded(ServerCall call) {
-    runWhenCurrent(call, () -> uploadExecutor.execute(() -> call.runHandler(this::prepareUploaded)));
+    runWhenCurrent(
+        call, () -> uploadExecutor.execute(() -> call.runHandler(this::prepareUploaded)));
   }
 
   /** A node that lags must not acknowledge, as its disk may be an old one. */
@@ -108,7 +110,7 @@ final class PrepareService implements Runnable, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-uploadExecutor.shutdown();
+    uploadExecutor.shutdown();
   }
 
   private void saveBatch(ShardData data, List<ServerCall> batch) {
@@ -165,7 +167,8 @@ uploadExecutor.shutdown();
   }
 
   /** Returns whether the changes reserve constraint values. */
-  private static boolean saveIntents(ShardData data, long snapshot, Iterable<DocumentChange> changes) {
+  private static boolean saveIntents(
+      ShardData data, long snapshot, Iterable<DocumentChange> changes) {
     boolean reservesValues = false;
     for (DocumentChange change : changes) {
       Map<String, byte[]> puts = new HashMap<>();
@@ -196,7 +199,9 @@ uploadExecutor.shutdown();
                       && (after == null || view.coversRow(after)))) {
         throw new DocfedException(
             ErrorCode.SOURCE_ERROR,
-            "a row of document %s is outside the view of source %s".formatted(change.id(), source)); } }
+            "a row of document %s is outside the view of source %s".formatted(change.id(), source));
+      }
+    }
     state.getVisibility().checkChange(change);
     return change;
   }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The amendments by which a shard's position advances in one step: consecutive small ones, which
- * share a store transaction, or a single large one, which needs a transaction for each change unless {@link DocumentStaging} can commit it.
+ * share a store transaction, or a single large one, which needs a transaction for each change
+ * unless {@link DocumentStaging} can commit it.
  *
  * @param changesByNumber empty for a large amendment
  */
@@ -64,13 +65,13 @@ record ReplayBatch(
     Commit.Amendment last = amendments.getLast();
     JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
     if (last.chunked() && data.documents.tryCommit(last, update)) {
-return;
-}
-if (changesByNumber.isEmpty()) {
+      return;
+    }
+    if (changesByNumber.isEmpty()) {
       data.versions.apply(
           last.number(), Iterables.transform(last.changes(), ShardChange::change), update);
     } else {
-data.versions.applyBatch(changesByNumber, update);
+      data.versions.applyBatch(changesByNumber, update);
     }
   }
 }

@@ -1,33 +1,32 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
-import java.nio.channels.Channels;
-import java.io.UncheckedIOException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.docfed.model.io.ByteReader;
-import java.util.stream.Stream;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import com.google.common.collect.Lists;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.zip.CRC32C;
-import java.lang.foreign.MemorySegment;
-import io.docfed.model.value.Document;
-import java.nio.ByteOrder;
-import java.io.Closeable;
-import java.lang.foreign.Arena;
-import io.docfed.model.id.DocumentId;
-import java.util.ArrayList;
-import java.util.UUID;
-import java.lang.foreign.ValueLayout;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
-
 import it.unimi.dsi.fastutil.longs.LongComparator;
-import com.google.common.collect.Comparators;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * The rows of one large document, in a temporary file. Only their offsets are on the heap, so that
@@ -84,7 +83,8 @@ final class RowSpool implements Closeable {
     List<List<Row>> rowsByFragment = new ArrayList<>();
     for (LongArrayList offsets : offsetsByFragment) {
       List<Row> rows = Lists.transform(offsets, offset -> readRow(file, offset));
-      if (rows.size() > 1 && !Comparators.isInOrder(Lists.transform(rows, Row::key), Values::compare)) {
+      if (rows.size() > 1
+          && !Comparators.isInOrder(Lists.transform(rows, Row::key), Values::compare)) {
         offsets.sort(byKey);
       }
       rowsByFragment.add(rows);
@@ -95,8 +95,10 @@ final class RowSpool implements Closeable {
   private Row readRow(MemorySegment file, long offset) {
     int length = file.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
     byte[] bytes = file.asSlice(offset + HEADER_BYTES, length).toArray(ValueLayout.JAVA_BYTE);
-    if (computeChecksum(bytes, 0, length) != file.get(ValueLayout.JAVA_INT_UNALIGNED, offset + Integer.BYTES)) {
-      throw new UncheckedIOException(new IOException(path + " does not match its checksum at offset " + offset));
+    if (computeChecksum(bytes, 0, length)
+        != file.get(ValueLayout.JAVA_INT_UNALIGNED, offset + Integer.BYTES)) {
+      throw new UncheckedIOException(
+          new IOException(path + " does not match its checksum at offset " + offset));
     }
     return Row.read(new ByteReader(bytes));
   }

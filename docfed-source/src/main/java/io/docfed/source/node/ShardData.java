@@ -32,7 +32,7 @@ final class ShardData implements AutoCloseable {
   final VersionedStore versions;
   final Intents intents;
   final ImportStaging imports;
-final DocumentStaging documents;
+  final DocumentStaging documents;
 
   /** Scans the store at most once. Valid only before the store's first commit. */
   final Supplier<String> initialChecksum;
@@ -43,7 +43,7 @@ final DocumentStaging documents;
     versions = new VersionedStore(shard.source(), store, !shard.source().readOnly());
     intents = new Intents(store, versions);
     imports = new ImportStaging(schema, shard, store, versions);
-documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
+    documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
   }
 
   static ShardData open(Schema schema, Shard shard, Path directory) {
@@ -53,7 +53,7 @@ documents = new DocumentStaging(schema, shard.source(), directory, store, versio
       if (!shard.source().readOnly()) {
         data.intents.load();
         data.imports.load();
-data.documents.discardLeftovers();
+        data.documents.discardLeftovers();
       }
       return data;
     } catch (RuntimeException e) {

@@ -147,7 +147,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.SUBQUERY, subqueries::submit)
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
-.addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
+            .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, federation);
     transport.listen(node, routes);

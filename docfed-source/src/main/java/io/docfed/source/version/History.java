@@ -1,11 +1,10 @@
 package io.docfed.source.version;
 
-import io.docfed.model.id.DocumentId;
-
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.Store;
@@ -107,8 +106,14 @@ final class History {
 
   /** Like {@link #addRevision}, for a change that is already in the journal, and then owns it. */
   Revision addStagedRevision(
-      long position, int partIndex, long importPosition, DocumentId id, StagedImage image, Map<String, byte[]> journalPuts) {
-    ByteWriter output = encodeRevision(position, partIndex, importPosition, new DocumentChange(id, List.of()));
+      long position,
+      int partIndex,
+      long importPosition,
+      DocumentId id,
+      StagedImage image,
+      Map<String, byte[]> journalPuts) {
+    ByteWriter output =
+        encodeRevision(position, partIndex, importPosition, new DocumentChange(id, List.of()));
     image.write(output);
     journalPuts.put(formatKey(position, partIndex), output.toByteArray());
     Revision revision = new Revision(position, partIndex, importPosition, id, image);
@@ -142,9 +147,11 @@ final class History {
         journalDeletes.add(formatKey(revision.position, revision.partIndex));
       }
       if (revision.imageKey != null) {
-journalDeletes.add(revision.imageKey);
-}
-expiredCount++; } while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
+        journalDeletes.add(revision.imageKey);
+      }
+      expiredCount++;
+    }
+    while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
       oldestSnapshot = Math.max(oldestSnapshot, importPositions.removeFirst());
       expiredCount++;
     }
@@ -167,10 +174,14 @@ expiredCount++; } while (!importPositions.isEmpty() && importPositions.getFirst(
     if (change == null) {
       List<byte[]> stored = new ArrayList<>(1);
       store.scanJournal(
-          Objects.requireNonNullElse(revision.imageKey, formatKey(revision.position, revision.partIndex)),
+          Objects.requireNonNullElse(
+              revision.imageKey, formatKey(revision.position, revision.partIndex)),
           (_, value) -> stored.add(value));
       checkReadable(snapshot);
-      change = revision.imageKey == null ? Objects.requireNonNull(decodeRevision(stored.getFirst()).change) : DocumentChange.read(new ByteReader(stored.getFirst()));
+      change =
+          revision.imageKey == null
+              ? Objects.requireNonNull(decodeRevision(stored.getFirst()).change)
+              : DocumentChange.read(new ByteReader(stored.getFirst()));
     }
     return change.rows();
   }
@@ -178,7 +189,8 @@ expiredCount++; } while (!importPositions.isEmpty() && importPositions.getFirst(
   private void publish(Revision revision) {
     revision.previous = newest;
     revisions.addLast(revision);
-    if (durable && revision.change != null) { residentRevisions.addLast(revision);
+    if (durable && revision.change != null) {
+      residentRevisions.addLast(revision);
       residentBytes += revision.encodedSize;
     }
     revisionCount = revisions.size();
@@ -198,7 +210,8 @@ expiredCount++; } while (!importPositions.isEmpty() && importPositions.getFirst(
     return REVISION_PREFIX + hex.toHexDigits(position) + hex.toHexDigits(partIndex);
   }
 
-  private static ByteWriter encodeRevision(long position, int partIndex, long importPosition, DocumentChange change) {
+  private static ByteWriter encodeRevision(
+      long position, int partIndex, long importPosition, DocumentChange change) {
     ByteWriter output = new ByteWriter(512);
     output.writeVarLong(position);
     output.writeVarLong(partIndex);

@@ -1,8 +1,8 @@
 package io.docfed.source.version;
 
-import java.util.Collections;
-import io.docfed.model.value.Values;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.value.Values;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,7 @@
 package io.docfed.source.version;
 
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.value.Values;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to one document, linked to the revision that was applied before it. */
@@ -31,7 +27,8 @@ final class Revision {
   /** The journal key of the change, if it was written ahead of the commit. */
   final @Nullable String imageKey;
 
-  Revision(long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
+  Revision(
+      long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
     this.position = position;
     this.partIndex = partIndex;
     this.importPosition = importPosition;

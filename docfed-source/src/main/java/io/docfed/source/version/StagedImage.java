@@ -1,10 +1,11 @@
 package io.docfed.source.version;
 
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Values;
-import io.docfed.model.io.ByteReader;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** A journal record with some before-images of a commit, which was written ahead of that commit. */
 public final class StagedImage {
@@ -39,7 +40,9 @@ public final class StagedImage {
         input.readString(),
         input.readBoolean()
             ? new KeySpan(
-                input.readVarInt(), requireNonNull(Values.read(input)), requireNonNull(Values.read(input)))
+                input.readVarInt(),
+                requireNonNull(Values.read(input)),
+                requireNonNull(Values.read(input)))
             : null);
   }
 }

@@ -1,17 +1,16 @@
 package io.docfed.source.version;
 
-import io.docfed.model.io.ByteWriter;
-import io.docfed.model.change.RowChange;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -224,11 +223,13 @@ public final class VersionedStore {
    * Commits the creation of a document that was staged as a load of its own. The store must hold no
    * row with its id, and must have {@link Store#hasWholeDocumentWrites}.
    */
-  public synchronized void attachDocument(long number, DocumentId id, String importId, JournalUpdate update) {
+  public synchronized void attachDocument(
+      long number, DocumentId id, String importId, JournalUpdate update) {
     checkArgument(number > position, "commit %s is not above position %s", number, position);
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     // Its import position says that the document was absent, so it needs no before-image.
-    Revision revision = history.addRevision(number, 0, number, new DocumentChange(id, List.of()), puts);
+    Revision revision =
+        history.addRevision(number, 0, number, new DocumentChange(id, List.of()), puts);
     store.write(new StoreWrite(number, List.of(), importId, puts, update.deletes(), false));
     position = number;
     revision.written = true;
@@ -249,13 +250,15 @@ public final class VersionedStore {
    * Commits the deletion of a whole document, all of whose rows are in {@code images}. The store
    * must have {@link Store#hasWholeDocumentWrites}.
    */
-  public synchronized void deleteDocument(long number, DocumentId id, List<StagedImage> images, JournalUpdate update) {
+  public synchronized void deleteDocument(
+      long number, DocumentId id, List<StagedImage> images, JournalUpdate update) {
     checkArgument(number > position, "commit %s is not above position %s", number, position);
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     long importPosition = getImportPosition(id);
     List<Revision> revisions = new ArrayList<>();
     for (StagedImage image : images) {
-      revisions.add(history.addStagedRevision(number, revisions.size(), importPosition, id, image, puts));
+      revisions.add(
+          history.addStagedRevision(number, revisions.size(), importPosition, id, image, puts));
     }
     List<RowChange> deletes =
         source.views().stream().map(view -> RowChange.deleteAll(view.fragment().index())).toList();

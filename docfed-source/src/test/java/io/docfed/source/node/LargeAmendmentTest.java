@@ -1,37 +1,38 @@
 package io.docfed.source.node;
 
-import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.Row;
-import org.junit.jupiter.api.Test;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.Deadline;
-import io.docfed.commitlog.LogHead;
-import io.docfed.source.client.SourceClient;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.schema.Fragment;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.docfed.source.testing.Orders;
-import io.docfed.model.subquery.FetchResult;
-import org.junit.jupiter.api.BeforeEach;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.model.change.Snapshot;
-import io.docfed.model.value.Document;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.id.DocumentId;
-import java.util.ArrayList;
-import java.util.Collections;
-import org.junit.jupiter.api.io.TempDir;
-import io.docfed.model.id.IdList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import io.docfed.commitlog.ChangePart;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.LogHead;
+import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.source.client.SourceClient;
+import io.docfed.source.testing.Orders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LargeAmendmentTest {
@@ -89,7 +90,14 @@ class LargeAmendmentTest {
   @Test
   void deleteOfMostRowsKeepsTheOthers() {
     cluster.importDocuments("first", List.of(document));
-    prepare(new DocumentChange(ID, createChange(false).rows().stream().filter(row -> row.fragmentIndex() != 0).skip(1).toList())).run();
+    prepare(
+            new DocumentChange(
+                ID,
+                createChange(false).rows().stream()
+                    .filter(row -> row.fragmentIndex() != 0)
+                    .skip(1)
+                    .toList()))
+        .run();
 
     cluster.assertServesExpectedData();
     assertThat(readItems(cluster.readSnapshot())).hasSize(1);
@@ -111,6 +119,11 @@ class LargeAmendmentTest {
 
   /** Returns the insert or delete of every row, in random order. */
   private DocumentChange createChange(boolean isInsert) {
+    if (isInsert) {
+      Row header =
+          document.header().with(Schema.VERSION_FIELD, cluster.readSnapshot().number() + 1);
+      document = new Document(ID, List.of(List.of(header), document.getRows(Orders.ITEMS)));
+    }
     List<RowChange> rows = new ArrayList<>();
     for (Fragment fragment : Orders.SCHEMA.fragments()) {
       for (Row row : document.getRows(fragment)) {
@@ -126,7 +139,8 @@ class LargeAmendmentTest {
     Deadline deadline = Deadline.unlimited();
     LogHead head = cluster.log.readHead(deadline);
     List<ChangePart> parts = cluster.uploadChange(head, change);
-    deadline.await(cluster.sources.prepareUploaded(cluster.shard, ID, parts, head.snapshot(), deadline));
+    deadline.await(
+        cluster.sources.prepareUploaded(cluster.shard, ID, parts, head.snapshot(), deadline));
     return () -> {
       writeCount.set(0);
       cluster.getStore(0).writeHook = writeCount::incrementAndGet;
@@ -139,7 +153,13 @@ class LargeAmendmentTest {
     RowProjection projection = RowProjection.of(Orders.ITEMS, Orders.ITEMS.fields());
     Subquery.Fetch fetch = new Subquery.Fetch(IdList.of(ID), List.of(projection), null, 1 << 20);
     FetchResult result =
-        deadline.await(cluster.sources.send(cluster.shard, fetch, new SourceClient.CallOptions(snapshot, deadline, false, 0))).result();
+        deadline
+            .await(
+                cluster.sources.send(
+                    cluster.shard,
+                    fetch,
+                    new SourceClient.CallOptions(snapshot, deadline, false, 0)))
+            .result();
     return result.ids().isEmpty() ? List.of() : result.readRows(0, 0, projection);
   }
 

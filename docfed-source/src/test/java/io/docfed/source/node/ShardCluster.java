@@ -1,9 +1,8 @@
 package io.docfed.source.node;
 
-import com.google.common.collect.Lists;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -185,35 +184,32 @@ final class ShardCluster implements AutoCloseable {
   void amend(int amendmentCount) {
     for (int i = 0; i < amendmentCount; i++) {
       LogHead head = log.readHead(Deadline.unlimited());
-DocumentChange change = prepareChange(head.snapshot());
-commitParts(head, change, List.of(ChangePart.encode(new ShardChange(shard.name(), change))));
-}
-}
+      DocumentChange change = prepareChange(head.snapshot());
+      commitParts(head, change, List.of(ChangePart.encode(new ShardChange(shard.name(), change))));
+    }
+  }
 
-/** Uploads the change in chunks of 100 rows, as a mediator does with a large amendment. */
-List<ChangePart> uploadChange(LogHead head, DocumentChange change) {
-return Lists.partition(change.rows(), 100).stream()
-.map(rows -> new ShardChange(shard.name(), new DocumentChange(change.id(), rows)))
-.map(chunk -> log.uploadChunk(head.snapshot().number(), chunk, Deadline.unlimited())).toList();
-}
+  /** Uploads the change in chunks of 100 rows, as a mediator does with a large amendment. */
+  List<ChangePart> uploadChange(LogHead head, DocumentChange change) {
+    return Lists.partition(change.rows(), 100).stream()
+        .map(rows -> new ShardChange(shard.name(), new DocumentChange(change.id(), rows)))
+        .map(chunk -> log.uploadChunk(head.snapshot().number(), chunk, Deadline.unlimited()))
+        .toList();
+  }
 
-void commitParts(LogHead head, DocumentChange change, List<ChangePart> parts) {
-AmendmentInfo info =
-          new AmendmentInfo(
-              "a" + random.nextLong(),
-              HashCode.fromInt(0),
-              AmendmentInfo.Kind.UPDATE,
-              "test",
-              null);
-      
-      AmendmentBatch batch =
-          new AmendmentBatch(
-              change.id(),
-              head.snapshot().number(),
-              List.of(new AmendmentBatch.Member(info, head.epoch(), parts)));
-      assertThat(log.commitAmendments(batch, Deadline.unlimited()))
-          .isInstanceOf(Decision.Accepted.class);
-      expected.write(new StoreWrite(0, List.of(change), null, Map.of(), List.of(), false));
+  void commitParts(LogHead head, DocumentChange change, List<ChangePart> parts) {
+    AmendmentInfo info =
+        new AmendmentInfo(
+            "a" + random.nextLong(), HashCode.fromInt(0), AmendmentInfo.Kind.UPDATE, "test", null);
+
+    AmendmentBatch batch =
+        new AmendmentBatch(
+            change.id(),
+            head.snapshot().number(),
+            List.of(new AmendmentBatch.Member(info, head.epoch(), parts)));
+    assertThat(log.commitAmendments(batch, Deadline.unlimited()))
+        .isInstanceOf(Decision.Accepted.class);
+    expected.write(new StoreWrite(0, List.of(change), null, Map.of(), List.of(), false));
   }
 
   <R> CompletableFuture<SourceClient.Response<R>> send(

@@ -200,11 +200,26 @@ public final class MemoryStore implements Store {
       staged
           .remove(write.attachedImportId())
           .forEach(
-              document -> documents.put(document.id(), new Stored(document, write.position())));
+              document ->
+                  documents.put(
+                      document.id(),
+                      new Stored(assignVersion(document, write.position()), write.position())));
     }
     journal.putAll(write.journalPuts());
     write.journalDeletes().forEach(journal::remove);
     position = write.position();
+  }
+
+  private static Document assignVersion(Document document, long version) {
+    List<Row> headers =
+        document.getRows(Orders.HEADER).stream()
+            .map(
+                row ->
+                    row.get(Schema.VERSION_FIELD) == null
+                        ? row.with(Schema.VERSION_FIELD, version)
+                        : row)
+            .toList();
+    return new Document(document.id(), List.of(headers, document.getRows(Orders.ITEMS)));
   }
 
   private void applyChange(DocumentChange change) {
@@ -216,9 +231,10 @@ public final class MemoryStore implements Store {
     }
     for (RowChange row : change.rows()) {
       if (row.fragmentIndex() == Schema.HEADER_INDEX) {
-        header = Stream.ofNullable(row.after()).toList(); } else if (row.isDeleteAll()) {
-items.clear();
-} else {
+        header = Stream.ofNullable(row.after()).toList();
+      } else if (row.isDeleteAll()) {
+        items.clear();
+      } else {
         items.compute(row.key(), (_, _) -> row.after());
       }
     }
@@ -231,7 +247,8 @@ items.clear();
     return constraintValues.isEmpty();
   }
 
-  @Override public void sync() {}
+  @Override
+  public void sync() {}
 
   @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {

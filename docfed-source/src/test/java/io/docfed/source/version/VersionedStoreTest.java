@@ -1,7 +1,5 @@
 package io.docfed.source.version;
 
-import io.docfed.model.schema.Fragment;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,7 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Order;
@@ -44,11 +43,11 @@ class VersionedStoreTest {
   private MemoryStore store;
   private VersionedStore versions;
   private boolean isDurable;
-private boolean writing;
+  private boolean writing;
 
   private void openStore(boolean durable) {
     isDurable = durable;
-store = new MemoryStore();
+    store = new MemoryStore();
     versions = new VersionedStore(SOURCE, store, durable);
     statesBySnapshot.clear();
     statesBySnapshot.add(store.copy());
@@ -102,8 +101,11 @@ store = new MemoryStore();
       List<StagedImage> images = new ArrayList<>();
       for (Fragment fragment : Orders.SCHEMA.fragments()) {
         List<RowChange> deletes =
-            Lists.transform(stored.getRows(fragment), row -> new RowChange(fragment.index(), row, null));
-        images.add(versions.stageImage("image/" + number + "/" + fragment.index(), new DocumentChange(id, deletes)));
+            Lists.transform(
+                stored.getRows(fragment), row -> new RowChange(fragment.index(), row, null));
+        images.add(
+            versions.stageImage(
+                "image/" + number + "/" + fragment.index(), new DocumentChange(id, deletes)));
       }
       versions.deleteDocument(number, id, images, JournalUpdate.NONE);
     }
@@ -118,9 +120,10 @@ store = new MemoryStore();
               .filter(id -> store.findDocument(DocumentId.of(id)) == null && random.nextBoolean())
               .mapToObj(id -> orders.drawDocument(id, random.nextInt(5)))
               .toList());
- } else if (isDurable && random.nextInt(5) == 0) {
- commitWholeDocument(random.nextInt(Orders.ID_COUNT));
- } else { DocumentId id = DocumentId.of(random.nextInt(Orders.ID_COUNT));
+    } else if (isDurable && random.nextInt(5) == 0) {
+      commitWholeDocument(random.nextInt(Orders.ID_COUNT));
+    } else {
+      DocumentId id = DocumentId.of(random.nextInt(Orders.ID_COUNT));
       commitChanges(List.of(orders.drawChange(id, store.findDocument(id))));
     }
     writing = false;

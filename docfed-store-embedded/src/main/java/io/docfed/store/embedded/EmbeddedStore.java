@@ -147,10 +147,10 @@ final class EmbeddedStore implements Store {
             write.attachedImportId(),
             write.position(),
             imported -> {
-if (holder.hasLoggedChanges(imported)) {
-compactor.flush();
-}
-imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
+              if (holder.hasLoggedChanges(imported)) {
+                compactor.flush();
+              }
+              imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
               holder.attach(batch, write.position(), imported, changes);
             });
         compactor.scheduleMerge();
@@ -173,7 +173,8 @@ imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
     return true;
   }
 
-  @Override public void sync() {
+  @Override
+  public void sync() {
     manifest.sync();
   }
 

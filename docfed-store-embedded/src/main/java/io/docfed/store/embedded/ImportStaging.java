@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The segments of imports that are not attached yet. Thread-safe. */
@@ -64,8 +63,7 @@ final class ImportStaging {
   }
 
   /** Keeps a concurrent discard from deleting the files that the action attaches. */
-  void attach(String importId, long position, AttachAction action)
-      throws IOException {
+  void attach(String importId, long position, AttachAction action) throws IOException {
     lock.lock();
     try {
       List<SegmentView> views = directory.open(listFiles(importId), position);

@@ -76,7 +76,8 @@ final class StateHolder implements AutoCloseable {
     try {
       return log.stream()
           .flatMap(logged -> logged.changes().stream())
-          .anyMatch(change -> views.stream().anyMatch(view -> view.idRange().contains(change.id())));
+          .anyMatch(
+              change -> views.stream().anyMatch(view -> view.idRange().contains(change.id())));
     } finally {
       lock.unlock();
     }
@@ -110,7 +111,8 @@ final class StateHolder implements AutoCloseable {
 
   /**
    * Commits the batch with imported segments, and then the changes. An id that the store already
-   * holds keeps its document. The log must hold no change to an imported id: see {@link #hasLoggedChanges}.
+   * holds keeps its document. The log must hold no change to an imported id: see {@link
+   * #hasLoggedChanges}.
    */
   void attach(
       Manifest.Batch batch,

@@ -41,6 +41,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -154,10 +155,14 @@ class EmbeddedStoreTest {
           List<RowChange> deletes = new ArrayList<>();
           List<RowChange> wholeDeletes = new ArrayList<>();
           for (Fragment fragment : schema.fragments()) {
-            stored.getRows(fragment).forEach(row -> deletes.add(new RowChange(fragment.index(), row, null)));
+            stored
+                .getRows(fragment)
+                .forEach(row -> deletes.add(new RowChange(fragment.index(), row, null)));
             wholeDeletes.add(RowChange.deleteAll(fragment.index()));
           }
-          store.write(createWrite(reference.getPosition(), new DocumentChange(document.id(), wholeDeletes)));
+          store.write(
+              createWrite(
+                  reference.getPosition(), new DocumentChange(document.id(), wholeDeletes)));
           reference.apply(new DocumentChange(document.id(), deletes));
         }
         exerciser.checkContent(store);
@@ -165,7 +170,8 @@ class EmbeddedStoreTest {
     }
   }
 
-  @Test void keepsExistingDocumentWhenImportRepeatsItsId() {
+  @Test
+  void keepsExistingDocumentWhenImportRepeatsItsId() {
     try (Store store = openStore(schema, source)) {
       exerciser.importDocuments(store, 0.5);
       exerciser.applyWrites(store, 30);

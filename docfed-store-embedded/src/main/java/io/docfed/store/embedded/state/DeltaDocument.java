@@ -83,9 +83,9 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
       }
       if (fragmentIndex == Schema.HEADER_INDEX) {
         newRows[fragmentIndex] = RowSet.ofHeader(changes.getLast().after());
-} else if (changes.getFirst().isDeleteAll()) {
-newRows[fragmentIndex] = RowSet.EMPTY;
-} else {
+      } else if (changes.getFirst().isDeleteAll()) {
+        newRows[fragmentIndex] = RowSet.EMPTY;
+      } else {
         changes.sort(Comparator.comparing(RowChange::key, Values::compare));
         newRows[fragmentIndex] = rows[fragmentIndex].withItems(changes);
       }
