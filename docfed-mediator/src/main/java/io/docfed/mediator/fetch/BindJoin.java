@@ -12,6 +12,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends ids to the shards that may hold them, within each source's limit on bound ids. */
 public final class BindJoin {
   /** A source answers each call on one thread, so a large request goes as several calls. */
-  private static final int MAX_IDS_PER_CALL = 16_384;
+  public static final int MAX_IDS_PER_CALL = 16_384;
 
   private final SubqueryRunner runner;
   private final DocumentLocator locator;
@@ -89,15 +90,6 @@ public final class BindJoin {
     return locator;
   }
 
-  /** Returns the number of (id, source) pairs that a request would send. */
-  public long countRoutedIds(IdList ids, List<Source> sources, boolean exclusive) {
-    return ids.size()
-        + (sources.size() < 2
-            ? 0
-            : (sources.size() - 1L)
-                * (exclusive ? locator.findUnlocated(ids, sources) : ids).size());
-  }
-
   public <R> Answer<R> execute(Request<R> request) {
     return execute(List.of(request)).getFirst();
   }
@@ -108,8 +100,9 @@ public final class BindJoin {
   public <R> List<Answer<R>> execute(List<Request<R>> requests) {
     List<List<Assignment>> assignmentsByRequest = new ArrayList<>();
     List<Call<R>> calls = new ArrayList<>();
+    Set<Source> sharedSources = findSharedReadOnlySources(requests);
     for (Request<R> request : requests) {
-      List<Assignment> assignments = route(request);
+      List<Assignment> assignments = route(request, sharedSources);
       assignmentsByRequest.add(assignments);
       for (Assignment assignment : assignments) {
         calls.add(
@@ -118,7 +111,9 @@ public final class BindJoin {
                 request.subqueryFactory().apply(assignment.shard().source(), assignment.ids())));
       }
     }
-    Iterator<@Nullable R> results = runner.attempt(calls).iterator();
+    Iterator<@Nullable R> results =
+        (sharedSources.isEmpty() ? runner.attempt(calls) : ReadOnlyFetches.attempt(runner, calls))
+            .iterator();
     List<Answer<R>> answers = new ArrayList<>();
     List<Source> unreachable = new ArrayList<>(0);
     for (int i = 0; i < requests.size(); i++) {
@@ -189,16 +184,33 @@ public final class BindJoin {
     answer.removeUnknownIds(foundIds);
   }
 
-  private List<Assignment> route(Request<?> request) {
+  /** Returns the read-only sources that several of the requests read. */
+  private static Set<Source> findSharedReadOnlySources(List<? extends Request<?>> requests) {
+    Set<Source> read = new HashSet<>();
+    Set<Source> shared = new HashSet<>();
+    for (Request<?> request : requests) {
+      for (Source source : request.sources()) {
+        if (source.readOnly() && !read.add(source)) {
+          shared.add(source);
+        }
+      }
+    }
+    return shared;
+  }
+
+  /** A shared source gets the same ids from every request, so that its fetches can be merged. */
+  private List<Assignment> route(Request<?> request, Set<Source> sharedSources) {
     boolean isPartitioned = request.exclusive() && request.sources().size() > 1;
     IdList unlocated =
         isPartitioned ? locator.findUnlocated(request.ids(), request.sources()) : request.ids();
     List<Assignment> assignments = new ArrayList<>();
     for (Source source : request.sources()) {
       IdList ids =
-          isPartitioned
-              ? locator.getIds(source).intersect(request.ids()).union(unlocated)
-              : unlocated;
+          sharedSources.contains(source)
+              ? request.ids()
+              : isPartitioned
+                  ? locator.getIds(source).intersect(request.ids()).union(unlocated)
+                  : unlocated;
       if (!ids.isEmpty()) {
         assignments.addAll(assignToShards(runner.federation(), source, ids));
       }

@@ -1,8 +1,12 @@
 package io.docfed.mediator.fetch;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Maps;
 import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
@@ -27,6 +31,9 @@ public final class DocumentAssembler {
   /** A grown batch still fits TARGET_BYTES if its documents are this much larger than the last. */
   private static final int GROWTH_MARGIN = 4;
 
+  /** What one transaction of a read-only source may return for one document. */
+  private static final int SINGLE_DOCUMENT_BYTES = 16 << 20;
+
   private final BindJoin bindJoin;
   private final FetchPlan plan;
   private final DocumentJsonWriter writer;
@@ -34,6 +41,7 @@ public final class DocumentAssembler {
   private final int initialBatchSize;
   private int maxBatchSize;
   private long reservedBytes;
+  private long singleDocumentBytes;
 
   /** Creates an assembler that reads only sources. */
   public DocumentAssembler(
@@ -82,30 +90,49 @@ public final class DocumentAssembler {
   }
 
   /**
-   * Returns the documents in the order of the positions. The previous batch's memory is released.
+   * Returns the documents in the order of the positions, to be iterated once. The previous batch's
+   * memory is released.
    */
-  public List<FetchedDocument> assemble(List<Scan.Position> positions) {
+  public Iterable<FetchedDocument> assemble(List<Scan.Position> positions) {
     release();
     IdList.Builder idBuilder = new IdList.Builder(positions.size());
     positions.forEach(position -> idBuilder.add(position.id()));
     IdList ids = idBuilder.build();
     List<FetchedParts> partsByDocument = fetchParts(ids);
-    List<FetchedDocument> documents = new ArrayList<>(positions.size());
-    for (Scan.Position position : positions) {
-      FetchedParts parts = partsByDocument.get(ids.indexOf(position.id()));
-      if (!plan.readsRoot() || !parts.getBlocks(plan.parts().getFirst()).isEmpty()) {
-        documents.add(new FetchedDocument(position, parts, writer));
-      }
-    }
-    return documents;
+    return FluentIterable.from(positions)
+        .transform(
+            position -> {
+              FetchedParts parts = partsByDocument.get(ids.indexOf(position.id()));
+              return new FetchedDocument(
+                  position,
+                  parts.lacksReadOnlyRows() ? fetchSingleDocument(position.id()) : parts,
+                  writer);
+            })
+        .filter(FetchedDocument::mayExist);
   }
 
   /** Returns the last batch's memory to the query's budget. */
   public void release() {
-    if (reservedBytes > 0) {
-      bindJoin.runner().context().governor().releaseMemory(reservedBytes);
+    if (reservedBytes + singleDocumentBytes > 0) {
+      bindJoin.runner().context().governor().releaseMemory(reservedBytes + singleDocumentBytes);
       reservedBytes = 0;
+      singleDocumentBytes = 0;
     }
+  }
+
+  /** Streaming the rest of a document from a read-only source would read a later transaction. */
+  private FetchedParts fetchSingleDocument(DocumentId id) {
+    FetchedParts parts = new FetchedParts(bindJoin.runner(), plan);
+    IdList ids = IdList.of(id);
+    TargetFetch.Batch batch =
+        new TargetFetch.Batch(ids, List.of(parts), SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
+    fetchFromSources(Maps.toMap(targets, _ -> ids), batch);
+    ResourceGovernor governor = bindJoin.runner().context().governor();
+    governor.releaseMemory(singleDocumentBytes);
+    singleDocumentBytes = 0;
+    governor.reserveMemory(batch.getByteCount());
+    singleDocumentBytes = batch.getByteCount();
+    return parts;
   }
 
   private List<FetchedParts> fetchParts(IdList ids) {
@@ -115,7 +142,10 @@ public final class DocumentAssembler {
     }
     TargetFetch.Batch batch =
         new TargetFetch.Batch(
-            ids, partsByDocument, TARGET_BYTES / Math.max(initialBatchSize, ids.size()));
+            ids,
+            partsByDocument,
+            TARGET_BYTES / Math.max(initialBatchSize, ids.size()),
+            RowBlock.MAX_BATCHED_ROWS);
     // Views answer in the same round as the sources. What they do not cover takes a second one.
     Map<TargetFetch, Supplier<IdList>> copyFetches = new LinkedHashMap<>();
     Map<TargetFetch, IdList> idsByTarget = new LinkedHashMap<>();

@@ -1,6 +1,7 @@
 package io.docfed.mediator.fetch;
 
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,5 +47,29 @@ public final class DocumentLocator {
           }
         });
     return ids.subtract(IdList.unionAll(located));
+  }
+
+  public boolean isLocated(DocumentId id) {
+    for (IdList located : idsBySource.values()) {
+      if (located.contains(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Divides the ids into those of each known source, and the rest. */
+  public List<IdList> groupBySource(IdList ids) {
+    List<IdList> groups = new ArrayList<>();
+    for (IdList located : idsBySource.values()) {
+      groups.add(located.intersect(ids));
+    }
+    IdList locatedIds = IdList.unionAll(groups);
+    if (locatedIds.size() < groups.stream().mapToInt(IdList::size).sum()) {
+      // The header has several partitioned parts.
+      return List.of(ids);
+    }
+    groups.add(ids.subtract(locatedIds));
+    return groups;
   }
 }

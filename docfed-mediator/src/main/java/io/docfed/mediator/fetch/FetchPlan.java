@@ -39,7 +39,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
 
   /** Parts and the sources that hold them. */
   record Target(List<Source> sources, boolean exclusive, List<Part> parts) {
-    List<RowProjection> getProjections(Source source) {
+    List<RowProjection> getProjections(Source source, int maxRows) {
       List<RowProjection> projections = new ArrayList<>(parts.size());
       for (Part part : parts) {
         Atom atom =
@@ -48,7 +48,10 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
                 : ViewSelector.split(part.atom(), source).pushedAtom();
         projections.add(
             new RowProjection(
-                atom, part.fields(), Math.min(part.maxItems(), RowBlock.MAX_BATCHED_ROWS)));
+                atom,
+                part.fields(),
+                Math.min(
+                    part.maxItems(), source.readOnly() ? maxRows : RowBlock.MAX_BATCHED_ROWS)));
       }
       return projections;
     }

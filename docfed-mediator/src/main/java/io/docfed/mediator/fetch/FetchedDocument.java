@@ -36,6 +36,11 @@ public final class FetchedDocument implements AssembledDocument {
     return position.id();
   }
 
+  /** Returns false if the root of the header was fetched, and no source returned it. */
+  boolean mayExist() {
+    return !parts.plan().readsRoot() || !parts.getBlocks(parts.plan().parts().getFirst()).isEmpty();
+  }
+
   @Override
   public Scan.Position getPosition() {
     return position;

@@ -65,6 +65,20 @@ final class FetchedParts {
     return blocksByPart.get(part.index());
   }
 
+  /** Returns whether a read-only source has projected rows that it did not return. */
+  boolean lacksReadOnlyRows() {
+    for (FetchPlan.Part part : plan.parts()) {
+      for (RowBlock block : getBlocks(part)) {
+        if (block.shard().source().readOnly()
+            && block.result().getRowCount(block.documentIndex(), block.projectionIndex())
+                < Math.min(part.maxItems(), block.getTotalCount())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   boolean isComplete() {
     return missingSourcesByPart.isEmpty();
   }

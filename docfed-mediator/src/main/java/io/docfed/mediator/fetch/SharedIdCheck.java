@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * partition writes without the checks that keep partitions disjoint. A partition that is
  * unreachable is not compared: the check never makes a source relevant to a query.
  */
-public record SharedIdCheck(SubqueryRunner runner) {
+public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
   /** Returns whether the source's ids are verified, so that its counts cannot be used. */
   public boolean isNeeded(Source source) {
     return source.readOnly()
@@ -31,16 +32,28 @@ public record SharedIdCheck(SubqueryRunner runner) {
   }
 
   /**
-   * Throws SOURCE_ERROR if two partitions hold one of the ids, which are about to enter an answer.
+   * Throws SOURCE_ERROR if two partitions hold one of the ids. Callers pass the ids that enter an
+   * answer, and those that rows of the other document could have excluded from it.
    */
   public void verify(IdList ids) {
     for (ViewGroup group : runner.federation().groups()) {
       if (group.fragment().isHeader()
           && group.sources().size() > 1
           && group.sources().stream().anyMatch(Source::readOnly)) {
-        verify(ids, group);
+        verify(ids.subtract(findManagedIds(group)), group);
       }
     }
+  }
+
+  /** Returns the ids that only managed partitions have returned, whose rows are their own. */
+  private IdList findManagedIds(ViewGroup group) {
+    Map<Boolean, List<IdList>> idsByReadOnly =
+        group.sources().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    Source::readOnly, Collectors.mapping(locator::getIds, Collectors.toList())));
+    return IdList.unionAll(idsByReadOnly.getOrDefault(false, List.of()))
+        .subtract(IdList.unionAll(idsByReadOnly.getOrDefault(true, List.of())));
   }
 
   private void verify(IdList ids, ViewGroup group) {

@@ -13,20 +13,22 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's subqueries at its snapshot, with admission, totals and tracing. */
 public final class SubqueryRunner {
-  private static final int MAX_TRACE_SIZE = 10_000;
 
   private final Federation federation;
   private final SourceClient client;
@@ -34,7 +36,7 @@ public final class SubqueryRunner {
   private final Snapshot snapshot;
   private final ReaderOptions options;
 
-  private final List<SubqueryTrace> trace;
+  private final TraceRecorder trace = new TraceRecorder();
 
   /** A subquery and the shard that answers it. */
   public record Call<R>(Shard shard, Subquery<R> subquery) {}
@@ -61,8 +63,6 @@ public final class SubqueryRunner {
     this.context = context;
     this.snapshot = snapshot;
     this.options = options;
-
-    trace = new ArrayList<>(0);
   }
 
   public Federation federation() {
@@ -78,6 +78,10 @@ public final class SubqueryRunner {
     return client.isReachable(shard);
   }
 
+  public SourceCosts getCosts(Source source) {
+    return client.getCosts(source);
+  }
+
   public QueryContext context() {
     return context;
   }
@@ -87,7 +91,7 @@ public final class SubqueryRunner {
   }
 
   public List<SubqueryTrace> getTrace() {
-    return List.copyOf(trace);
+    return trace.listEntries();
   }
 
   /** Runs the calls in parallel. Unreachable shards are reported, and have no reply. */
@@ -117,7 +121,7 @@ public final class SubqueryRunner {
   }
 
   /** Fails the query, or marks its answer as partial if the request allows that. */
-  void reportUnreachable(Collection<Source> sources) {
+  public void reportUnreachable(Collection<Source> sources) {
     if (sources.isEmpty()) {
       return;
     }
@@ -127,6 +131,22 @@ public final class SubqueryRunner {
     context.recordUnreachable(sources.stream().map(Source::name).toList());
   }
 
+  /**
+   * Evaluates a predicate on fetched rows. If it depends on an unreachable source, the query fails,
+   * or the result is empty and the answer partial.
+   */
+  public Optional<Boolean> tryEvaluate(BooleanSupplier predicate) {
+    try {
+      return Optional.of(predicate.getAsBoolean());
+    } catch (DocfedException e) {
+      if (e.code() != ErrorCode.SOURCE_UNREACHABLE || !options.allowPartial()) {
+        throw e;
+      }
+      context.recordUnreachable(e.unreachableSources());
+      return Optional.empty();
+    }
+  }
+
   static DocfedException createUnreachableException(Collection<Source> sources) {
     return DocfedException.sourceUnreachable(
         sources.stream().map(Source::name).toList(),
@@ -134,7 +154,7 @@ public final class SubqueryRunner {
   }
 
   /** Runs the calls in parallel, and returns null for each whose shard is unreachable. */
-  <R> List<@Nullable R> attempt(List<Call<R>> calls) {
+  public <R> List<@Nullable R> attempt(List<Call<R>> calls) {
     if (calls.isEmpty()) {
       return new ArrayList<>();
     }
@@ -179,7 +199,7 @@ public final class SubqueryRunner {
         futures.forEach(future -> future.cancel(false));
       }
     }
-    int round = trace.isEmpty() ? 1 : trace.getLast().round() + 1;
+    int round = trace.startRound();
     List<@Nullable Object> results = new ArrayList<>(calls.size());
     for (int i = 0; i < calls.size(); i++) {
       Response<?> response =
@@ -205,12 +225,13 @@ public final class SubqueryRunner {
     int rowCount = SubqueryDescriptions.countDocuments(response.result());
     context.recordProcessedIds(boundIdCount + rowCount);
     context.recordSubquery(source, response.byteCount());
-    if (options.trace() && trace.size() < MAX_TRACE_SIZE) {
+    if (options.trace()) {
       trace.add(
           new SubqueryTrace(
               round,
               source.name(),
               SubqueryDescriptions.describe(call.subquery()),
+              1,
               boundIdCount,
               rowCount,
               response.byteCount(),

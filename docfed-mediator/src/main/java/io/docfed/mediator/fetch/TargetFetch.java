@@ -38,9 +38,11 @@ final class TargetFetch {
     private final IdList ids;
     private final List<FetchedParts> partsByDocument;
     private final int bytesPerDocument;
+    private final int maxRows;
     private long byteCount;
 
-    Batch(IdList ids, List<FetchedParts> partsByDocument, int bytesPerDocument) {
+    Batch(IdList ids, List<FetchedParts> partsByDocument, int bytesPerDocument, int maxRows) {
+      this.maxRows = maxRows;
       this.ids = ids;
       this.partsByDocument = partsByDocument;
       this.bytesPerDocument = bytesPerDocument;
@@ -155,13 +157,15 @@ final class TargetFetch {
         ids,
         target.sources(),
         target.exclusive(),
-        (source, routedIds) -> batch.createFetch(routedIds, target.getProjections(source)));
+        (source, routedIds) ->
+            batch.createFetch(routedIds, target.getProjections(source, batch.maxRows)));
   }
 
   void addAnswer(BindJoin.Answer<FetchResult> answer, Batch batch) {
     for (SubqueryRunner.Reply<FetchResult> reply : answer.replies()) {
       if (!reply.result().ids().isEmpty()) {
-        List<RowProjection> projections = target.getProjections(reply.shard().source());
+        List<RowProjection> projections =
+            target.getProjections(reply.shard().source(), batch.maxRows);
         addBlocks(reply.shard(), projections, reply.result(), IdList.EMPTY, batch);
       }
     }

@@ -135,7 +135,7 @@ final class ExplainResult implements QueryResult {
             Locale.ROOT,
             "total: rows=%d subqueries=%d bytes=%d time=%.3f ms",
             execution.rowCount(),
-            execution.subqueries().size(),
+            execution.subqueries().stream().mapToLong(SubqueryTrace::callCount).sum(),
             byteCount,
             execution.elapsedMillis()));
   }

@@ -20,6 +20,11 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
   public static Projection readBy(Schema schema, List<Expression> expressions) {
     Set<Field> fields = new HashSet<>();
     expressions.forEach(expression -> collectFields(expression, fields));
+    return of(schema, fields);
+  }
+
+  /** Returns the projection of the fields, with all items of their collections. */
+  public static Projection of(Schema schema, Set<Field> fields) {
     return new Projection(
         schema.header().fields().stream().filter(fields::contains).toList(),
         schema.collections().stream()
@@ -34,7 +39,8 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
             .toList());
   }
 
-  private static void collectFields(Expression expression, Set<Field> fields) {
+  /** Adds the fields that the expression reads. */
+  public static void collectFields(Expression expression, Set<Field> fields) {
     switch (expression) {
       case Expression.HeaderField reference -> fields.add(reference.field());
       case Expression.ItemField reference -> fields.add(reference.field());

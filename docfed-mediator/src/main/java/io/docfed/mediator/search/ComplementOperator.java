@@ -1,31 +1,29 @@
 package io.docfed.mediator.search;
 
+import io.docfed.mediator.fetch.SharedIdCheck;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.planner.cost.Estimate;
 import java.util.List;
 
 /** An anti-semijoin. Ids that an unreachable source might match are not in the result. */
-final class ComplementOperator implements SearchOperator {
-  private final LookupOperator lookup;
-
-  ComplementOperator(LookupOperator lookup) {
-    this.lookup = lookup;
-  }
-
+record ComplementOperator(LookupOperator lookup, SharedIdCheck idCheck) implements SearchOperator {
   @Override
   public IdList filter(IdList ids) {
     LookupOperator.Probe probe = lookup.probe(ids);
+    idCheck.verify(probe.matchingIds());
     return ids.subtract(probe.matchingIds()).subtract(probe.unknownIds());
   }
 
   @Override
-  public double getSelectivity() {
-    return Math.max(0.01, 1 - lookup.getSelectivity());
+  public Estimate estimate() {
+    return new Estimate.Complement(lookup.estimate());
   }
 
   @Override
-  public double getFilterCost() {
-    return lookup.getFilterCost();
+  public void prefetch(IdRange range, boolean descending, int targetCount, CallBatch batch) {
+    lookup.prefetch(range, descending, targetCount, batch);
   }
 
   @Override

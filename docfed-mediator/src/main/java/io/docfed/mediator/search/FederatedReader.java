@@ -20,9 +20,11 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ViewSelector;
@@ -66,18 +68,27 @@ final class FederatedReader implements DocumentReader {
   }
 
   /**
-   * A read-only source may change between filtering and fetching, so the filter is applied again to
-   * what was fetched.
+   * A read-only source may change between filtering and fetching, so each conjunct of the filter
+   * that reads only fetched fields is applied again.
    */
   private Predicate<FetchedDocument> createRecheck(Expression filter, Projection projection) {
-    if (runner.federation().sources().stream().noneMatch(Source::readOnly)
-        || !covers(projection, Projection.readBy(runner.federation().schema(), List.of(filter)))) {
+    if (runner.federation().sources().stream().noneMatch(Source::readOnly)) {
       return _ -> true;
     }
+    Expression fetchedConjuncts =
+        Expressions.and(
+            Expressions.getConjuncts(filter).stream()
+                .filter(
+                    conjunct ->
+                        covers(
+                            projection,
+                            Projection.readBy(runner.federation().schema(), List.of(conjunct))))
+                .toList());
     EvaluationContext evaluation = new EvaluationContext(runner.options().parameters());
     return document -> {
       evaluation.setDocument(document.withAllItems());
-      return ResidualOperator.test(filter, evaluation, runner.options(), runner.context())
+      return runner
+          .tryEvaluate(() -> Interpreter.isTrue(fetchedConjuncts, evaluation))
           .orElse(true);
     };
   }
@@ -108,13 +119,13 @@ final class FederatedReader implements DocumentReader {
                   assembler.provesExistence()
                       ? IdList.copyOf(batch)
                       : sources.filterExisting(IdList.copyOf(batch));
-              List<FetchedDocument> documents =
+              Iterable<FetchedDocument> documents =
                   assembler.assemble(
                       batch.stream()
                           .filter(existingIds::contains)
                           .map(id -> new Scan.Position(null, id))
                           .toList());
-              return documents.stream().filter(recheck).iterator();
+              return Iterators.filter(documents.iterator(), recheck::test);
             }));
   }
 

@@ -19,7 +19,6 @@ import java.util.List;
 /** Searches the sources by semijoin reduction. For one thread. */
 public final class FederatedSearch implements DocumentSearch {
   private final SearchContext context;
-  private final RangeNarrower narrower;
 
   /** The narrower holds what the searches of one federation learn together. */
   public FederatedSearch(
@@ -29,14 +28,13 @@ public final class FederatedSearch implements DocumentSearch {
             bindJoin,
             new ViewSelector(bindJoin.runner().federation()),
             statistics,
+            narrower,
             false,
-            List.of()),
-        narrower);
+            List.of()));
   }
 
-  private FederatedSearch(SearchContext context, RangeNarrower narrower) {
+  private FederatedSearch(SearchContext context) {
     this.context = context;
-    this.narrower = narrower;
   }
 
   /**
@@ -45,8 +43,12 @@ public final class FederatedSearch implements DocumentSearch {
   public FederatedSearch withOperand(SearchOperator operand) {
     return new FederatedSearch(
         new SearchContext(
-            context.bindJoin(), context.views(), context.statistics(), false, List.of(operand)),
-        narrower);
+            context.bindJoin(),
+            context.views(),
+            context.statistics(),
+            context.narrower(),
+            false,
+            List.of(operand)));
   }
 
   @Override
@@ -58,7 +60,7 @@ public final class FederatedSearch implements DocumentSearch {
       search =
           search.within(order.descending() ? IdRange.below(after.id()) : IdRange.above(after.id()));
     }
-    search = narrower.narrow(search, request.expectedCount());
+
     MatchStream matches =
         order.field() == null
             ? new IdentityOrderStream(search, order.descending())
@@ -89,13 +91,13 @@ public final class FederatedSearch implements DocumentSearch {
 
   @Override
   public long count(Condition condition) {
-    return narrower.narrow(Search.create(condition, true, context), Long.MAX_VALUE).count();
+    return Search.create(condition, true, context).count();
   }
 
   @Override
   public void aggregateHeaders(
       HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
-    new HeaderAggregator(aggregation, sink, context).aggregate(condition, narrower);
+    new HeaderAggregator(aggregation, sink, context).aggregate(condition);
   }
 
   /** A partial answer needs the items, to tell which of its groups and values are certain. */
@@ -106,20 +108,25 @@ public final class FederatedSearch implements DocumentSearch {
 
   public void aggregateItems(
       ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
-    new ItemAggregator(aggregation, condition, narrower, sink).aggregate(context);
+    new ItemAggregator(aggregation, condition, sink).aggregate(context);
   }
 
   @Override
   public PlanStep explain(Request request) {
     Search search = Search.create(request.condition(), request.checksExistence(), context);
-    PlanStep root = search.root().describe();
+    PlanStep root =
+        search
+            .root()
+            .describe(
+                search.range(),
+                request.order().field() == null ? request.expectedCount() : Long.MAX_VALUE);
     return search.range().isAll()
         ? root
         : new PlanStep(
             "id range",
             search.range().toString(),
             List.of(),
-            Math.round(search.estimateMatchCount()),
+            root.estimatedRowCount(),
             List.of(root));
   }
 }

@@ -7,6 +7,7 @@ import io.docfed.mediator.fetch.SubqueryRunner.Reply;
 import io.docfed.mediator.read.Scan.Position;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
@@ -17,15 +18,19 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.planner.cost.Costs;
+import io.docfed.planner.cost.Estimate;
+import io.docfed.planner.cost.SlicePlanner;
 import io.docfed.planner.rewrite.FieldFilters;
 import io.docfed.planner.rewrite.ViewRewriter;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldOrderStream implements MatchStream {
   private static final int MAX_RANKED_COUNT = 1 << 16;
-  private static final int FIRST_SLICE_SIZE = 4096;
 
   private final Search search;
   private final SearchContext context;
@@ -51,6 +55,8 @@ final class FieldOrderStream implements MatchStream {
 
   private boolean isExhausted;
   private int previousSliceSize;
+
+  /** The work of the slices since the last one that had enough matches. */
   private double walkedCost;
 
   FieldOrderStream(Search search, Order order, @Nullable Position after) {
@@ -68,19 +74,18 @@ final class FieldOrderStream implements MatchStream {
   }
 
   private @Nullable LookupOperator chooseWalker() {
-    if (!context.views().federation().getGroup(field).isRoot()) {
+    if (!context.federation().getGroup(field).isRoot()) {
       return null;
     }
-    Optional<LookupOperator> filtering =
+    LookupOperator candidate =
         search.getLookups().stream()
             .filter(this::canWalk)
-            .min(Comparator.comparingDouble(LookupOperator::getDensity));
-    LookupOperator candidate =
-        filtering.orElseGet(
-            () ->
-                new LookupOperator(
-                    new ViewRewriter(context.views()).createRootLookup(search.headerFilters()),
-                    context));
+            .min(Comparator.comparingDouble(lookup -> lookup.estimate().density()))
+            .orElseGet(
+                () ->
+                    new LookupOperator(
+                        new ViewRewriter(context.views()).createRootLookup(search.headerFilters()),
+                        context));
     return canWalk(candidate) ? candidate : null;
   }
 
@@ -99,15 +104,12 @@ final class FieldOrderStream implements MatchStream {
   @Override
   public List<Position> next(int count, long expectedCount) {
     while (pending.size() < count && !isExhausted) {
-      retainLocations(pending);
       int neededCount =
           (int)
               Math.max(
                   count - pending.size(),
                   Math.min(MAX_RANKED_COUNT, expectedCount - pending.size()));
-      if (walker != null && isWalkCheaper(walker, neededCount)) {
-        walk(walker, neededCount);
-      } else {
+      if (walker == null || !tryWalk(walker, neededCount)) {
         walker = null;
         rankAll(neededCount);
       }
@@ -115,87 +117,90 @@ final class FieldOrderStream implements MatchStream {
     return Stream.generate(pending::remove).limit(Math.min(count, pending.size())).toList();
   }
 
-  private boolean isWalkCheaper(LookupOperator driver, int neededCount) {
-    if (search.root().operands().stream().allMatch(operand -> operand == driver)) {
-      return true;
+  /** Walks one slice, unless ranking is expected to cost less. */
+  private boolean tryWalk(LookupOperator driver, int neededCount) {
+    List<Estimate> filters =
+        search.listFilters(driver).stream().map(SearchOperator::estimate).toList();
+    SlicePlanner planner =
+        new SlicePlanner(driver.estimate(), filters, context.estimateDocumentCount(search.range()));
+    if (!filters.isEmpty()
+        && Math.max(walkedCost, planner.estimateWalkCost(neededCount))
+            > estimateSearchCost() + planner.estimateRankCost()) {
+      return false;
     }
-    double walkCount =
-        Math.min(
-            driver.getDensity() * context.estimateDocumentCount(search.range()),
-            neededCount / search.root().getSelectivityWithout(driver));
-    return Math.max(walkedCost, walkCount * getWalkCost(driver))
-        <= search.estimateTotalCost()
-            + search.estimateMatchCount() * Costs.REMOTE_ID
-            + driver.getRoundCost();
+    int sliceSize = planner.getSliceSize(neededCount, previousSliceSize);
+    previousSliceSize = sliceSize;
+    int initialPendingCount = pending.size();
+    Position start = frontier;
+    walk(driver, sliceSize);
+    walkedCost =
+        pending.size() - initialPendingCount >= neededCount
+            ? 0
+            : walkedCost + planner.estimateSliceCost(sliceSize);
+    // Ties at the threshold can fill a slice. The next is larger, until only ranking passes them.
+    return isExhausted || !Objects.equals(start, frontier) || sliceSize < Subquery.MAX_IDS;
   }
 
-  private double getWalkCost(LookupOperator driver) {
-    return 2 * driver.getIdCost() + search.root().getFilterCostWithout(driver);
+  private double estimateSearchCost() {
+    RangeNarrower.Narrowing narrowing =
+        context.narrower().plan(search, search.range(), Long.MAX_VALUE);
+    return narrowing != null
+        ? narrowing.cost()
+        : search.root().createPlanner(search.range(), Long.MAX_VALUE).estimateCost();
   }
 
   /** Takes the next slice of the order from every shard, up to the first shard's limit. */
-  private void walk(LookupOperator driver, int neededCount) {
-    double passRate = search.root().getSelectivityWithout(driver);
-    double expectedSize =
-        passRate >= 1 && frontier == null ? neededCount : 1.5 * neededCount / passRate + 16;
-    int sliceSize =
-        (int)
-            Math.min(
-                Subquery.MAX_IDS,
-                Math.max(
-                    2.0 * previousSliceSize,
-                    Math.min(expectedSize, Math.max(FIRST_SLICE_SIZE, 8.0 * previousSliceSize))));
-    List<Reply<FindResult>> replies =
+  private void walk(LookupOperator driver, int sliceSize) {
+    context.bindJoin().locator().retain(toIds(pending));
+    List<LookupOperator.LimitedReply<FindResult>> replies =
         driver.scatter(
-            (branch, limit) ->
+            (atoms, limit) ->
                 new Subquery.Find(
-                    new Selection(search.range(), null, addThreshold(branch.pushedAtoms())),
+                    new Selection(search.range(), null, addThreshold(atoms)),
                     order,
                     limit,
                     List.of(new Output.HeaderValue(field))),
+            search.range(),
             sliceSize);
-    List<Position> received = new ArrayList<>();
     Position sliceEnd = null;
-    for (Reply<FindResult> reply : replies) {
-      List<Position> positions = toPositions(reply.result());
-      received.addAll(positions);
-      if (driver.isTruncated(reply, sliceSize)) {
-        sliceEnd =
-            sliceEnd == null
-                ? ordering.max(positions)
-                : ordering.min(sliceEnd, ordering.max(positions));
+    for (LookupOperator.LimitedReply<FindResult> limited : replies) {
+      FindResult result = limited.reply().result();
+      if (result.ids().size() >= limited.limit()) {
+        Position last = ordering.max(toPositions(result));
+        sliceEnd = sliceEnd == null ? last : ordering.min(sliceEnd, last);
       }
     }
     Position end = sliceEnd;
-    received.removeIf(
-        position ->
-            !isAfterFrontier(position) || (end != null && ordering.compare(position, end) > 0));
-    List<Position> slice = ordering.leastOf(received, sliceSize);
-    isExhausted = end == null && slice.size() == received.size();
-    previousSliceSize = sliceSize;
-    if (slice.isEmpty()) {
-      // Ties at the threshold filled the slice. The next is larger, until only ranking can pass
-      // them.
-      walker = sliceSize == Subquery.MAX_IDS ? null : walker;
-      return;
+    Map<Source, IdList> found = new LinkedHashMap<>();
+    for (LookupOperator.LimitedReply<FindResult> limited : replies) {
+      List<Position> positions = toPositions(limited.reply().result());
+      LookupOperator.addIds(
+          found,
+          limited.reply().shard().source(),
+          limited
+              .reply()
+              .result()
+              .ids()
+              .select(
+                  index -> {
+                    Position position = positions.get(index);
+                    return isAfterFrontier(position)
+                        && (end == null || ordering.compare(position, end) <= 0);
+                  }));
     }
-    frontier = slice.getLast();
-    IdList sliceIds = toIds(slice);
-    List<Reply<FindResult>> sliceReplies =
-        replies.stream()
-            .map(
-                reply ->
-                    new Reply<>(
-                        reply.shard(),
-                        new FindResult(reply.result().ids().intersect(sliceIds), List.of())))
-            .toList();
-    IdList matches =
-        search
-            .root()
-            .filterWithout(driver, driver.collectMatches(sliceReplies, IdRange.ALL).matchingIds());
-    slice.stream().filter(position -> matches.contains(position.id())).forEach(pending::add);
-    walkedCost =
-        matches.size() >= neededCount ? 0 : walkedCost + slice.size() * getWalkCost(driver);
+    IdList matches = search.root().filterWithout(driver, driver.recheck(found).matchingIds());
+    Map<DocumentId, Position> slice = new HashMap<>();
+    for (LookupOperator.LimitedReply<FindResult> limited : replies) {
+      FindResult result = limited.reply().result();
+      List<Position> positions = toPositions(result);
+      result
+          .ids()
+          .intersect(matches)
+          .forEach(id -> slice.put(id, positions.get(result.ids().indexOf(id))));
+    }
+    pending.addAll(ordering.sortedCopy(slice.values()));
+    isExhausted = end == null;
+    frontier = end != null && isAfterFrontier(end) ? end : frontier;
   }
 
   private List<Atom> addThreshold(List<Atom> atoms) {
@@ -212,62 +217,83 @@ final class FieldOrderStream implements MatchStream {
             : new FieldFilter.Range(field, threshold, Long.MAX_VALUE));
     result.addFirst(
         new Atom(
-            context.views().federation().schema().header(),
+            context.federation().schema().header(),
             Objects.requireNonNullElse(FieldFilters.intersect(filters), filters)));
     return result;
   }
 
   /** Finds every match, and keeps the first neededCount after the frontier. */
   private void rankAll(int neededCount) {
-    ViewGroup group = context.views().federation().getGroup(field);
+    ViewGroup group = context.federation().getGroup(field);
     List<Source> sources =
         context.views().select(group, Atom.of(group.fragment()), search.headerFilters());
-    List<Position> best = new ArrayList<>();
-    search.forEachWindow(
-        window -> {
-          IdList ids = window.ids();
-          BindJoin.Answer<FindResult> answer =
-              context
-                  .bindJoin()
-                  .execute(
-                      new BindJoin.Request<>(
-                          ids,
-                          sources,
-                          true,
-                          (source, routedIds) -> {
-                            boolean isRanked =
-                                frontier == null && group.isRoot() && canRank(source);
-                            return new Subquery.Find(
-                                Selection.of(Atom.of(group.fragment())).withIds(routedIds),
-                                isRanked ? order : Order.IDENTITY_ASCENDING,
-                                isRanked ? neededCount : routedIds.size(),
-                                List.of(new Output.HeaderValue(field)));
-                          }));
-          List<Position> candidates = new ArrayList<>(best);
-          IdList idsWithoutRow =
-              group.isRoot() ? IdList.EMPTY : ids.subtract(answer.getUnknownIds());
-          for (Reply<FindResult> reply : answer.replies()) {
-            context.bindJoin().locator().record(reply.shard().source(), reply.result().ids());
-            candidates.addAll(toPositions(reply.result()));
-            idsWithoutRow = idsWithoutRow.subtract(reply.result().ids());
-          }
-          idsWithoutRow.forEach(id -> candidates.add(new Position(null, id)));
-          candidates.removeIf(position -> !isAfterFrontier(position));
-          best.clear();
-          best.addAll(ordering.leastOf(candidates, neededCount));
-          retainLocations(Iterables.concat(pending, best));
-        });
+    LookupOperator shared = group.isRoot() ? findSharedLookup(sources) : null;
+    List<Position> best = List.of();
+    WindowIterator windows = new WindowIterator(search, true, shared);
+    while (windows.hasNext()) {
+      IdList ids = windows.next(Long.MAX_VALUE, toIds(Iterables.concat(pending, best))).ids();
+      BindJoin.Answer<FindResult> answer =
+          context
+              .bindJoin()
+              .execute(
+                  new BindJoin.Request<>(
+                      ids,
+                      sources,
+                      true,
+                      (source, routedIds) -> {
+                        boolean isRanked = frontier == null && group.isRoot() && canRank(source);
+                        return new Subquery.Find(
+                            new Selection(
+                                IdRange.ALL,
+                                routedIds,
+                                shared == null
+                                    ? List.of(Atom.of(group.fragment()))
+                                    : shared.getPushedAtoms(source)),
+                            isRanked ? order : Order.IDENTITY_ASCENDING,
+                            isRanked ? neededCount : routedIds.size(),
+                            List.of(new Output.HeaderValue(field)));
+                      }));
+      List<Position> candidates = new ArrayList<>(best);
+      IdList idsWithoutRow = group.isRoot() ? IdList.EMPTY : ids.subtract(answer.getUnknownIds());
+      for (Reply<FindResult> reply : answer.replies()) {
+        context.bindJoin().locator().record(reply.shard().source(), reply.result().ids());
+        candidates.addAll(toPositions(reply.result()));
+        idsWithoutRow = idsWithoutRow.subtract(reply.result().ids());
+      }
+      idsWithoutRow.forEach(id -> candidates.add(new Position(null, id)));
+      candidates.removeIf(position -> !isAfterFrontier(position));
+      best = ordering.leastOf(candidates, neededCount);
+    }
     pending.addAll(best);
     isExhausted = best.size() < neededCount;
     frontier = best.isEmpty() ? frontier : best.getLast();
   }
 
-  private boolean isAfterFrontier(Position position) {
-    return frontier == null || ordering.compare(position, frontier) > 0;
+  /**
+   * Returns a lookup that the request for the sort values can apply, which saves one call to each
+   * source. A barrier's siblings must all precede it.
+   */
+  private @Nullable LookupOperator findSharedLookup(List<Source> sources) {
+    if (search.root().operands().stream().anyMatch(BarrierOperator.class::isInstance)) {
+      return null;
+    }
+    return search.getLookups().stream()
+        .filter(
+            operator ->
+                operator.lookup().isExact()
+                    && operator.lookup().exclusive()
+                    && operator.lookup().sources().equals(sources))
+        // Without its filters, the other operands would pass more ids to one another.
+        .filter(
+            operator ->
+                search.listFilters(operator).size() == 1
+                    && search.listFilters(operator).getFirst().estimate().canList())
+        .findFirst()
+        .orElse(null);
   }
 
-  private void retainLocations(Iterable<Position> positions) {
-    context.bindJoin().locator().retain(toIds(positions));
+  private boolean isAfterFrontier(Position position) {
+    return frontier == null || ordering.compare(position, frontier) > 0;
   }
 
   private static IdList toIds(Iterable<Position> positions) {
@@ -276,11 +302,18 @@ final class FieldOrderStream implements MatchStream {
     return ids.build();
   }
 
+  /** Returns a view that creates each position when it is read. */
   private static List<Position> toPositions(FindResult result) {
-    List<Position> positions = new ArrayList<>(result.ids().size());
-    for (int i = 0; i < result.ids().size(); i++) {
-      positions.add(new Position(result.columns().getFirst().get(i), result.ids().get(i)));
-    }
-    return positions;
+    return new AbstractList<>() {
+      @Override
+      public Position get(int index) {
+        return new Position(result.columns().getFirst().get(index), result.ids().get(index));
+      }
+
+      @Override
+      public int size() {
+        return result.ids().size();
+      }
+    };
   }
 }

@@ -51,13 +51,12 @@ final class HeaderAggregator {
     this.root = context.views().federation().rootGroup();
   }
 
-  void aggregate(Condition condition, RangeNarrower narrower) {
+  void aggregate(Condition condition) {
     boolean isRootOnly = root.fields().containsAll(fields);
-    Search search = narrower.narrow(Search.create(condition, !isRootOnly, context), Long.MAX_VALUE);
+    Search search = Search.create(condition, !isRootOnly, context);
     search.forEachWindow(
         window -> {
           addAssembled(isRootOnly ? addRootRows(window.ids(), search) : window.ids(), search);
-          context.bindJoin().locator().retain(IdList.EMPTY);
         });
   }
 

@@ -3,6 +3,7 @@ package io.docfed.mediator.search;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.planner.cost.Estimate;
 import java.util.List;
 
 /**
@@ -15,13 +16,8 @@ record IdRangeOperator(IdRange range, SearchContext context) implements SearchOp
   }
 
   @Override
-  public double getSelectivity() {
-    return context.statistics().estimateFraction(range);
-  }
-
-  @Override
-  public double getFilterCost() {
-    return 0;
+  public Estimate estimate() {
+    return new Estimate.Identity(context.statistics().estimateFraction(range), false);
   }
 
   @Override

@@ -4,69 +4,51 @@ import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.Candidates;
+import io.docfed.planner.cost.Estimate;
+import io.docfed.planner.cost.SemijoinPlan;
+import io.docfed.planner.cost.WindowPlan;
+import io.docfed.planner.cost.WindowPlanner;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Semijoin reduction. For each window, the cheapest operand generates candidates and the others
- * filter them, both chosen again from the counts observed so far.
+ * Semijoin reduction. For each window, one operand lists candidates and the others filter them, as
+ * {@link WindowPlanner} chooses from the counts observed so far.
  */
-final class IntersectOperator implements SearchOperator, SearchOperator.Generator {
-  /** Limits the work that rests on estimates alone. */
-  private static final int FIRST_WINDOW_SIZE = 8192;
+final class IntersectOperator implements SearchOperator {
+  private static final int BYTES_PER_CANDIDATE = 32;
 
-  private static final int WINDOW_GROWTH = 8;
-  private static final int BYTES_PER_CANDIDATE = 48;
+  /** A smaller window is within the memory that every request has. */
+  private static final int MAX_UNRESERVED_IDS = 8192;
 
   private final List<SearchOperator> operands;
-  private final List<SearchOperator> driverChoices = new ArrayList<>();
   private final SearchContext context;
-  private List<SearchOperator> leadingOperands = List.of();
-  private int maxWindowSize = FIRST_WINDOW_SIZE;
-  private double surplusFactor = 1.5;
 
-  /**
-   * Creates the operator.
-   *
-   * @param fullScan generates all documents, and is not a filter. Null below the top of a plan
-   */
-  IntersectOperator(
-      List<SearchOperator> operands, @Nullable SearchOperator fullScan, SearchContext context) {
-    this.operands = new ArrayList<>(operands);
+  /** The previous window's work on ids if it had too few matches, else 0. */
+  private double previousCost;
+
+  IntersectOperator(List<SearchOperator> operands, SearchContext context) {
+    this.operands = List.copyOf(operands);
     this.context = context;
-    for (SearchOperator operand : operands) {
-      if (operand.asGenerator() != null) {
-        driverChoices.add(operand);
-      }
-    }
-    if (fullScan != null && fullScan.asGenerator() != null) {
-      driverChoices.add(fullScan);
-    }
   }
 
   List<SearchOperator> operands() {
     return operands;
   }
 
-  /** Makes some of the operands filter before all others, whatever they cost. */
-  void setLeadingOperands(List<SearchOperator> leading) {
-    leadingOperands = leading;
+  WindowPlanner createPlanner(IdRange range, double targetCount) {
+    return new WindowPlanner(estimateOperands(), context.estimateDocumentCount(range), targetCount);
   }
 
-  boolean isLeading(SearchOperator operand) {
-    return leadingOperands.contains(operand);
+  private List<Estimate> estimateOperands() {
+    return operands.stream().map(SearchOperator::estimate).toList();
   }
 
-  /** Sets the only driver: an operand, or a generator of all documents. */
-  void setDriver(SearchOperator driver) {
-    driverChoices.clear();
-    driverChoices.add(driver);
+  @Override
+  public Estimate estimate() {
+    return createPlanner(IdRange.ALL, Long.MAX_VALUE).summarize();
   }
 
   @Override
@@ -76,10 +58,23 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
 
   /** Applies every operand except the one that produced the ids. */
   IdList filterWithout(@Nullable SearchOperator driver, IdList ids) {
-    sortOperands();
+    if (ids.isEmpty()) {
+      return ids;
+    }
+    int driverIndex = driver == null ? -1 : operands.indexOf(driver);
+    return applyFilters(
+        SemijoinPlan.create(estimateOperands(), driverIndex, context.describeCandidates(ids))
+            .filters(),
+        ids,
+        null);
+  }
+
+  private IdList applyFilters(
+      List<SemijoinPlan.Filter> filters, IdList ids, @Nullable SearchOperator deferred) {
     IdList remaining = ids;
-    for (SearchOperator operand : operands) {
-      if (operand != driver && !remaining.isEmpty()) {
+    for (SemijoinPlan.Filter filter : filters) {
+      SearchOperator operand = operands.get(filter.index());
+      if (operand != deferred && !remaining.isEmpty()) {
         remaining = operand.filter(remaining);
       }
     }
@@ -88,25 +83,31 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
 
   @Override
   public Window generate(IdRange range, boolean descending, int targetCount) {
-    SearchOperator driver = chooseDriver();
-    double passRate = getSelectivityWithout(driver);
-    boolean isAlone = operands.isEmpty() || (operands.size() == 1 && operands.getFirst() == driver);
-    int windowSize =
-        (int)
-            Math.min(
-                maxWindowSize, isAlone ? targetCount : targetCount / passRate * surplusFactor + 16);
-    maxWindowSize = Math.min(Subquery.MAX_IDS, maxWindowSize * WINDOW_GROWTH);
+    return generate(range, descending, targetCount, null);
+  }
+
+  /**
+   * Searches the next window.
+   *
+   * @param deferred an operand that may list the candidates, but that the caller applies as a
+   *     filter
+   */
+  Window generate(
+      IdRange range, boolean descending, long targetCount, @Nullable SearchOperator deferred) {
+    WindowPlan plan = createPlanner(range, (double) targetCount).plan(previousCost);
+    double maxIdCount = Math.min(plan.idCount(), 2 * plan.expectedIdCount());
     long reservedBytes =
-        windowSize > FIRST_WINDOW_SIZE ? (long) windowSize * BYTES_PER_CANDIDATE : 0;
+        maxIdCount > MAX_UNRESERVED_IDS ? (long) maxIdCount * BYTES_PER_CANDIDATE : 0;
     ResourceGovernor governor = context.runner().context().governor();
     if (reservedBytes > 0) {
       governor.reserveMemory(reservedBytes);
     }
     try {
-      Window candidates = getGenerator(driver).generate(range, descending, windowSize);
-      IdList matches = filterWithout(driver, candidates.ids());
-      // Another round trip costs more than a window that is too large.
-      surplusFactor = matches.size() < targetCount ? Math.min(1024, surplusFactor * 2) : 1.5;
+      SearchOperator driver = operands.get(plan.driverIndex());
+      prefetchListings(plan, range, descending, deferred);
+      Window candidates = driver.generate(range, descending, plan.idCount());
+      IdList matches = applyFilters(plan.filters(), candidates.ids(), deferred);
+      previousCost = matches.size() < targetCount ? plan.idCount() * plan.idCost() : 0;
       return new Window(matches, candidates.rest());
     } finally {
       if (reservedBytes > 0) {
@@ -115,91 +116,59 @@ final class IntersectOperator implements SearchOperator, SearchOperator.Generato
     }
   }
 
-  SearchOperator chooseDriver() {
-    sortOperands();
-    return Collections.min(driverChoices, Comparator.comparingDouble(this::getGenerateCost));
-  }
-
-  private double getGenerateCost(SearchOperator driver) {
-    Generator generator = getGenerator(driver);
-    return generator.getGenerateCost() + generator.getDensity() * getFilterCostWithout(driver);
-  }
-
-  double getSelectivityWithout(@Nullable SearchOperator driver) {
-    double selectivity = 1;
-    for (SearchOperator operand : operands) {
-      selectivity *= operand == driver ? 1 : operand.getSelectivity();
+  /** A driver whose matches may begin deep in the range must first show where to list. */
+  private void prefetchListings(
+      WindowPlan plan, IdRange range, boolean descending, @Nullable SearchOperator deferred) {
+    SearchOperator driver = operands.get(plan.driverIndex());
+    if (plan.parallelListings().isEmpty()
+        || (driver instanceof LookupOperator lookup
+            && !context.narrower().findRanges(lookup).isEmpty())) {
+      return;
     }
-    return Math.max(1e-12, selectivity);
-  }
-
-  double getFilterCostWithout(@Nullable SearchOperator driver) {
-    double cost = 0;
-    double remainingFraction = 1;
-    for (SearchOperator operand : operands) {
-      if (operand != driver) {
-        cost += remainingFraction * operand.getFilterCost();
-        remainingFraction *= operand.getSelectivity();
+    CallBatch batch = new CallBatch();
+    driver.prefetch(range, descending, plan.idCount(), batch);
+    for (WindowPlan.Listing listing : plan.parallelListings()) {
+      if (operands.get(listing.index()) != deferred) {
+        operands.get(listing.index()).prefetch(range, descending, listing.idCount(), batch);
       }
     }
-    return cost;
+    batch.run(context.runner());
   }
 
-  /** Orders by the cost of eliminating one id. */
-  private void sortOperands() {
-    operands.sort(
-        Comparator.comparingDouble(
-            operand -> operand.getFilterCost() / Math.max(1e-3, 1 - operand.getSelectivity())));
-    if (!leadingOperands.isEmpty()) {
-      operands.sort(Comparator.comparing(operand -> !isLeading(operand)));
-    }
-  }
-
-  private static Generator getGenerator(SearchOperator operator) {
-    return Objects.requireNonNull(operator.asGenerator());
-  }
-
-  @Override
-  public @Nullable Generator asGenerator() {
-    return driverChoices.isEmpty() ? null : this;
-  }
-
-  @Override
-  public double getSelectivity() {
-    return getSelectivityWithout(null);
-  }
-
-  @Override
-  public double getFilterCost() {
-    return getFilterCostWithout(null);
-  }
-
-  @Override
-  public double getDensity() {
-    return getSelectivity();
-  }
-
-  @Override
-  public double getGenerateCost() {
-    return getGenerateCost(chooseDriver());
-  }
-
-  /** Lists the driver first, then the filters in their order. */
   @Override
   public PlanStep describe() {
-    SearchOperator driver = driverChoices.isEmpty() ? null : chooseDriver();
-    List<PlanStep> steps =
-        Stream.concat(
-                Stream.ofNullable(driver), operands.stream().filter(operand -> operand != driver))
-            .map(SearchOperator::describe)
-            .toList();
+    return describe(IdRange.ALL, Long.MAX_VALUE);
+  }
+
+  /** Lists the first window's driver, then its filters in their order. */
+  PlanStep describe(IdRange range, long targetCount) {
+    WindowPlanner planner = createPlanner(range, (double) targetCount);
+    Estimate estimate = planner.summarize();
+    List<PlanStep> steps = new ArrayList<>();
+    List<SemijoinPlan.Filter> filters;
+    if (estimate.canList()) {
+      WindowPlan plan = planner.plan(0);
+      steps.add(operands.get(plan.driverIndex()).describe());
+      filters = plan.filters();
+    } else {
+      filters =
+          SemijoinPlan.create(
+                  planner.operands(),
+                  -1,
+                  new Candidates(planner.documentCount(), planner.documentCount(), false))
+              .filters();
+    }
+    filters.stream()
+        .map(filter -> operands.get(filter.index()))
+        .filter(operand -> !(operand instanceof FullScanOperator))
+        .forEach(operand -> steps.add(operand.describe()));
     return steps.size() == 1
         ? steps.getFirst()
         : new PlanStep(
             "intersect",
             "semijoin from the first operand",
             List.of(),
-            (long) (getSelectivity() * context.statistics().documentCount()),
+            (long) (estimate.selectivity() * planner.documentCount()),
             steps);
   }
 }

@@ -22,17 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class ItemAggregator {
   private final ItemAggregation request;
   private final Condition condition;
-  private final RangeNarrower narrower;
+
   private final ItemAggregation.Sink sink;
 
-  ItemAggregator(
-      ItemAggregation request,
-      Condition condition,
-      RangeNarrower narrower,
-      ItemAggregation.Sink sink) {
+  ItemAggregator(ItemAggregation request, Condition condition, ItemAggregation.Sink sink) {
+
     this.request = request;
     this.condition = condition;
-    this.narrower = narrower;
+
     this.sink = sink;
   }
 
@@ -54,7 +51,7 @@ final class ItemAggregator {
   void aggregate(SearchContext context) {
     List<PushedAggregate> aggregates =
         Objects.requireNonNull(pushAggregates(request, condition, context));
-    Search search = narrower.narrow(Search.create(condition, true, context), Long.MAX_VALUE);
+    Search search = Search.create(condition, true, context);
     DocumentAssembler assembler =
         new DocumentAssembler(
             context.bindJoin(),
@@ -66,8 +63,6 @@ final class ItemAggregator {
           for (IdList batch : window.ids().partition(PushedAggregate.BATCH_SIZE)) {
             report(batch, computeColumns(batch, aggregates, context), assembler);
           }
-
-          context.bindJoin().locator().retain(IdList.EMPTY);
         });
     assembler.release();
   }

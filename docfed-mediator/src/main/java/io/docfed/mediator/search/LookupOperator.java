@@ -7,7 +7,6 @@ import io.docfed.mediator.fetch.SubqueryRunner.Reply;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
@@ -15,39 +14,41 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.Candidates;
 import io.docfed.planner.cost.Costs;
+import io.docfed.planner.cost.Estimate;
+import io.docfed.planner.cost.WindowPlanner;
 import io.docfed.planner.rewrite.SearchPlan;
 import io.docfed.planner.rewrite.SearchPlan.Branch;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The union of one subquery over the sources that may hold matching rows. */
-final class LookupOperator implements SearchOperator, SearchOperator.Generator {
-  /** A shard is asked for at least this many ids, since matches often cluster at one source. */
-  private static final int MIN_SHARD_LIMIT = 64;
-
+final class LookupOperator implements SearchOperator {
   private final SearchPlan.Lookup lookup;
   private final SearchContext context;
   private final List<Source> sources;
   private final Map<Source, Branch> branchesBySource = new HashMap<>();
-  private final double[] estimatedCounts;
-  private final double estimatedCount;
+  private final LookupListing listing;
+  private final Estimate.Shards shards;
+  private final boolean canList;
+  private final double recheckCost;
+  private final PassRate recheckRate;
 
-  private final boolean isBound;
-  private final int shardCount;
+  /** Null until this lookup has filtered. It differs from the density if predicates correlate. */
+  private @Nullable PassRate passRate;
 
-  /** The cost of one id at one source, with its recheck. */
-  private final double idCost;
-
-  private PassRate passRate;
-  private PassRate density;
-  private boolean hasGenerated;
+  /** The direction in which the search advances, which a filter's listing follows. */
+  private boolean descending = true;
 
   /** The ids that match, and those that an unreachable source leaves undecided. */
   record Probe(IdList matchingIds, IdList unknownIds) {}
@@ -56,23 +57,12 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
     this.lookup = lookup;
     this.context = context;
     sources = lookup.sources();
-    estimatedCounts = new double[sources.size()];
-    double totalCount = 0;
-    int totalShardCount = 0;
-    for (int i = 0; i < sources.size(); i++) {
-      Branch branch = lookup.branches().get(i);
-      branchesBySource.put(branch.source(), branch);
-      estimatedCounts[i] =
-          context.getStatistics(branch.source()).estimateDocumentCount(branch.pushedAtoms());
-      totalCount += estimatedCounts[i];
-      totalShardCount += branch.source().shardCount();
-    }
-    estimatedCount = totalCount;
-    shardCount = totalShardCount;
-    isBound = lookup.isBound();
-    idCost = Costs.REMOTE_ID + (lookup.isExact() ? 0 : Costs.ROW);
-    density = new PassRate(estimatedCount / context.statistics().documentCount());
-    passRate = new PassRate(density.get() * (lookup.isExact() ? 1 : Costs.DEFAULT_SELECTIVITY));
+    lookup.branches().forEach(branch -> branchesBySource.put(branch.source(), branch));
+    listing = new LookupListing(lookup, context);
+    shards = context.describeShards(sources, lookup.exclusive());
+    canList = lookup.isBound() && !context.readsOnlyCandidates();
+    recheckCost = Costs.ROW * RowRecheck.estimateRowCount(lookup, context);
+    recheckRate = new PassRate(lookup.isExact() ? 1 : Costs.DEFAULT_SELECTIVITY);
   }
 
   SearchPlan.Lookup lookup() {
@@ -87,22 +77,22 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
         new SearchPlan.Lookup(lookup.atoms(), branches, lookup.exclusive()), context);
   }
 
-  double getIdCost() {
-    return idCost;
+  /** Starts the estimates again, for a range that holds all matches. */
+  void restrictTo(IdRange range) {
+    listing.density().reset(listing.getEstimatedCount() / context.estimateDocumentCount(range));
+    passRate = null;
   }
 
-  /** Returns the fixed cost of one subquery to every shard. */
-  double getRoundCost() {
-    return shardCount * Costs.REMOTE_CALL;
-  }
-
-  /**
-   * Corrects the estimates for a search range that holds all matches in this fraction of the
-   * documents.
-   */
-  void concentrate(double rangeFraction) {
-    density = new PassRate(density.get() / rangeFraction);
-    passRate = new PassRate(passRate.get() / rangeFraction);
+  @Override
+  public Estimate.Lookup estimate() {
+    double density = listing.density().get();
+    double selectivity = passRate == null ? density * recheckRate.get() : passRate.get();
+    if (!listing.hasListed() && recheckCost == 0) {
+      // What this lookup did as a filter is the only observation.
+      density = Math.min(density, selectivity);
+    }
+    return new Estimate.Lookup(
+        selectivity, density, recheckRate.get(), recheckCost, canList, shards);
   }
 
   @Override
@@ -111,190 +101,157 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
   }
 
   /**
-   * Sends the ids to the sources, or fetches the sources' own ids in their range if those are
-   * fewer.
+   * Compares the ids with the sources' own while that is cheaper, and sends the rest to the
+   * sources. Only that tells which ids an unreachable source leaves undecided.
    */
   Probe probe(IdList ids) {
-    IdList matchingIds = IdList.EMPTY;
-    IdList undecidedIds = ids;
-    double expectedCount = density.get() * context.estimateDocumentCount(ids.getRange());
-    if (isCheaperToGenerate(ids, expectedCount)) {
-      Window window =
-          generate(
-              ids.getRange(),
-              true,
-              (int) Math.min(Subquery.MAX_IDS, 2 * expectedCount + MIN_SHARD_LIMIT));
-      matchingIds = window.ids().intersect(ids);
-      undecidedIds = window.rest() == null ? IdList.EMPTY : ids.within(window.rest());
+    PassRate observedRate = passRate == null ? new PassRate(estimate().selectivity()) : passRate;
+    Map<Source, IdList> found = new LinkedHashMap<>();
+    IdList undecidedIds = matchListedIds(ids, found);
+    while (!undecidedIds.isEmpty() && listing.listUnreachableSources().isEmpty()) {
+      Candidates candidates = context.describeCandidates(undecidedIds);
+      Estimate.Lookup estimate = estimate();
+      if (!estimate.prefersListing(candidates)) {
+        break;
+      }
+      var _ =
+          listing.read(
+              undecidedIds.getRange(),
+              descending,
+              WindowPlanner.getListingSize(listing.density().get() * candidates.documentCount()));
+      undecidedIds = matchListedIds(undecidedIds, found);
     }
-    IdList unknownIds = IdList.EMPTY;
-    if (!undecidedIds.isEmpty()) {
-      BindJoin.Answer<FindResult> answer =
-          context
-              .bindJoin()
-              .execute(
-                  new BindJoin.Request<>(
-                      undecidedIds,
-                      sources,
-                      lookup.exclusive(),
-                      (source, routedIds) ->
-                          new Subquery.Find(
-                              new Selection(
-                                  IdRange.ALL, routedIds, getBranch(source).pushedAtoms()),
-                              Order.IDENTITY_ASCENDING,
-                              routedIds.size(),
-                              List.of())));
-      Probe checked = collectMatches(answer.replies(), IdRange.ALL);
-      matchingIds = matchingIds.union(checked.matchingIds());
-      unknownIds = answer.getUnknownIds().union(checked.unknownIds());
-    }
-    passRate.record(ids.size(), matchingIds.size());
-    return new Probe(matchingIds, unknownIds);
+    BindJoin.Answer<FindResult> answer =
+        context
+            .bindJoin()
+            .execute(
+                new BindJoin.Request<>(
+                    undecidedIds,
+                    sources,
+                    lookup.exclusive(),
+                    (source, routedIds) ->
+                        new Subquery.Find(
+                            new Selection(IdRange.ALL, routedIds, getPushedAtoms(source)),
+                            Order.IDENTITY_ASCENDING,
+                            routedIds.size(),
+                            List.of())));
+    answer.replies().forEach(reply -> addIds(found, reply.shard().source(), reply.result().ids()));
+    Probe checked = recheck(found);
+    observedRate.record(ids.size(), checked.matchingIds().size());
+    passRate = observedRate;
+    return new Probe(checked.matchingIds(), answer.getUnknownIds().union(checked.unknownIds()));
   }
 
-  /**
-   * A partial answer always binds, because only that tells which ids a failure leaves undecided.
-   */
-  private boolean isCheaperToGenerate(IdList ids, double expectedCount) {
-    if (!isBound
-        || ids.size() < MIN_SHARD_LIMIT
-        || sources.isEmpty()
-        || context.alwaysBindsIds()
-        || context.runner().options().allowPartial()) {
-      return false;
+  /** Adds the matches that the buffered listing decides to found, and returns the other ids. */
+  private IdList matchListedIds(IdList ids, Map<Source, IdList> found) {
+    IdRange covered = listing.findCoveredRange();
+    IdList decidedIds = covered == null ? IdList.EMPTY : ids.within(covered);
+    if (decidedIds.isEmpty()) {
+      return ids;
     }
-    long routedIdCount = context.bindJoin().countRoutedIds(ids, sources, lookup.exclusive());
-    double bindCallCount =
-        Math.max(
-            (double) Math.min(shardCount, routedIdCount),
-            (double) routedIdCount / sources.getFirst().capabilities().maxBoundIds());
-    return getRoundCost() + 2 * expectedCount * idCost
-        < bindCallCount * getRoundCost() / shardCount + routedIdCount * Costs.REMOTE_ID;
+    for (ShardListing shard : listing.shards()) {
+      addIds(
+          found,
+          shard.shard().source(),
+          shard.readIds(decidedIds.getRange()).intersect(decidedIds));
+    }
+    return decidedIds.size() == ids.size() ? IdList.EMPTY : ids.subtract(decidedIds);
+  }
+
+  @Override
+  public void prefetch(IdRange range, boolean descending, int targetCount, CallBatch batch) {
+    this.descending = descending;
+    listing.request(range, descending, targetCount, batch);
   }
 
   @Override
   public Window generate(IdRange range, boolean descending, int targetCount) {
-    Order order = descending ? Order.IDENTITY_DESCENDING : Order.IDENTITY_ASCENDING;
-    List<Reply<FindResult>> replies =
-        scatter(
-            (branch, limit) ->
-                new Subquery.Find(
-                    new Selection(range, null, branch.pushedAtoms()), order, limit, List.of()),
-            targetCount);
-    // The window ends where the first shard reached its limit.
-    DocumentId lastId = null;
-    int receivedCount = 0;
-    for (Reply<FindResult> reply : replies) {
-      IdList ids = reply.result().ids();
-      if (isTruncated(reply, targetCount)) {
-        DocumentId shardLastId = descending ? ids.getFirst() : ids.getLast();
-        lastId =
-            lastId == null || order.compare(null, shardLastId, null, lastId) < 0
-                ? shardLastId
-                : lastId;
-      }
+    this.descending = descending;
+    IdRange rest = listing.read(range, descending, targetCount);
+    context.runner().reportUnreachable(listing.listUnreachableSources());
+    Window window = new Window(IdList.EMPTY, rest);
+    Map<Source, IdList> found = readListedIds(window.getCoveredRange(range, descending));
+    if (found.values().stream().mapToLong(IdList::size).sum() > 2L * targetCount) {
+      window =
+          new Window(IdList.unionAll(List.copyOf(found.values())), rest)
+              .limit(targetCount, range, descending);
+      found = readListedIds(window.getCoveredRange(range, descending));
     }
-    Window extent =
-        lastId == null ? Window.EMPTY : Window.endingAt(lastId, IdList.EMPTY, range, descending);
-    IdRange covered = extent.getCoveredRange(range, descending);
-    for (Reply<FindResult> reply : replies) {
-      receivedCount += reply.result().ids().within(covered).size();
+    return new Window(recheck(found).matchingIds(), window.rest());
+  }
+
+  private Map<Source, IdList> readListedIds(IdRange range) {
+    Map<Source, List<IdList>> idsBySource = new LinkedHashMap<>();
+    for (ShardListing shard : listing.shards()) {
+      idsBySource
+          .computeIfAbsent(shard.shard().source(), _ -> new ArrayList<>(1))
+          .add(shard.readIds(range));
     }
-    density.record(context.estimateDocumentCount(covered), receivedCount);
-    hasGenerated = true;
-    return new Window(collectMatches(replies, covered).matchingIds(), extent.rest())
-        .limit(2 * targetCount, range, descending);
+    Map<Source, IdList> found = new LinkedHashMap<>();
+    idsBySource.forEach((source, lists) -> addIds(found, source, IdList.unionAll(lists)));
+    return found;
   }
 
-  /**
-   * Sends a subquery to every shard, with a limit in proportion to the shard's expected matches.
-   */
-  <R> List<Reply<R>> scatter(
-      BiFunction<Branch, Integer, Subquery<R>> subqueryFactory, int targetCount) {
-    List<Call<R>> calls = new ArrayList<>(shardCount);
-    for (int i = 0; i < sources.size(); i++) {
-      Subquery<R> subquery =
-          subqueryFactory.apply(lookup.branches().get(i), getShardLimit(i, targetCount));
-      for (Shard shard : context.runner().federation().getShards(sources.get(i))) {
-        calls.add(new Call<>(shard, subquery));
-      }
+  /** A shard's reply to {@link #scatter}, and the limit that it had. */
+  record LimitedReply<R>(Reply<R> reply, int limit) {}
+
+  /** Sends a subquery to every shard, with the shard's share of a limit for the range. */
+  <R> List<LimitedReply<R>> scatter(
+      BiFunction<List<Atom>, Integer, Subquery<R>> subqueryFactory, IdRange range, int limit) {
+    int[] limits = listing.divideLimit(limit, range);
+    Map<Shard, Integer> limitsByShard = new IdentityHashMap<>();
+    List<Call<R>> calls = new ArrayList<>(limits.length);
+    for (ShardListing shard : listing.shards()) {
+      int shardLimit = limits[calls.size()];
+      limitsByShard.put(shard.shard(), shardLimit);
+      calls.add(
+          new Call<>(
+              shard.shard(), subqueryFactory.apply(shard.branch().pushedAtoms(), shardLimit)));
     }
-    return context.runner().run(calls);
+    return context.runner().run(calls).stream()
+        .map(reply -> new LimitedReply<>(reply, limitsByShard.getOrDefault(reply.shard(), 0)))
+        .toList();
   }
 
-  /** Returns whether the shard may have more matches than it returned to a {@link #scatter}. */
-  boolean isTruncated(Reply<FindResult> reply, int targetCount) {
-    int size = reply.result().ids().size();
-    return size >= Math.min(targetCount, MIN_SHARD_LIMIT)
-        && size >= getShardLimit(sources.indexOf(reply.shard().source()), targetCount);
+  /** Sends a subquery for the range's matches to every shard, and returns the results. */
+  <R> List<R> scatter(Function<Selection, Subquery<R>> subqueryFactory, IdRange range) {
+    return scatter((atoms, _) -> subqueryFactory.apply(new Selection(range, null, atoms)), range, 0)
+        .stream()
+        .map(limited -> limited.reply().result())
+        .toList();
   }
 
-  private int getShardLimit(int sourceIndex, int targetCount) {
-    double share =
-        shardCount == 1
-            ? 1
-            : (estimatedCounts[sourceIndex] + 1)
-                / (estimatedCount + sources.size())
-                / sources.get(sourceIndex).shardCount();
-    return (int) Math.min(targetCount, 2 * share * targetCount + MIN_SHARD_LIMIT);
+  List<Atom> getPushedAtoms(Source source) {
+    return Objects.requireNonNull(branchesBySource.get(source)).pushedAtoms();
   }
 
-  /**
-   * Merges the replies' ids in the range, after applying the filters that their sources did not
-   * accept.
-   */
-  Probe collectMatches(List<Reply<FindResult>> replies, IdRange range) {
-    List<IdList> matches = new ArrayList<>();
-    RowRecheck recheck = new RowRecheck(context);
-    for (Reply<FindResult> reply : replies) {
-      IdList ids = reply.result().ids().within(range);
-      if (ids.isEmpty()) {
-        continue;
-      }
-      Branch branch = getBranch(reply.shard().source());
-      context.bindJoin().locator().record(branch.source(), ids);
-      if (branch.rechecks().isEmpty()) {
-        matches.add(ids);
-      } else {
-        recheck.add(branch, ids);
-      }
+  /** Adds ids that match the source's pushed filters. */
+  static void addIds(Map<Source, IdList> found, Source source, IdList ids) {
+    if (!ids.isEmpty()) {
+      found.merge(source, ids, IdList::union);
     }
-    Probe rechecked = recheck.execute();
-    return new Probe(
-        IdList.unionAll(matches).union(rechecked.matchingIds()), rechecked.unknownIds());
   }
 
-  private Branch getBranch(Source source) {
-    return Objects.requireNonNull(branchesBySource.get(source));
-  }
-
-  @Override
-  public double getSelectivity() {
-    return passRate.get();
-  }
-
-  /** Candidates from elsewhere go to every partition. */
-  @Override
-  public double getFilterCost() {
-    return idCost + Math.max(0, sources.size() - 1) * Costs.REMOTE_ID / 4;
-  }
-
-  @Override
-  public @Nullable Generator asGenerator() {
-    return isBound ? this : null;
-  }
-
-  /** Until it has generated, what this lookup did as a filter is the only observation. */
-  @Override
-  public double getDensity() {
-    return hasGenerated || !lookup.isExact()
-        ? density.get()
-        : Math.min(density.get(), passRate.get());
-  }
-
-  @Override
-  public double getGenerateCost() {
-    return getDensity() * idCost;
+  /** Merges the ids, after applying the filters that their sources did not accept. */
+  Probe recheck(Map<Source, IdList> found) {
+    List<IdList> matches = new ArrayList<>(found.size());
+    List<IdList> unknown = new ArrayList<>(0);
+    Map<Source, Probe> rechecked =
+        recheckCost == 0 ? Map.of() : RowRecheck.execute(lookup, found, context);
+    long foundCount = 0;
+    for (Map.Entry<Source, IdList> entry : found.entrySet()) {
+      Probe probe =
+          rechecked.getOrDefault(entry.getKey(), new Probe(entry.getValue(), IdList.EMPTY));
+      context.bindJoin().locator().record(entry.getKey(), probe.matchingIds());
+      matches.add(probe.matchingIds());
+      unknown.add(probe.unknownIds());
+      foundCount += entry.getValue().size();
+    }
+    IdList matchingIds = IdList.unionAll(matches);
+    if (recheckCost > 0) {
+      recheckRate.record((double) foundCount, matchingIds.size());
+    }
+    return new Probe(matchingIds, IdList.unionAll(unknown));
   }
 
   @Override
@@ -310,7 +267,7 @@ final class LookupOperator implements SearchOperator, SearchOperator.Generator {
         "subquery",
         SubqueryDescriptions.describe(lookup.atoms()),
         sources.stream().map(Source::name).toList(),
-        Math.round(estimatedCount),
+        Math.round(listing.getEstimatedCount()),
         rechecks);
   }
 }

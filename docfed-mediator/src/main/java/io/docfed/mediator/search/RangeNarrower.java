@@ -1,17 +1,18 @@
 package io.docfed.mediator.search;
 
-import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.FederationStatistics;
+import io.docfed.planner.cost.WindowPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a range filter on a header field into an id range, which then limits every other source.
@@ -28,90 +29,85 @@ public final class RangeNarrower {
   private final Map<Field, AtomicInteger> failureCounts = new ConcurrentHashMap<>();
 
   /**
-   * Returns the search with a narrower range if that is expected to save work.
+   * A request for the bounds of a lookup's matches.
    *
-   * @param expectedCount the number of matches after which the search stops
+   * @param cost of the whole search with the bounds
    */
-  Search narrow(Search search, long expectedCount) {
-    List<LookupOperator> lookups = search.getLookups();
-    if (search.root().operands().size() < 2
-        || search.range().isEmpty()
-        || search.root().chooseDriver() instanceof IdListOperator) {
-      return search;
-    }
-    for (LookupOperator operator : lookups) {
-      Atom atom = operator.lookup().atoms().getFirst();
-      if (!atom.fragment().isHeader()
-          || !operator.lookup().isBound()
-          || operator.lookup().branches().isEmpty()) {
-        continue;
-      }
-      List<FieldFilter> ranges =
-          atom.filters().stream()
-              .filter(filter -> filter instanceof FieldFilter.Range && isPromising(filter.field()))
-              .toList();
-      if (!ranges.isEmpty() && isWorthwhile(search, operator, ranges, expectedCount)) {
-        return narrow(search, operator, ranges);
-      }
-    }
-    return search;
+  record Narrowing(LookupOperator operator, List<FieldFilter> ranges, double cost) {}
+
+  /** Returns the lookup's range filters on fields that may grow with the identity. */
+  List<FieldFilter> findRanges(LookupOperator operator) {
+    return listRanges(operator)
+        .filter(filter -> getFailureCount(filter).get() < MAX_FAILURES)
+        .toList();
   }
 
-  private boolean isPromising(Field field) {
-    AtomicInteger failureCount = failureCounts.get(field);
-    return failureCount == null
-        || failureCount.get() < MAX_FAILURES
+  private static Stream<FieldFilter> listRanges(LookupOperator operator) {
+    Atom atom = operator.lookup().atoms().getFirst();
+    return atom.fragment().isHeader() && !operator.lookup().branches().isEmpty()
+        ? atom.filters().stream().filter(FieldFilter.Range.class::isInstance)
+        : Stream.empty();
+  }
+
+  /** Returns null unless bounds are expected to save more work than they cost. */
+  @Nullable Narrowing plan(Search search, IdRange range, long targetCount) {
+    if (search.root().operands().size() < 2) {
+      return null;
+    }
+    for (LookupOperator operator : search.getLookups()) {
+      List<FieldFilter> ranges = listRanges(operator).filter(this::isPromising).toList();
+      if (ranges.isEmpty()) {
+        continue;
+      }
+      WindowPlanner planner = search.root().createPlanner(range, (double) targetCount);
+      double fraction = estimateFraction(operator, ranges, search.context().statistics());
+      double cost =
+          operator.estimate().getRoundCost()
+              + planner
+                  .restrictTo(search.root().operands().indexOf(operator), fraction)
+                  .estimateCost();
+      if (cost < planner.estimateCost()) {
+        return new Narrowing(operator, ranges, cost);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the part of the range that holds the lookup's matches. */
+  IdRange narrow(Narrowing narrowing, IdRange range, SearchContext context) {
+    FederationStatistics statistics = context.statistics();
+    // An unreachable source's documents are not in a partial answer, so its bounds are not needed.
+    LookupOperator operator = narrowing.operator();
+    IdRange bounds =
+        operator.scatter(Subquery.Bounds::new, range).stream()
+            .reduce(IdRange.empty(context.federation().schema().identityType()), IdRange::span);
+    double fraction = statistics.estimateFraction(bounds) / statistics.estimateFraction(range);
+    for (FieldFilter filter : narrowing.ranges()) {
+      if (fraction < USELESS_FRACTION && narrowing.ranges().size() == 1) {
+        getFailureCount(filter).set(0);
+      } else if (fraction >= USELESS_FRACTION
+          && estimateFraction(operator, List.of(filter), statistics) < 0.5) {
+        getFailureCount(filter).incrementAndGet();
+      }
+    }
+    operator.restrictTo(bounds);
+    return range.intersect(bounds);
+  }
+
+  private boolean isPromising(FieldFilter filter) {
+    AtomicInteger failureCount = getFailureCount(filter);
+    return failureCount.get() < MAX_FAILURES
         || failureCount.incrementAndGet() % RETRY_INTERVAL == 0;
   }
 
-  /**
-   * A driver that has the range filter skips the other ids itself. Another driver has to walk them.
-   */
-  private static boolean isWorthwhile(
-      Search search, LookupOperator operator, List<FieldFilter> ranges, long expectedCount) {
-    double rangeFraction = estimateFraction(search, operator, ranges);
-    if (search.root().chooseDriver() != operator) {
-      return search.estimateTotalCost() * (1 - rangeFraction) > 2 * operator.getRoundCost();
-    }
-    double searchedFraction = Math.min(1, expectedCount / Math.max(1, search.estimateMatchCount()));
-    return search.estimateTotalCost() * searchedFraction > 4 * operator.getRoundCost()
-        && search.root().operands().stream()
-            .anyMatch(operand -> operand != operator && operand.asGenerator() != null);
+  private AtomicInteger getFailureCount(FieldFilter filter) {
+    return failureCounts.computeIfAbsent(filter.field(), _ -> new AtomicInteger());
   }
 
   private static double estimateFraction(
-      Search search, LookupOperator operator, List<FieldFilter> ranges) {
-    return search
-        .context()
-        .getStatistics(operator.lookup().branches().getFirst().source())
+      LookupOperator operator, List<FieldFilter> ranges, FederationStatistics statistics) {
+    return statistics
+        .get(operator.lookup().branches().getFirst().source())
         .estimateRowFraction(ranges);
-  }
-
-  private Search narrow(Search search, LookupOperator operator, List<FieldFilter> ranges) {
-    List<SubqueryRunner.Reply<IdRange>> replies =
-        operator.scatter(
-            (branch, _) ->
-                new Subquery.Bounds(new Selection(search.range(), null, branch.pushedAtoms())),
-            0);
-    IdRange bounds = IdRange.empty(search.context().views().federation().schema().identityType());
-    for (SubqueryRunner.Reply<IdRange> reply : replies) {
-      bounds = bounds.span(reply.result());
-    }
-    FederationStatistics statistics = search.context().statistics();
-    double fraction =
-        statistics.estimateFraction(bounds) / statistics.estimateFraction(search.range());
-    for (FieldFilter range : ranges) {
-      AtomicInteger failureCount =
-          failureCounts.computeIfAbsent(range.field(), _ -> new AtomicInteger());
-      if (fraction < USELESS_FRACTION && ranges.size() == 1) {
-        failureCount.set(0);
-      } else if (fraction >= USELESS_FRACTION
-          && estimateFraction(search, operator, List.of(range)) < 0.5) {
-        failureCount.incrementAndGet();
-      }
-    }
-    operator.concentrate(fraction);
-    // An unreachable source's documents are not in a partial answer, so its bounds are not needed.
-    return search.within(bounds);
   }
 }

@@ -2,15 +2,8 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.Maps;
 import io.docfed.mediator.fetch.BindJoin;
-import io.docfed.mediator.fetch.DocumentAssembler;
-import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
-import io.docfed.mediator.read.QueryContext;
-import io.docfed.mediator.read.ReaderOptions;
-import io.docfed.mediator.read.Scan;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
@@ -21,8 +14,11 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.planner.cost.Costs;
+import io.docfed.planner.cost.Estimate;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.rewrite.ReadOnlyReads;
 import io.docfed.planner.rewrite.SearchPlan;
+import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,9 +45,10 @@ final class ResidualOperator implements SearchOperator {
 
   private final @Nullable Object[] parameters;
   private final EvaluationContext evaluation;
-  private final @Nullable DocumentAssembler assembler;
+  private final @Nullable DocumentFilter documents;
   private final @Nullable DifferencePrefilter prefilter;
-  private final double filterCost;
+  private final double documentCost;
+  private final List<Estimate.Shards> inputs = new ArrayList<>();
   private final PassRate passRate = new PassRate(Costs.DEFAULT_SELECTIVITY);
 
   ResidualOperator(SearchPlan.Residual residual, SearchContext context) {
@@ -61,7 +58,9 @@ final class ResidualOperator implements SearchOperator {
     Map<Expression, Expression> replacements = new HashMap<>();
     for (Expression node : Expressions.flatten(original)) {
       PushedAggregate pushed =
-          node instanceof Expression.ItemAggregate aggregate && !replacements.containsKey(node)
+          node instanceof Expression.ItemAggregate aggregate
+                  && !replacements.containsKey(node)
+                  && !ReadOnlyReads.sharesSource(aggregate, original, context.federation())
               ? PushedAggregate.tryCreate(aggregate, residual.headerFilters(), context)
               : null;
       if (pushed != null) {
@@ -83,20 +82,20 @@ final class ResidualOperator implements SearchOperator {
     Projection projection =
         createProjection(
             context.views().federation().schema(), expression, statementParameters.length);
-    assembler =
+    documents =
         Expressions.isConstant(expression)
             ? null
-            : new DocumentAssembler(
-                context.bindJoin(), context.views(), projection, residual.headerFilters());
-    double rowCount = projection.headerFields().isEmpty() ? 0 : 1;
-    for (Projection.Items items : projection.collections()) {
-      for (Source source : context.views().federation().getGroup(items.collection()).sources()) {
-        rowCount +=
-            context.getStatistics(source).getRowCount(items.collection())
-                / context.statistics().documentCount();
-      }
+            : new DocumentFilter(projection, residual.headerFilters(), context);
+    for (PushedAggregate aggregate : aggregates) {
+      inputs.add(
+          context.describeShards(
+              aggregate.sources(),
+              ViewSelector.isExclusive(aggregate.sources(), aggregate.atom().fragment())));
     }
-    filterCost = Costs.ROW * (1 + rowCount) + 2 * Costs.REMOTE_ID * aggregates.size();
+    if (documents != null) {
+      inputs.addAll(documents.describeInputs());
+    }
+    documentCost = documents == null ? Costs.ROW : documents.estimateDocumentCost();
   }
 
   /** A collection that one variable ranges over needs only the items that satisfy its condition. */
@@ -132,40 +131,17 @@ final class ResidualOperator implements SearchOperator {
             .toList());
   }
 
-  /**
-   * Returns whether the expression is true, which it is not if it depends on an unreachable source.
-   */
-  static Optional<Boolean> test(
-      Expression expression,
-      EvaluationContext evaluation,
-      ReaderOptions options,
-      QueryContext query) {
-    try {
-      return Optional.of(Interpreter.isTrue(expression, evaluation));
-    } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SOURCE_UNREACHABLE || !options.allowPartial()) {
-        throw e;
-      }
-      query.recordUnreachable(e.unreachableSources());
-      return Optional.empty();
-    }
-  }
-
   @Override
   public IdList filter(IdList candidateIds) {
     IdList ids = prefilter == null ? candidateIds : prefilter.filter(candidateIds);
     IdList.Builder matches = new IdList.Builder(64);
-    int start = 0;
-    while (start < ids.size()) {
-      int batchSize = assembler == null ? PushedAggregate.BATCH_SIZE : assembler.getMaxBatchSize();
-      filterBatch(ids.slice(start, Math.min(ids.size(), start + batchSize)), matches);
-      start += batchSize;
-    }
-    if (assembler != null) {
-      assembler.release();
+    for (IdList batch : ids.partition(PushedAggregate.BATCH_SIZE)) {
+      filterBatch(batch, matches);
     }
     passRate.record(candidateIds.size(), matches.size());
-    return matches.build();
+    IdList matchingIds = matches.build();
+    context.idCheck().verify(candidateIds.subtract(matchingIds));
+    return matchingIds;
   }
 
   private void filterBatch(IdList ids, IdList.Builder matches) {
@@ -179,7 +155,7 @@ final class ResidualOperator implements SearchOperator {
       columns.add(aggregates.get(i).collectValues(ids, answers.get(i)));
       unknownIds = unknownIds.union(answers.get(i).getUnknownIds());
     }
-    if (assembler == null) {
+    if (documents == null) {
       for (int index = 0; index < ids.size(); index++) {
         if ((unknownIds.isEmpty() || !unknownIds.contains(ids.get(index)))
             && isTrue(columns, index)) {
@@ -188,23 +164,23 @@ final class ResidualOperator implements SearchOperator {
       }
       return;
     }
-    for (FetchedDocument document :
-        assembler.assemble(
-            ids.subtract(unknownIds).toList().stream()
-                .map(id -> new Scan.Position(null, id))
-                .toList())) {
-      evaluation.setDocument(document);
-      if (isTrue(columns, ids.indexOf(document.id()))) {
-        matches.add(document.id());
-      }
-    }
+    documents
+        .filter(
+            ids.subtract(unknownIds),
+            document -> {
+              evaluation.setDocument(document);
+              return isTrue(columns, ids.indexOf(document.id()));
+            })
+        .forEach(matches::add);
   }
 
   private boolean isTrue(List<@Nullable Object[]> columns, int index) {
     for (int i = 0; i < columns.size(); i++) {
       parameters[parameters.length - columns.size() + i] = columns.get(i)[index];
     }
-    return test(expression, evaluation, context.runner().options(), context.runner().context())
+    return context
+        .runner()
+        .tryEvaluate(() -> Interpreter.isTrue(expression, evaluation))
         .orElse(false);
   }
 
@@ -213,13 +189,8 @@ final class ResidualOperator implements SearchOperator {
   }
 
   @Override
-  public double getSelectivity() {
-    return passRate.get();
-  }
-
-  @Override
-  public double getFilterCost() {
-    return filterCost;
+  public Estimate estimate() {
+    return new Estimate.Evaluation(passRate.get(), documentCost, inputs);
   }
 
   @Override
@@ -238,7 +209,7 @@ final class ResidualOperator implements SearchOperator {
     return new PlanStep(
         "residual",
         format(original),
-        assembler == null ? List.of() : assembler.getSources().stream().map(Source::name).toList(),
+        documents == null ? List.of() : documents.listSourceNames(),
         0,
         steps);
   }

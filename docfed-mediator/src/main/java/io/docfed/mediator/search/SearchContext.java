@@ -3,37 +3,92 @@ package io.docfed.mediator.search;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.SharedIdCheck;
 import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.SourceCosts;
+import io.docfed.planner.cost.Candidates;
+import io.docfed.planner.cost.Estimate;
 import io.docfed.planner.cost.FederationStatistics;
-import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.List;
 
 /**
  * What the operators of one search share.
  *
- * @param alwaysBindsIds whether a filter must read no documents but its candidates
+ * @param readsOnlyCandidates whether a filter must read no documents but its candidates
+ * @param extraOperands further operands of the top-level intersection
  */
 record SearchContext(
     BindJoin bindJoin,
     ViewSelector views,
     FederationStatistics statistics,
-    boolean alwaysBindsIds,
+    RangeNarrower narrower,
+    boolean readsOnlyCandidates,
     List<SearchOperator> extraOperands) {
   SubqueryRunner runner() {
     return bindJoin.runner();
   }
 
-  SourceStatistics getStatistics(Source source) {
-    return statistics.get(source);
+  Federation federation() {
+    return views.federation();
   }
 
   SharedIdCheck idCheck() {
-    return new SharedIdCheck(runner());
+    return new SharedIdCheck(runner(), bindJoin.locator());
+  }
+
+  SearchContext restrict(BindJoin.LocationEvidence evidence, boolean onlyCandidates) {
+    return new SearchContext(
+        bindJoin.withEvidence(evidence),
+        views,
+        statistics,
+        narrower,
+        onlyCandidates,
+        extraOperands);
   }
 
   double estimateDocumentCount(IdRange range) {
     return statistics.documentCount() * statistics.estimateFraction(range);
+  }
+
+  Candidates describeCandidates(IdList ids) {
+    return ids.isEmpty()
+        ? new Candidates(0, 0, true)
+        : new Candidates(
+            ids.size(),
+            Math.max(ids.size(), estimateDocumentCount(ids.getRange())),
+            bindJoin.locator().isLocated(ids.getLast()));
+  }
+
+  /** Describes the sources of one subquery by their mean costs. */
+  Estimate.Shards describeShards(List<Source> sources, boolean exclusive) {
+    int shardCount = 0;
+    int maxBoundIds = BindJoin.MAX_IDS_PER_CALL;
+    double callNanos = 0;
+    double boundIdNanos = 0;
+    double resultIdNanos = 0;
+    double documentCount = 0;
+    for (Source source : sources) {
+      SourceCosts costs = runner().getCosts(source);
+      double weight = statistics.get(source).documentCount() + 1;
+      shardCount += source.shardCount();
+      maxBoundIds = Math.min(maxBoundIds, source.capabilities().maxBoundIds());
+      callNanos += costs.callNanos() * source.shardCount();
+      boundIdNanos += costs.boundIdNanos() / sources.size();
+      resultIdNanos += costs.resultIdNanos() * weight;
+      documentCount += weight;
+    }
+    return new Estimate.Shards(
+        shardCount,
+        sources.size(),
+        exclusive && sources.size() > 1,
+        maxBoundIds,
+        new SourceCosts(
+            callNanos / Math.max(1, shardCount),
+            boundIdNanos,
+            resultIdNanos / Math.max(1, documentCount),
+            0));
   }
 }

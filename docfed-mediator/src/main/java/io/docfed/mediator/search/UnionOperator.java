@@ -3,36 +3,26 @@ package io.docfed.mediator.search;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import java.util.ArrayList;
+import io.docfed.planner.cost.Candidates;
+import io.docfed.planner.cost.Estimate;
+import io.docfed.planner.cost.WindowPlanner;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
-/** A disjunction. It can generate ids if all its operands can. */
-final class UnionOperator implements SearchOperator, SearchOperator.Generator {
-  private final List<SearchOperator> operands;
-  private final List<Generator> generators = new ArrayList<>();
-  private final SearchContext context;
-
-  UnionOperator(List<SearchOperator> operands, SearchContext context) {
-    this.operands = new ArrayList<>(operands);
-    this.context = context;
-    for (SearchOperator operand : operands) {
-      Generator generator = operand.asGenerator();
-      if (generator != null) {
-        generators.add(generator);
-      }
-    }
-  }
-
+/** A disjunction. It can list ids if all its operands can. */
+record UnionOperator(List<SearchOperator> operands, SearchContext context)
+    implements SearchOperator {
   /** Each operand tests only the ids that the cheaper and likelier ones did not match. */
   @Override
   public IdList filter(IdList ids) {
-    operands.sort(
-        Comparator.comparingDouble(
-            operand -> operand.getFilterCost() / Math.max(1e-9, operand.getSelectivity())));
+    Candidates candidates = context.describeCandidates(ids);
     IdList unmatched = ids;
-    for (SearchOperator operand : operands) {
+    for (SearchOperator operand :
+        sortOperands(
+            estimate ->
+                estimate.getFilterCost(candidates) / Math.max(1e-9, estimate.selectivity()))) {
       if (!unmatched.isEmpty()) {
         unmatched = unmatched.subtract(operand.filter(unmatched));
       }
@@ -40,14 +30,26 @@ final class UnionOperator implements SearchOperator, SearchOperator.Generator {
     return ids.subtract(unmatched);
   }
 
-  /** Each operand searches only the range that all earlier ones covered. */
+  @Override
+  public void prefetch(IdRange range, boolean descending, int targetCount, CallBatch batch) {
+    double density = estimate().getMatchDensity();
+    operands.forEach(
+        operand ->
+            operand.prefetch(range, descending, getShare(operand, targetCount, density), batch));
+  }
+
+  /** Each operand searches only the range that all denser ones covered. */
   @Override
   public Window generate(IdRange range, boolean descending, int targetCount) {
-    generators.sort(Comparator.comparingDouble(Generator::getDensity).reversed());
+    double density = estimate().getMatchDensity();
+    CallBatch batch = new CallBatch();
+    prefetch(range, descending, targetCount, batch);
+    batch.run(context.runner());
     Window union = Window.EMPTY;
-    for (Generator generator : generators) {
+    for (SearchOperator operand : sortOperands(estimate -> -estimate.getMatchDensity())) {
       IdRange covered = union.getCoveredRange(range, descending);
-      Window window = generator.generate(covered, descending, targetCount);
+      Window window =
+          operand.generate(covered, descending, getShare(operand, targetCount, density));
       IdRange rest =
           window.rest() == null
               ? union.rest()
@@ -60,29 +62,24 @@ final class UnionOperator implements SearchOperator, SearchOperator.Generator {
     return union;
   }
 
-  @Override
-  public @Nullable Generator asGenerator() {
-    return generators.size() == operands.size() ? this : null;
+  /** Returns how many ids the operand reads in the range in which the union has targetCount. */
+  private static int getShare(SearchOperator operand, int targetCount, double unionDensity) {
+    return WindowPlanner.getListingSize(
+        targetCount * operand.estimate().getListDensity() / Math.max(1e-12, unionDensity));
+  }
+
+  private List<SearchOperator> sortOperands(ToDoubleFunction<Estimate> rank) {
+    double[] ranks = operands.stream().map(SearchOperator::estimate).mapToDouble(rank).toArray();
+    return IntStream.range(0, ranks.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(index -> ranks[index]))
+        .map(operands::get)
+        .toList();
   }
 
   @Override
-  public double getSelectivity() {
-    return Math.min(1, operands.stream().mapToDouble(SearchOperator::getSelectivity).sum());
-  }
-
-  @Override
-  public double getFilterCost() {
-    return operands.stream().mapToDouble(SearchOperator::getFilterCost).sum();
-  }
-
-  @Override
-  public double getDensity() {
-    return Math.min(1, generators.stream().mapToDouble(Generator::getDensity).sum());
-  }
-
-  @Override
-  public double getGenerateCost() {
-    return generators.stream().mapToDouble(Generator::getGenerateCost).sum();
+  public Estimate estimate() {
+    return new Estimate.Union(operands.stream().map(SearchOperator::estimate).toList());
   }
 
   @Override
@@ -91,7 +88,7 @@ final class UnionOperator implements SearchOperator, SearchOperator.Generator {
         "union",
         "",
         List.of(),
-        (long) (getSelectivity() * context.statistics().documentCount()),
+        (long) (estimate().selectivity() * context.statistics().documentCount()),
         operands.stream().map(SearchOperator::describe).toList());
   }
 }

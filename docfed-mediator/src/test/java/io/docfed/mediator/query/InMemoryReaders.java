@@ -174,7 +174,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
 
     @Override
     public List<SubqueryTrace> getTrace() {
-      return List.of(new SubqueryTrace(1, "memory", "all", 0, scannedDocumentCount, 7, 0));
+      return List.of(new SubqueryTrace(1, "memory", "all", 1, 0, scannedDocumentCount, 7, 0));
     }
 
     private Stream<Document> findMatches(String operation, Expression filter) {

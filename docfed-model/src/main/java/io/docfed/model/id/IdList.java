@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Values;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,6 +23,9 @@ public final class IdList implements Iterable<DocumentId> {
   private static final long[] NO_NUMBERS = {};
   public static final IdList EMPTY = new IdList(NO_NUMBERS, null, 0, 0);
 
+  /** A list that is this many times longer than another is searched instead of merged. */
+  private static final int MAX_MERGE_RATIO = 16;
+
   private final long[] numbers;
   private final String @Nullable [] texts;
   private final int offset;
@@ -37,6 +41,10 @@ public final class IdList implements Iterable<DocumentId> {
   /** Takes ownership of a range of strictly ascending values. */
   public static IdList wrap(long[] ascendingValues, int offset, int size) {
     return new IdList(ascendingValues, null, offset, size);
+  }
+
+  private static IdList wrap(LongBuffer values) {
+    return wrap(values.array(), 0, values.limit());
   }
 
   public static IdList of(DocumentId... ids) {
@@ -196,6 +204,10 @@ public final class IdList implements Iterable<DocumentId> {
     if (isEmpty() || other.isEmpty()) {
       return isEmpty() ? other : this;
     }
+    if (texts == null) {
+      return wrap(
+          SortedLongs.union(numbers, offset, size, other.numbers, other.offset, other.size));
+    }
     Builder builder = new Builder(size + other.size);
     int index = 0;
     int otherIndex = 0;
@@ -223,6 +235,11 @@ public final class IdList implements Iterable<DocumentId> {
   }
 
   private IdList selectByMembership(IdList other, boolean keepMembers) {
+    if (texts == null && other.size < MAX_MERGE_RATIO * (long) size) {
+      return wrap(
+          SortedLongs.selectByMembership(
+              numbers, offset, size, other.numbers, other.offset, other.size, keepMembers));
+    }
     Builder builder = new Builder(size);
     int otherIndex = 0;
     for (int i = 0; i < size; i++) {

@@ -83,6 +83,20 @@ public final class FetchResult {
     return rows;
   }
 
+  /** Returns a copy that has only the projections of the fetch, which start at firstIndex here. */
+  public FetchResult selectProjections(Subquery.Fetch fetch, int firstIndex) {
+    Builder selected = new Builder(fetch);
+    for (int documentIndex = 0; documentIndex < ids.size(); documentIndex++) {
+      selected.addDocument(ids.get(documentIndex));
+      for (int index = firstIndex; index < firstIndex + fetch.projections().size(); index++) {
+        ByteReader block = openBlock(documentIndex, index);
+        selected.data().writeBytes(data, block.position(), block.remaining());
+        selected.endBlock(getRowCount(documentIndex, index), getTotalCount(documentIndex, index));
+      }
+    }
+    return selected.build();
+  }
+
   private int getBlockStart(int block) {
     return block == 0 ? 0 : descriptors[(block - 1) * DESCRIPTOR_SIZE];
   }

@@ -17,6 +17,7 @@ public sealed interface SearchPlan {
     return switch (this) {
       case Intersect intersect ->
           intersect.operands().stream().anyMatch(operand -> operand.provesExistence(federation));
+      case Barrier barrier -> new Intersect(barrier.operands()).provesExistence(federation);
       case Union union ->
           union.operands().stream().allMatch(operand -> operand.provesExistence(federation));
       case Lookup lookup -> {
@@ -37,6 +38,13 @@ public sealed interface SearchPlan {
 
   /** The ids in every operand. The executor chooses the order. */
   record Intersect(List<SearchPlan> operands) implements SearchPlan {}
+
+  /**
+   * An intersection that reads no documents but its candidates, and gets only those that have
+   * passed its siblings. It keeps a user's predicates away from the documents that a row filter
+   * hides.
+   */
+  record Barrier(List<SearchPlan> operands) implements SearchPlan {}
 
   /** The ids in any operand. */
   record Union(List<SearchPlan> operands) implements SearchPlan {}

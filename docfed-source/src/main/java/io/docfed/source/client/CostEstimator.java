@@ -1,5 +1,7 @@
 package io.docfed.source.client;
 
+import io.docfed.model.subquery.SourceCosts;
+
 /**
  * Learns one source's {@link SourceCosts} from the service times of its responses. Each sample
  * scales every coefficient toward the observed time, in proportion to its share of the prediction,

@@ -10,6 +10,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Topology;

@@ -4,6 +4,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import java.util.concurrent.CompletableFuture;
 

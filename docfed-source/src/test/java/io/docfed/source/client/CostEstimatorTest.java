@@ -3,6 +3,7 @@ package io.docfed.source.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.docfed.model.subquery.SourceCosts;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package io.docfed.source.client;
+package io.docfed.model.subquery;
 
 /**
  * What a subquery costs at one shard of a source, in nanoseconds of work at both ends.

@@ -1,0 +1,126 @@
+package io.docfed.mediator.search;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.docfed.mediator.fetch.BindJoin.LocationEvidence;
+import io.docfed.mediator.read.ReaderOptions;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.rewrite.ReadOnlyReads;
+import io.docfed.planner.rewrite.RowFilterRewriter;
+import io.docfed.planner.rewrite.SearchPlan;
+import io.docfed.planner.rewrite.ViewRewriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates the operators of a condition's plan. */
+final class SearchBuilder {
+  private final Condition condition;
+  private final SearchContext context;
+  private final ViewRewriter rewriter;
+  private final List<FieldFilter> headerFilters;
+
+  SearchBuilder(Condition condition, SearchContext context) {
+    this.condition = condition;
+    this.context = context;
+    rewriter = new ViewRewriter(context.views());
+    headerFilters = condition.getHeaderFilters();
+  }
+
+  Search build(boolean checksExistence) {
+    ReaderOptions options = context.runner().options();
+    if (!options.hasRowFilter() || condition.equals(Condition.Any.FALSE)) {
+      return build(
+          addExistenceCheck(rewriter.rewrite(condition), List.of(), checksExistence), context);
+    }
+    Condition rowFilter =
+        new FilterNormalizer(context.federation(), options.parameters())
+            .normalize(options.rowFilter());
+    RowFilterRewriter.Plan plan =
+        new RowFilterRewriter(rewriter, condition, rowFilter).rewrite(options.rowFilter());
+    List<SearchPlan> plans = new ArrayList<>(plan.leading());
+    List<SearchPlan> guarded =
+        addExistenceCheck(plan.barrier().operands(), plan.leading(), checksExistence);
+    if (!guarded.isEmpty()) {
+      plans.add(new SearchPlan.Barrier(guarded));
+    }
+    return build(
+        plans,
+        context.restrict(
+            plan.isPushed() ? LocationEvidence.MATCHES : LocationEvidence.NONE, plan.hasIdList()));
+  }
+
+  private List<SearchPlan> addExistenceCheck(
+      List<SearchPlan> plans, List<SearchPlan> siblings, boolean checksExistence) {
+    return !checksExistence
+            || new SearchPlan.Intersect(ImmutableList.copyOf(Iterables.concat(plans, siblings)))
+                .provesExistence(context.federation())
+        ? plans
+        : ImmutableList.<SearchPlan>builder()
+            .addAll(plans)
+            .add(rewriter.createRootLookup(headerFilters))
+            .build();
+  }
+
+  private Search build(List<SearchPlan> plans, SearchContext operandContext) {
+    List<SearchOperator> operands = new ArrayList<>(context.extraOperands());
+    IdRange range = IdRange.ALL;
+    boolean listsHeaders = false;
+    for (SearchPlan plan : plans) {
+      if (plan instanceof SearchPlan.IdWithin within) {
+        range = range.intersect(within.range());
+      } else {
+        operands.add(createOperator(plan, operandContext));
+        listsHeaders |=
+            plan instanceof SearchPlan.IdIn
+                || (plan instanceof SearchPlan.Lookup lookup
+                    && lookup.isBound()
+                    && lookup.atoms().getFirst().fragment().isHeader());
+      }
+    }
+    if (!listsHeaders) {
+      operands.add(
+          new FullScanOperator(
+              new LookupOperator(rewriter.createRootLookup(headerFilters), operandContext)));
+    }
+    if (operands.stream().noneMatch(operand -> operand.estimate().canList())) {
+      throw new DocfedException(
+          ErrorCode.UNSUPPORTED_QUERY,
+          "no source can list the documents for this filter: add a filter on the identity, or on a field that a source requires as its binding");
+    }
+    if (ReadOnlyReads.hasRepeatedRead(plans, context.federation())) {
+      operands.add(new BarrierOperator(new RecheckOperator(condition, context)));
+    }
+    return new Search(new IntersectOperator(operands, context), range, headerFilters, context);
+  }
+
+  private static SearchOperator createOperator(SearchPlan plan, SearchContext context) {
+    return switch (plan) {
+      case SearchPlan.Intersect intersect ->
+          new IntersectOperator(createOperators(intersect.operands(), context), context);
+      case SearchPlan.Barrier barrier ->
+          new BarrierOperator(
+              createOperator(
+                  new SearchPlan.Intersect(barrier.operands()),
+                  context.restrict(LocationEvidence.ALL, true)));
+      case SearchPlan.Union union ->
+          new UnionOperator(createOperators(union.operands(), context), context);
+      case SearchPlan.Lookup lookup -> new LookupOperator(lookup, context);
+      case SearchPlan.Complement complement ->
+          new ComplementOperator(
+              new LookupOperator(complement.lookup(), context), context.idCheck());
+      case SearchPlan.IdIn in -> new IdListOperator(in.ids(), context);
+      case SearchPlan.IdWithin within -> new IdRangeOperator(within.range(), context);
+      case SearchPlan.Residual residual -> new ResidualOperator(residual, context);
+    };
+  }
+
+  private static List<SearchOperator> createOperators(
+      List<SearchPlan> plans, SearchContext context) {
+    return plans.stream().map(plan -> createOperator(plan, context)).toList();
+  }
+}
