@@ -49,21 +49,40 @@ class OwnerRowsTest {
   }
 
   @Test
-  void stopsReadOnlyPartitionWhoseOwnerTakesAnotherOnesId() throws Exception {
+  void failsOnlyTheAnswersWithAnIdThatAReadOnlyPartitionShares() throws Exception {
     config.withObject("/sources/south").put("read_only", true);
+    server.execute("south", "INSERT INTO orders VALUES (3, 'S', ''), (5, 'S', '5')");
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
       ApiClient client = federation.getClient(0);
-      server.execute("south", "INSERT INTO orders VALUES (3, 'S', '')");
-      // Either the mediator or the node's next pass notices the shared id first.
-      ApiResponse early = client.sendQuery("SELECT * FROM orders WHERE id = 3");
-      assertThat(early.status()).isIn(502, 503);
-      assertThat(early.body().at("/error/message").asText()).contains("south");
       waitForReason(client, "id 3, which is a document of source north");
-      assertThat(client.sendQuery(SEARCH).requireError(503, "SOURCE_UNREACHABLE"))
-          .contains("south");
-      server.execute("south", "UPDATE orders SET id = 5");
-      client.waitUntilSourcesAreReachable();
-      assertThat(client.sendQuery(SEARCH).getColumn("id")).containsExactly("1", "2", "3", "4", "5");
+      assertThat(client.sendQuery("SELECT id FROM orders WHERE id > 3 ORDER BY id").getColumn("id")).containsExactly("4", "5");
+      assertThat(client.sendQuery("SELECT count(*) FROM orders WHERE reference = '5'").getColumn("count")).containsExactly("1");
+      // The node remembers the id, so these fail although they do not ask north.
+      federation.stopSource("north");
+      for (String selectList : List.of("*", "id", "count(*)")) {
+        assertThat(client.sendQuery("SELECT " + selectList + " FROM orders WHERE region = 'S'").requireError(502, "SOURCE_ERROR"))
+            .contains("south", "north")
+            .doesNotContain("3");
+      }
+      server.execute("south", "UPDATE orders SET id = 6 WHERE id = 3");
+      federation.startStoppedSources();
+      Polling.waitUntil("south has no conflict", () -> client.sendQuery(SEARCH).status() == 200);
+      assertThat(client.sendQuery(SEARCH).getColumn("id")).containsExactly("1", "2", "3", "4", "5", "6");
+
+      server.execute("south", "INSERT INTO orders VALUES (2, 'S', '2')");
+      waitForReason(client, "id 2, which is a document of source north");
+    }
+  }
+
+  @Test
+  void servesReadOnlyPartitionWithARowThatFailsTheIdCheck() throws Exception {
+    config.withObject("/sources/south").put("read_only", true);
+    server.execute("south", "INSERT INTO orders VALUES (-1, 'S', ''), (5, 'S', '5')");
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      assertThat(client.sendQuery("SELECT id FROM orders WHERE reference = '5'").getColumn("id")).containsExactly("5");
+      client.sendQuery(SEARCH).requireError(502, "SOURCE_ERROR");
+      waitForReason(client, "is not a valid identity");
     }
   }
 
@@ -234,6 +253,6 @@ class OwnerRowsTest {
   }
 
   private static void waitForReason(ApiClient client, String reason) {
-    Polling.waitUntil(reason, () -> client.listUnreadySourceNodes().toString().contains(reason));
+    Polling.waitUntil(reason, () -> client.sendGet("/v1/cluster").body().toString().contains(reason));
   }
 }

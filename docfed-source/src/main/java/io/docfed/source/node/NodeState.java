@@ -29,7 +29,8 @@ final class NodeState {
   private volatile Current activation = new Current(State.RECOVERING, "it is activating its views");
 
   private volatile @Nullable Visibility visibility;
-  private volatile long appliedCommit;
+  private volatile IdConflicts idConflicts = IdConflicts.NONE;
+ private volatile long appliedCommit;
   private volatile boolean applying;
 
   NodeState(String nodeName) {
@@ -38,7 +39,7 @@ final class NodeState {
 
   Current getCurrent() {
     Current observed = current;
-    return observed.state() == State.READY ? activation : observed;
+    return observed.state() == State.READY && !activation.reason().isEmpty() ? activation : observed;
   }
 
   synchronized void reportActivation(State state, String reason) {
@@ -49,6 +50,14 @@ final class NodeState {
         LOG.info("Node {}", describe(next));
       }
     }
+  }
+
+  IdConflicts getIdConflicts() {
+    return idConflicts;
+  }
+
+  void setIdConflicts(IdConflicts idConflicts) {
+    this.idConflicts = idConflicts;
   }
 
   void setVisibility(Visibility visibility) {

@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -19,7 +20,6 @@ import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import io.docfed.source.client.PartitionProbe;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
 import java.util.HashMap;
@@ -35,16 +35,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionCheck {
   private static final int PAGE_SIZE = 65_536;
+ private static final int MAX_DIRECTLY_BOUND_IDS = 4096;
 
   private final Federation federation;
   private final Shard shard;
   private final Topology topology;
   private final Transport transport;
   private final ShardStorage storage;
-  private final List<Shard> otherShards;
+  
   private final Map<Topology.Node, Peer> peers = new HashMap<>();
 
-  /** Where the current pass continues. */
+  private List<Shard> otherShards;
+
+/** Where the current pass continues. */
   private int viewIndex;
 
   private IdRange remainingRange = IdRange.ALL;
@@ -63,6 +66,13 @@ final class PartitionCheck {
     otherShards = federation.listOtherPartitions(shard.source());
   }
 
+  /** Leaves the conflicts with read-only partitions to their own nodes, if this shard is managed. */
+  void skipReadOnlyPartitions() {
+    if (!shard.source().readOnly()) {
+      otherShards = otherShards.stream().filter(other -> !other.source().readOnly()).toList();
+    }
+  }
+
   boolean isNeeded() {
     Source source = shard.source();
     return !source.store().isEmbedded()
@@ -78,32 +88,69 @@ final class PartitionCheck {
    * @throws DocfedException if this store or another partition cannot answer
    */
   @Nullable String findMisplacedId(Snapshot snapshot, Deadline deadline) {
+    IdConflicts conflicts = findConflicts(snapshot, deadline, false);
+    return conflicts.isEmpty() ? null : describe(conflicts);
+  }
+
+  /**
+   * Continues the pass up to the next page that has conflicts. Returns none at the end of the pass.
+   *
+   * @param skipsPage whether the next call continues behind that page, or checks it again
+   */
+  IdConflicts findConflicts(Snapshot snapshot, Deadline deadline, boolean skipsPage) {
     List<FragmentView> views = shard.source().views();
     try {
       while (viewIndex < views.size()) {
-        Selection selection =
-            Selection.of(Atom.of(views.get(viewIndex).fragment())).withRange(remainingRange);
-        IdList ids =
-            storage
-                .call(
-                    data ->
-                        data.versions.execute(
-                            createFind(selection, PAGE_SIZE), snapshot.number(), deadline))
-                .ids();
-        String problem = ids.isEmpty() ? null : checkPage(ids, snapshot, deadline);
-        if (problem != null) {
-          return problem;
+        IdList ids = findOwnIds(Selection.of(Atom.of(views.get(viewIndex).fragment())).withRange(remainingRange), snapshot, deadline);
+        IdConflicts conflicts = checkPage(ids, snapshot, deadline);
+        if (conflicts.isEmpty() || skipsPage) {
+          boolean isLast = ids.size() < PAGE_SIZE;
+          viewIndex += isLast ? 1 : 0;
+          remainingRange = isLast ? IdRange.ALL : IdRange.above(ids.getLast());
         }
-        boolean isLast = ids.size() < PAGE_SIZE;
-        viewIndex += isLast ? 1 : 0;
-        remainingRange = isLast ? IdRange.ALL : IdRange.above(ids.getLast());
+        if (!conflicts.isEmpty()) {
+          return conflicts;
+        }
       }
       viewIndex = 0;
-      return null;
+      return IdConflicts.NONE;
     } finally {
-      peers.values().forEach(Peer::close);
-      peers.clear();
+      closePeers();
     }
+  }
+
+  /** Returns those of the conflicts that still exist. */
+  IdConflicts recheckConflicts(IdConflicts known, Snapshot snapshot, Deadline deadline) {
+    IdConflicts remaining = IdConflicts.NONE;
+    try {
+      for (IdList page : known.listIds().partition(PAGE_SIZE)) {
+        List<IdList> ownIds =
+            shard.source().views().stream().map(view -> findOwnIds(Selection.of(Atom.of(view.fragment())).withIds(page), snapshot, deadline)).toList();
+        remaining = remaining.union(checkPage(IdList.unionAll(ownIds), snapshot, deadline));
+      }
+      return remaining;
+    } finally {
+      closePeers();
+    }
+  }
+
+  String describe(IdConflicts conflicts) {
+    return conflicts.describe(federation.schema().identityName());
+  }
+
+  /** Returns how many shards compare their ids with each other. */
+  int countPartitions() {
+    return otherShards.size() + 1;
+  }
+
+  private void closePeers() {
+    peers.values().forEach(Peer::close);
+    peers.clear();
+  }
+
+  private IdList findOwnIds(Selection selection, Snapshot snapshot, Deadline deadline) {
+    Subquery.Find find = createFind(selection, PAGE_SIZE);
+    return storage.call(data -> data.versions.execute(find, snapshot.number(), deadline)).ids();
   }
 
   /** Makes the next {@link #findMisplacedId} begin at the first id. */
@@ -114,49 +161,54 @@ final class PartitionCheck {
 
   /** Returns whether this shard's rows would be misplaced if another partition held {@code id}. */
   boolean collidesWith(DocumentId id, Snapshot snapshot, Deadline deadline) {
-    Subquery.Find find = createFind(Selection.of().withIds(IdList.of(id)), 1);
-    return !otherShards.isEmpty()
-        && !storage
-            .call(data -> data.versions.execute(find, snapshot.number(), deadline))
-            .ids()
-            .isEmpty();
+    return !otherShards.isEmpty() && !findOwnIds(Selection.of().withIds(IdList.of(id)), snapshot, deadline).isEmpty();
   }
 
-  private @Nullable String checkPage(IdList ids, Snapshot snapshot, Deadline deadline) {
-    String identityName = federation.schema().identityName();
-    for (DocumentId id : ids) {
-      Shard expected = federation.getShard(shard.source(), id);
-      if (expected.number() != shard.number()) {
-        return "it has rows with %s %s, which belongs to shard %s"
-            .formatted(identityName, id, expected);
+  private IdConflicts checkPage(IdList ids, Snapshot snapshot, Deadline deadline) {
+    IdConflicts conflicts = IdConflicts.NONE;
+    for (Shard sibling : federation.getShards(shard.source())) {
+      if (sibling.number() != shard.number()) {
+        conflicts = conflicts.add("belongs to shard " + sibling, sibling.selectIds(ids));
       }
     }
     for (Shard other : otherShards) {
-      IdList shared = findSharedIds(PartitionProbe.createProbes(other, ids), snapshot, deadline);
-      if (!shared.isEmpty()) {
-        return "it has rows with %s %s, which is a document of source %s"
-            .formatted(identityName, shared.getFirst(), other.source());
-      }
+      conflicts = conflicts.add("is a document of source " + other.source(), findSharedIds(other, other.selectIds(ids), snapshot, deadline));
     }
-    return null;
+    return conflicts;
   }
 
-  /** Returns one of the probes' ids that their shard holds, or none. */
-  private IdList findSharedIds(List<PartitionProbe> probes, Snapshot snapshot, Deadline deadline) {
-    for (PartitionProbe probe : probes) {
-      IdList found = findFirstId(probe.shard(), probe.find(), snapshot, deadline);
-      if (!found.isEmpty() && !probe.isExact()) {
-        found = findSharedIds(probe.createExactProbes(), snapshot, deadline);
-      }
-      if (!found.isEmpty()) {
-        return found;
+  /**
+   * Returns those of the ids that the other shard holds. Listing its ids in their range costs less
+   * than looking each one up, unless it has many more.
+   */
+  private IdList findSharedIds(Shard other, IdList ids, Snapshot snapshot, Deadline deadline) {
+    if (ids.isEmpty()) {
+      return ids;
+    }
+    Capabilities capabilities = other.source().capabilities();
+    Selection headers = Selection.of(Atom.of(other.source().views().getFirst().fragment()));
+    IdList sharedIds = IdList.EMPTY;
+    IdList undecidedIds = ids;
+    
+    if (capabilities.scan() && ids.size() > MAX_DIRECTLY_BOUND_IDS) {
+      try {
+        IdList listed = findOtherIds(other, createFind(headers.withRange(ids.getRange()), ids.size()), snapshot, deadline);
+        sharedIds = listed.intersect(ids);
+        undecidedIds = listed.size() < ids.size() ? IdList.EMPTY : ids.within(IdRange.above(listed.getLast()));
+      } catch (DocfedException e) {
+        // A row without a valid id fails a scan, but no lookup.
+        if (!(e.getCause() instanceof DocfedException cause) || cause.code() != ErrorCode.SOURCE_ERROR) {
+          throw e;
+        }
       }
     }
-    return IdList.EMPTY;
+    for (IdList batch : undecidedIds.partition(capabilities.maxBoundIds())) {
+      sharedIds = sharedIds.union(findOtherIds(other, createFind(headers.withIds(batch), batch.size()), snapshot, deadline));
+    }
+    return sharedIds;
   }
 
-  private IdList findFirstId(
-      Shard other, Subquery.Find find, Snapshot snapshot, Deadline deadline) {
+  private IdList findOtherIds(Shard other, Subquery.Find find, Snapshot snapshot, Deadline deadline) {
     byte[] request = SubqueryCodec.encodeRequest(snapshot, other, true, find);
     DocfedException failure = null;
     for (Topology.Node node : topology.getReplicas(other.source().name(), other.number())) {

@@ -21,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node from answering until its rows have passed the {@link PartitionCheck}. A pass is
- * recorded, so that a restart does not depend on the other partitions.
+ * Keeps a managed node from answering until its rows have passed the {@link PartitionCheck}, and
+ * repeats the check for a read-only one. A pass is recorded, so that a restart does not depend on
+ * the other partitions.
  */
 final class PartitionGate {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionGate.class);
@@ -33,7 +34,7 @@ final class PartitionGate {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(10);
 
-  /** The pause between two passes, as a multiple of the last one's duration. */
+  /** All partitions together spend one part in this many of the time on their passes. */
   private static final int PAUSE_FACTOR = 20;
 
   private final PartitionCheck check;
@@ -42,6 +43,7 @@ final class PartitionGate {
 
   PartitionGate(PartitionCheck check, ShardStorage storage) {
     this.check = check;
+ check.skipReadOnlyPartitions();
     this.storage = storage;
     markerFile = storage.getDirectory().resolve(PASSED_MARKER);
   }
@@ -88,44 +90,56 @@ final class PartitionGate {
   }
 
   /**
-   * Sets the state of a read-only node. Its owner keeps writing, so this repeats the check until
-   * the lifetime is cancelled.
+   * Makes a read-only node ready, at its first start after one attempt at a pass. Its owner keeps
+   * writing, so this repeats the check until the lifetime is cancelled. Conflicts fail only the
+   * subqueries that return them, and are checked again until the owner has resolved them.
    */
-  void monitorReadOnlyRows(CommitLog log, NodeState state, Deadline lifetime)
-      throws IOException, InterruptedException {
+  void monitorReadOnlyRows(CommitLog log, NodeState state, Deadline lifetime) throws IOException, InterruptedException {
     if (!check.isNeeded() || Files.exists(markerFile)) {
       state.enter(State.READY, "");
     }
     CountDownLatch cancelled = new CountDownLatch(1);
     lifetime.addCancelListener(cancelled::countDown);
+    long nextPassNanos = System.nanoTime();
     while (check.isNeeded() && !lifetime.isCancelled()) {
       long startNanos = System.nanoTime();
-      runPass(log, state, lifetime);
-      long pauseNanos =
-          state.isReady()
-              ? Math.max(
-                  MIN_PASS_INTERVAL.toNanos(), PAUSE_FACTOR * (System.nanoTime() - startNanos))
-              : RETRY_INTERVAL.toNanos();
+      boolean runsPass = startNanos - nextPassNanos >= 0;
+      boolean isComplete = tryUpdateConflicts(log, state, lifetime, runsPass);
+      long pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      if (runsPass && isComplete) {
+        nextPassNanos = System.nanoTime() + Math.max(MIN_PASS_INTERVAL.toNanos(), pauseNanos * check.countPartitions());
+      }
+      if (state.getIdConflicts().isEmpty() && isComplete) {
+        Files.write(markerFile, new byte[0]);
+        pauseNanos = nextPassNanos - System.nanoTime();
+      } else {
+        if (!state.getIdConflicts().isEmpty()) {
+          // A restart must find the conflicts again before it answers.
+          Files.deleteIfExists(markerFile);
+        }
+        pauseNanos = Math.clamp(pauseNanos, RETRY_INTERVAL.toNanos(), MIN_PASS_INTERVAL.toNanos());
+      }
       var _ = cancelled.await(pauseNanos, TimeUnit.NANOSECONDS);
     }
   }
 
-  private void runPass(CommitLog log, NodeState state, Deadline lifetime) throws IOException {
+  /** Returns false if this store, the log or another partition could not answer. */
+  private boolean tryUpdateConflicts(CommitLog log, NodeState state, Deadline lifetime, boolean runsPass) {
+    String failure = "";
     try {
-      String problem = check.findMisplacedId(log.readSnapshot(lifetime), lifetime);
-      if (problem == null) {
-        Files.write(markerFile, new byte[0]);
-        state.enter(State.READY, "");
-      } else {
-        state.enter(State.RECOVERING, problem);
-        Files.deleteIfExists(markerFile);
+      Snapshot snapshot = log.readSnapshot(lifetime);
+      state.setIdConflicts(check.recheckConflicts(state.getIdConflicts(), snapshot, lifetime));
+      for (boolean continues = runsPass; continues; ) {
+        IdConflicts found = check.findConflicts(snapshot, lifetime, true);
+        state.setIdConflicts(state.getIdConflicts().union(found));
+        continues = !found.isEmpty();
       }
     } catch (DocfedException e) {
-      if (state.isReady()) {
-        LOG.debug("The partition check will continue later: {}", e.getMessage());
-      } else {
-        state.enter(State.RECOVERING, describeFailure(e));
-      }
+      LOG.debug("The partition check will continue later: {}", e.getMessage());
+      failure = describeFailure(e);
     }
+    IdConflicts conflicts = state.getIdConflicts();
+    state.enter(State.READY, conflicts.isEmpty() ? failure : check.describe(conflicts));
+    return failure.isEmpty();
   }
 }

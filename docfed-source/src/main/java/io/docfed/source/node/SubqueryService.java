@@ -96,19 +96,19 @@ final class SubqueryService implements AutoCloseable {
     }
     state.checkReady();
     visibility.checkReadable();
-    scheduleSubquery(call, header, SubqueryCodec.read(schema, input));
+    scheduleSubquery(call, header, SubqueryCodec.read(schema, input), state.getIdConflicts());
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */
   void submitInAnyState(ServerCall call) {
     ByteReader input = new ByteReader(call.getPayload());
-    scheduleSubquery(call, RequestHeader.read(input), SubqueryCodec.read(schema, input));
+    scheduleSubquery(call, RequestHeader.read(input), SubqueryCodec.read(schema, input), IdConflicts.NONE);
   }
 
-  private void scheduleSubquery(ServerCall call, RequestHeader header, Subquery<?> subquery) {
+  private void scheduleSubquery(ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
     capabilityCheck.checkSubquery(subquery);
     Request request =
-        new Request(call, subquery, header.snapshot(), source.readOnly() ? 0 : header.lastCommit());
+        new Request(call, subquery, header.snapshot(), source.readOnly() ? 0 : header.lastCommit(), conflicts);
     state.runAfterCommit(
         request.lastCommit,
         call.getDeadline(),
@@ -147,10 +147,10 @@ final class SubqueryService implements AutoCloseable {
     private final Subquery<?> subquery;
     private final long snapshot;
     private final long lastCommit;
+ private final IdConflicts conflicts;
     private final long startNanos = System.nanoTime();
 
-    Request(ServerCall call, Subquery<?> subquery, long snapshot, long lastCommit) {
-      this.call = call;
+    Request(ServerCall call, Subquery<?> subquery, long snapshot, long lastCommit, IdConflicts conflicts) { this.call = call; this.conflicts = conflicts;
       this.subquery = subquery;
       this.snapshot = snapshot;
       this.lastCommit = lastCommit;
@@ -182,7 +182,11 @@ final class SubqueryService implements AutoCloseable {
         throw new DocfedException(
             ErrorCode.SOURCE_UNREACHABLE, "a node of " + source + " is recovering");
       }
-      return data.versions.execute(subquery, snapshot, deadline);
+      Object result = data.versions.execute(subquery, snapshot, deadline);
+      if (!conflicts.isEmpty()) {
+        conflicts.checkResult(source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
+      }
+      return result;
     }
 
     @Override

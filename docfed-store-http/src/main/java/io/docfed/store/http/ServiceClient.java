@@ -1,5 +1,8 @@
 package io.docfed.store.http;
 
+import java.util.regex.Matcher;
+import com.google.common.net.UrlEscapers;
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,6 +50,8 @@ final class ServiceClient implements AutoCloseable {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final Set<Integer> RETRIED_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
 
+  private static final Pattern ORIGIN = Pattern.compile("(\\w+:)?//[^/?#]*");
+  private static final Pattern UNESCAPED_CHARACTERS = Pattern.compile("[^\\w.~:/?#@!$&'()*+,;=%-]+|%(?!\\p{XDigit}{2})");
   private static final int NOT_FOUND = 404;
   private static final int MAX_BODY_BYTES = 32 << 20;
   private static final long FIRST_BACKOFF_MILLIS = 50;
@@ -121,7 +126,7 @@ final class ServiceClient implements AutoCloseable {
   URI resolveLink(URI pageUrl, String link) {
     try {
       // URI.resolve follows RFC 2396, which drops the last path segment before a bare query.
-      URI url = pageUrl.resolve(new URI(link.startsWith("?") ? pageUrl.getRawPath() + link : link));
+      URI url = pageUrl.resolve(new URI(escapeLink(link.startsWith("?") ? pageUrl.getRawPath() + link : link)));
       if (baseUrl.getScheme().equalsIgnoreCase(url.getScheme())
           && baseUrl.getHost().equalsIgnoreCase(url.getHost())
           && getPort(baseUrl) == getPort(url)) {
@@ -131,6 +136,16 @@ final class ServiceClient implements AutoCloseable {
       throw createError("the link to the next page is not a valid URL");
     }
     throw createError("the link to the next page leaves the configured url's scheme, host or port");
+  }
+
+  /** Percent-encodes, as a browser does, the characters that a service has left unescaped. */
+  private static String escapeLink(String link) {
+    Matcher origin = ORIGIN.matcher(link.strip());
+    String prefix = origin.lookingAt() ? origin.group() : "";
+    return prefix
+        + UNESCAPED_CHARACTERS
+            .matcher(link.strip().substring(prefix.length()))
+            .replaceAll(match -> UrlEscapers.urlPathSegmentEscaper().escape(match.group()));
   }
 
   /** Returns null for the status 404 if that is allowed. */

@@ -1,8 +1,8 @@
 package io.docfed.store.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.subquery.Order;
@@ -147,5 +147,21 @@ class PagingTest extends LicencesFixture {
     return ids.map("{\"id\": \"%d\", \"number\": 1, \"status\": \"V\"}"::formatted)
         .toList()
         .toString();
+  }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a b", "a|b{c}^[d]", "a\\b`c", "100%", "caf\u00e9"})
+  void followsLinkWithUnescapedCharacters(String cursor) {
+    endpoint.put("records", "/rows");
+    endpoint.put("paging", Map.of("type", "link", "next", "/next"));
+    String link = "/licences?escaped=x%20y&at=" + cursor.replace("\\", "\\\\");
+    service.setHandler(
+        call ->
+            Reply.of(
+                call.get("at", "").equals(cursor) && call.get("escaped", "").equals("x y")
+                    ? "{\"rows\": " + ONE_ROW + "}"
+                    : "{\"rows\": [], \"next\": \"" + link + "\"}"));
+    assertThat(count(Selection.of())).isEqualTo(1);
   }
 }

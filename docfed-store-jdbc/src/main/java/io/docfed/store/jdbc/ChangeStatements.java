@@ -76,6 +76,25 @@ final class ChangeStatements {
     return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
   }
 
+  /** Returns {@link #listStatements}, between the statements that keep the checksums current. */
+  List<Sql> listStatementsWithChecksums(DocumentChange change) {
+    List<Sql> statements = new ArrayList<>(listStatements(change));
+    for (MappedTable table : tables) {
+      List<List<@Nullable String>> changedRows =
+          change.rows().stream()
+              .filter(row -> row.fragmentIndex() == table.getMapping().fragment().index())
+              .map(row -> table.formatRow(change.id(), Objects.requireNonNull(row.after() == null ? row.before() : row.after())))
+              .toList();
+      if (!changedRows.isEmpty()) {
+        Sql rows = Sql.of("{} JOIN {} t ON {}", bindRows(table.listKeyColumns(), changedRows), table.getSqlName(), matchKey(table));
+        TableChecksums checksums = new TableChecksums(settings, table);
+        statements.addFirst(checksums.subtractRows(rows));
+        statements.add(checksums.addRows(rows));
+      }
+    }
+    return statements;
+  }
+
   /** Returns the relation {@code r} with the text columns c0, c1, ... */
   static Sql bindRows(List<MappedColumn> columns, List<List<@Nullable String>> rows) {
     List<Sql> arrays = new ArrayList<>();

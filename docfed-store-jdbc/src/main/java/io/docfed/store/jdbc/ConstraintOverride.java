@@ -168,7 +168,7 @@ final class ConstraintOverride {
         Sql.join(
             " UNION ",
             Lists.transform(
-                tables, table -> Sql.of("SELECT id FROM {}", SideTables.selectDescendants(table))));
+                tables, table -> Sql.of("SELECT id FROM {}", table.getCatalog().selectDescendants())));
     return Sql.of(OBJECT_QUERY, tableIds, WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER)
         .queryRows(
             connection,

@@ -44,14 +44,8 @@ final class ManagedStore extends PostgresStore {
   private static final Logger LOG = LoggerFactory.getLogger(ManagedStore.class);
   private static final int JOURNAL_PAGE_SIZE = 256;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final String DIVISION_BY_ZERO = "22012";
-
-  private record State(
-      List<MappedTable> tables,
-      long position,
-      long importPosition,
-      long stateTableId,
-      @Nullable String adoptedChecksum) {}
+  
+  private record State(ManagedTables tables, long position, long importPosition, @Nullable String adoptedChecksum) {}
 
   private final WriterSession writer;
   private final StagedLoads loads;
@@ -61,30 +55,22 @@ final class ManagedStore extends PostgresStore {
   private final String journalTable;
   private final String documentTable;
 
-  /**
-   * Fails a statement if pg_restore has replaced the tables while the server kept running. The
-   * planner evaluates it, and plans again when the table is dropped, so an execution pays nothing.
-   */
-  private final Sql sameTablesCondition;
+  private final ManagedTables tables;
 
-  private volatile long position;
+private volatile long position;
   private volatile long importPosition;
   private volatile long checkNanos = System.nanoTime();
 
   private ManagedStore(PostgresSettings settings, WriterSession writer, State state) {
-    super(settings, writer.getDatabase(), state.tables());
+    super(settings, writer.getDatabase());
     this.writer = writer;
     loads = new StagedLoads(settings);
     sumCaches = SumCache.createCaches(settings);
     stateTable = settings.getSideTable(SideTables.STATE);
     journalTable = settings.getSideTable(SideTables.JOURNAL);
     documentTable = settings.getSideTable(SideTables.DOCUMENTS);
-    sameTablesCondition =
-        Sql.of(
-            "1 / ('{}'::regclass::oid = {}::oid)::int = 1",
-            stateTable.replace("'", "''"),
-            state.stateTableId());
-    position = state.position();
+    tables = state.tables();
+position = state.position();
     importPosition = state.importPosition();
   }
 
@@ -92,7 +78,7 @@ final class ManagedStore extends PostgresStore {
     WriterSession writer = WriterSession.open(settings);
     try {
       AdoptedRows adoptedRows = new AdoptedRows(settings, directory);
-      State state = writer.commit(connection -> loadState(connection, settings, adoptedRows));
+      State state = writer.commit(connection -> loadState(connection, settings, writer, adoptedRows));
       if (state.adoptedChecksum() != null) {
         adoptedRows.saveChecksum(state.adoptedChecksum());
       }
@@ -104,21 +90,20 @@ final class ManagedStore extends PostgresStore {
   }
 
   private static State loadState(
-      Connection connection, PostgresSettings settings, AdoptedRows adoptedRows)
+      Connection connection, PostgresSettings settings, WriterSession writer, AdoptedRows adoptedRows)
       throws SQLException {
-    // A lock request that waits would block the owner's sessions behind it.
-    Sql.of("SET LOCAL lock_timeout = '3s'; SET LOCAL synchronous_commit = on").execute(connection);
-    boolean isNew = !SideTables.checkState(connection, settings);
-    List<MappedTable> tables = SideTables.install(connection, settings);
-    String checksum = isNew ? adoptedRows.verifyChecksum(connection, tables) : null;
+    Sql.of("SET LOCAL synchronous_commit = on").execute(connection);
+boolean isNew = !SideTables.checkState(connection, settings);
+    ManagedTables tables = new ManagedTables(settings, writer, connection);
+    String checksum = isNew ? adoptedRows.verifyChecksum(connection, tables.list()) : null;
     new StagedLoads(settings).dropUnfinished(connection);
     // The update makes this commit flush whatever an earlier session left unflushed.
     return Sql.of(
-            "UPDATE {} SET position = position RETURNING position, import_position, tableoid::bigint",
+            "UPDATE {} SET position = position RETURNING position, import_position",
             settings.getSideTable(SideTables.STATE))
         .queryRows(
             connection,
-            row -> new State(tables, row.getLong(1), row.getLong(2), row.getLong(3), checksum))
+            row -> new State(tables, row.getLong(1), row.getLong(2), checksum))
         .getFirst();
   }
 
@@ -127,11 +112,13 @@ final class ManagedStore extends PostgresStore {
     while (true) {
       writer.checkOpen();
       boolean hidesImports = importPosition > options.maxImportPosition();
+      String importTable = hidesImports ? documentTable : null;
       T result =
-          detectRestore(
-              () ->
-                  readInScope(
-                      options, hidesImports ? documentTable : null, sameTablesCondition, read));
+          tables.callWithBinding(
+              binding ->
+                  database.call(
+                      options.deadline(),
+                      connection -> read.run(connection, new ReadScope(binding.tables(), options, importTable, binding.precondition()))));
       if (hidesImports || importPosition <= options.maxImportPosition()) {
         return result;
       }
@@ -162,7 +149,7 @@ final class ManagedStore extends PostgresStore {
       for (FieldFilter filter : atom.filters()) {
         if (atom.fragment().isHeader()
             && filter instanceof FieldFilter.Range range
-            && ZoneMap.supportsField(getTables().getFirst(), range.field())) {
+            && ZoneMap.supportsField(tables.list().getFirst(), range.field())) {
           bounds = bounds.intersect(getZoneMap(range.field()).getBounds(range));
         }
       }
@@ -189,48 +176,17 @@ final class ManagedStore extends PostgresStore {
     return created;
   }
 
-  @CanIgnoreReturnValue
-  private <T> T detectRestore(Supplier<T> action) {
-    try {
-      return action.get();
-    } catch (DocfedException e) {
-      if (e.getCause() instanceof SQLException cause
-          && (DIVISION_BY_ZERO.equals(cause.getSQLState()) || isMissingTable(cause))) {
-        throw writer.invalidate("its tables were dropped or replaced");
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isMissingTable(SQLException error) {
-    return "42P01".equals(error.getSQLState()) || "3F000".equals(error.getSQLState());
-  }
-
   @Override
   public void checkConnection() {
     writer.checkOpen();
     if (System.nanoTime() - checkNanos > CHECK_INTERVAL_NANOS) {
-      detectRestore(
-          () ->
-              writer.commit(
-                  connection -> {
-                    Sql.of("SELECT {}", sameTablesCondition).execute(connection);
-                    WriteGuard.checkGuards(connection, settings);
-                    for (MappedTable table : getTables()) {
-                      WriteGuard.guardNewDescendants(connection, settings, table);
-                    }
-                    return true;
-                  }));
-      checkNanos = System.nanoTime();
+      tables.refreshBinding();
+checkNanos = System.nanoTime();
     }
   }
 
-  /** Sends the statements together. Each list includes {@link #sameTablesCondition}. */
-  private void commit(List<Sql> statements) {
-    detectRestore(() -> writer.commit(connection -> executeAll(connection, statements)));
-  }
-
-  @CanIgnoreReturnValue
+  /** Sends the statements together. */
+@CanIgnoreReturnValue
   private static boolean executeAll(Connection connection, List<Sql> statements)
       throws SQLException {
     Sql.join("; ", statements).execute(connection);
@@ -249,48 +205,49 @@ final class ManagedStore extends PostgresStore {
       // A read that might see the import must find this position when it ends.
       importPosition = write.position();
     }
-    detectRestore(() -> commitWrite(write));
+    commitWrite(write);
     sumCaches.forEach(cache -> cache.invalidate(write));
     zoneMaps.values().removeIf(zoneMap -> !zoneMap.tryAddWrite(write));
     position = write.position();
   }
 
-  private boolean commitWrite(StoreWrite write) {
+  private void commitWrite(StoreWrite write) {
     try {
-      return writer.commit(connection -> applyWrite(connection, write));
+      tables.callWithBinding(binding -> writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
     } catch (DocfedException e) {
       if (e.code() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
         throw e;
       }
-      return writer.commit(
+      writer.commit(
           connection -> {
-            new ConstraintOverride(settings, connection).applyWrites(listSteps(write), getTables());
+            // The override itself changes the definitions.
+            new ConstraintOverride(settings, connection).applyWrites(listSteps(write, tables.getSameStateCondition()), tables.list());
             return true;
           });
     }
   }
 
-  private boolean applyWrite(Connection connection, StoreWrite write) throws SQLException {
+  private boolean applyWrite(Connection connection, StoreWrite write, Sql precondition) throws SQLException {
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
       // The common write takes one round trip.
-      List<Sql> statements = listBookkeeping(write);
+      List<Sql> statements = listBookkeeping(write, precondition);
       write.changes().forEach(change -> statements.addAll(listStatements(change)));
       return executeAll(connection, statements);
     }
-    for (Database.Work<?> step : listSteps(write)) {
+    for (Database.Work<?> step : listSteps(write, precondition)) {
       var _ = step.run(connection);
     }
     return true;
   }
 
   /** Returns one step for the bookkeeping and the import, and one for each change. */
-  private List<Database.Work<?>> listSteps(StoreWrite write) {
+  private List<Database.Work<?>> listSteps(StoreWrite write, Sql precondition) {
     List<Database.Work<?>> steps = new ArrayList<>();
     steps.add(
         connection -> {
-          executeAll(connection, listBookkeeping(write));
+          executeAll(connection, listBookkeeping(write, precondition));
           if (write.attachedImportId() != null) {
-            loads.attach(connection, write.attachedImportId(), write.position(), getTables());
+            loads.attach(connection, write.attachedImportId(), write.position(), tables.list());
           }
           return true;
         });
@@ -301,11 +258,11 @@ final class ManagedStore extends PostgresStore {
   }
 
   private List<Sql> listStatements(DocumentChange change) {
-    return new ChangeStatements(settings, getTables()).listStatements(change);
+    return new ChangeStatements(settings, tables.list()).listStatementsWithChecksums(change);
   }
 
-  private List<Sql> listBookkeeping(StoreWrite write) {
-    List<Sql> statements = new ArrayList<>(List.of(updateState(write.position())));
+  private List<Sql> listBookkeeping(StoreWrite write, Sql precondition) {
+    List<Sql> statements = new ArrayList<>(List.of(updateState(write.position(), precondition)));
     if (write.sync()) {
       statements.add(Sql.of("SET LOCAL synchronous_commit = on"));
     }
@@ -329,22 +286,19 @@ final class ManagedStore extends PostgresStore {
     return statements;
   }
 
-  private Sql updateState(long newPosition) {
+  private Sql updateState(long newPosition, Sql precondition) {
     return Sql.of(
         "UPDATE {} SET position = {}, import_position = {} WHERE {}",
         stateTable,
         Sql.bindLong(newPosition),
-        Sql.bindLong(importPosition),
-        sameTablesCondition);
+        Sql.bindLong(importPosition), precondition);
   }
 
   /** A synchronous commit that has written something flushes the log of all earlier commits. */
   @Override
   public void sync() {
-    commit(
-        List.of(
-            Sql.of("UPDATE {} SET position = position WHERE {}", stateTable, sameTablesCondition),
-            Sql.of("SET LOCAL synchronous_commit = on")));
+    Sql statements = Sql.of("UPDATE {} SET position = position WHERE {}; SET LOCAL synchronous_commit = on", stateTable, tables.getSameStateCondition());
+    tables.callWithBinding(_ -> writer.commit(connection -> executeAll(connection, List.of(statements))));
   }
 
   /**
@@ -355,9 +309,9 @@ final class ManagedStore extends PostgresStore {
     List<ConstraintValue> values = new ArrayList<>();
     writer.rollBack(
         connection -> {
-          ConstrainedValues constrained = new ConstrainedValues(connection, loads, getTables());
+          ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
           for (DocumentChange change : changes) {
-            List<Sql> statements = new ArrayList<>(listStatements(change));
+            List<Sql> statements = new ArrayList<>(new ChangeStatements(settings, tables.list()).listStatements(change));
             statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
             values.addAll(constrained.listRemoved(change));
             executeAll(connection, statements);
@@ -379,12 +333,12 @@ final class ManagedStore extends PostgresStore {
         connection -> {
           connection.setAutoCommit(false);
           try {
-            new ConstrainedValues(connection, loads, getTables())
+            new ConstrainedValues(connection, loads, tables.list())
                 .checkStagedLoads(
                     loads.listFinished(connection, importId),
                     reservedValues,
                     "a prepared amendment");
-            return new ImportCheck(settings, connection, loads, getTables())
+            return new ImportCheck(settings, connection, loads, tables.list())
                 .checkAttachable(importId);
           } catch (SQLException e) {
             throw Database.translateWriteError(settings, e);
@@ -396,8 +350,7 @@ final class ManagedStore extends PostgresStore {
 
   @Override
   public String computeChecksum() {
-    return detectRestore(
-        () -> writer.commit(connection -> AdoptedRows.computeChecksum(connection, getTables())));
+    return tables.callWithBinding(binding -> writer.commit(connection -> AdoptedRows.computeChecksum(connection, binding.tables())));
   }
 
   @Override
@@ -406,7 +359,7 @@ final class ManagedStore extends PostgresStore {
         deadline,
         connection -> {
           List<String> names = new ArrayList<>();
-          for (UnmappedColumn column : UnmappedColumn.listAll(connection, getTables())) {
+          for (UnmappedColumn column : UnmappedColumn.listAll(connection, tables.list())) {
             if (column.holdsData(connection)) {
               names.add(column.tableName() + "." + column.name());
             }
@@ -425,14 +378,11 @@ final class ManagedStore extends PostgresStore {
               "SELECT key, value FROM {} WHERE {} ORDER BY key LIMIT {}",
               journalTable,
               Sql.and(
-                  sameTablesCondition,
-                  Sql.of("key >= {}", Sql.bind(start, "text")),
+                  tables.getSameStateCondition(), Sql.of("key >= {}", Sql.bind(start, "text")),
                   end == null ? Sql.TRUE : Sql.of("key < {}", Sql.bind(end, "text"))),
               JOURNAL_PAGE_SIZE);
       List<Map.Entry<String, byte[]>> page =
-          detectRestore(
-              () ->
-                  database.call(
+          tables.callWithBinding(_ -> database.call(
                       Deadline.unlimited(),
                       connection ->
                           query.queryRows(
@@ -447,7 +397,7 @@ final class ManagedStore extends PostgresStore {
 
   @Override
   public BulkLoad beginLoad(String importId) {
-    return new CopyLoad(settings, database, getTables(), importId);
+    return new CopyLoad(settings, database, tables.list(), importId);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.docfed.store.jdbc;
 
+import com.google.common.collect.Lists;
+import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -91,6 +93,11 @@ record PostgresSettings(
   DocfedException createError(String problem) {
     return new DocfedException(
         ErrorCode.SOURCE_ERROR, "source %s: %s".formatted(source(), problem));
+  }
+
+  /** Read it before {@link #bindTables}, so that a change in between is noticed later. */
+  CatalogVersion readCatalogVersion(Connection connection) throws SQLException {
+    return CatalogVersion.read(connection, Lists.transform(mappings, FragmentMapping::name));
   }
 
   /** Binds every fragment, in the order of the source's views, or throws SOURCE_ERROR. */

@@ -1,5 +1,9 @@
 package io.docfed.store.jdbc;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.Optional;
+import io.docfed.store.jdbc.table.CatalogVersion;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -18,12 +22,16 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Read-only mode: the owner changes rows and definitions at any time. A read counts only if the
- * definitions are still the bound ones afterwards, and {@link ValueCheck} finds no invalid row.
+ * Read-only mode: the owner changes rows and definitions at any time. A subquery reads one snapshot,
+ * and counts only if the definitions are the bound ones and {@link ValueCheck} finds no invalid row.
  */
 final class ReadOnlyStore extends PostgresStore {
-  /** The tables as of one version of their definitions. */
-  private record Binding(String catalogVersion, List<MappedTable> tables, ValueCheck valueCheck) {}
+  /**
+   * The tables as of one version of their definitions.
+   *
+   * @param transactionStart the statements that precede the snapshot of a transaction
+   */
+  private record Binding(CatalogVersion version, List<MappedTable> tables, ValueCheck valueCheck, Sql transactionStart) {}
 
   /** Verifies the result of a read. */
   private interface ResultCheck<T> {
@@ -35,8 +43,7 @@ final class ReadOnlyStore extends PostgresStore {
   private ReadOnlyStore(PostgresSettings settings, Binding binding) {
     super(
         settings,
-        new Database(settings, "SET default_transaction_read_only = on"),
-        binding.tables());
+        new Database(settings, "SET default_transaction_read_only = on"));
     this.binding = binding;
   }
 
@@ -47,15 +54,34 @@ final class ReadOnlyStore extends PostgresStore {
 
   private static Binding bindTables(Connection connection, PostgresSettings settings)
       throws SQLException {
-    String catalogVersion = readCatalogVersion(connection, settings);
+    CatalogVersion version = settings.readCatalogVersion(connection);
     List<MappedTable> tables = settings.bindTables(connection);
-    return new Binding(catalogVersion, tables, new ValueCheck(connection, tables));
+    List<Sql> statements = new ArrayList<>(List.of(Sql.of("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")));
+    for (MappedTable table : tables) {
+      // A snapshot from before a TRUNCATE or a rewrite sees no rows, so the lock must come first.
+      Sql lock = Sql.of("LOCK TABLE {} IN ACCESS SHARE MODE", table.getSqlName());
+      if (isPermitted(connection, lock)) {
+        statements.add(lock);
+      }
+    }
+    return new Binding(version, tables, new ValueCheck(connection, tables), Sql.join("; ", statements));
   }
 
-  private static String readCatalogVersion(Connection connection, PostgresSettings settings)
-      throws SQLException {
-    return CatalogTable.readVersion(
-        connection, Lists.transform(settings.mappings(), mapping -> mapping.name()));
+  /**
+   * LOCK refuses a foreign table, a materialized view, and a user who may read only some columns.
+   * The {@link CatalogVersion} then reveals a rewrite.
+   */
+  private static boolean isPermitted(Connection connection, Sql lock) throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      Sql.of("{} NOWAIT", lock).execute(connection);
+      return true;
+    } catch (SQLException e) {
+      return !Objects.toString(e.getSQLState(), "").startsWith("42");
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
   }
 
   @Override
@@ -66,40 +92,32 @@ final class ReadOnlyStore extends PostgresStore {
   private <T> T readAndCheck(ReadOptions options, Read<T> read, ResultCheck<T> check) {
     while (true) {
       Binding current = binding;
+      Optional<T> result = Optional.empty();
       try {
-        T result =
-            database.call(
-                options.deadline(),
-                connection -> {
-                  T unchecked =
-                      read.run(
-                          connection, new ReadScope(current.tables(), options, null, Sql.TRUE));
-                  check.run(connection, current.valueCheck(), unchecked);
-                  return unchecked;
-                });
-        if (!rebindIfChanged(current, options)) {
-          return result;
-        }
+        result = database.call(options.deadline(), connection -> readInTransaction(connection, current, options, read, check));
       } catch (DocfedException e) {
         // If a table has changed, binding it again either adapts or names the field that broke.
-        if (e.code() != ErrorCode.SOURCE_ERROR || !rebindIfChanged(current, options)) {
+        if (e.code() != ErrorCode.SOURCE_ERROR || database.call(options.deadline(), settings::readCatalogVersion).equals(current.version())) {
           throw e;
         }
       }
+      if (result.isPresent()) {
+        return result.get();
+      }
+      binding = database.call(options.deadline(), connection -> bindTables(connection, settings));
     }
   }
 
-  private boolean rebindIfChanged(Binding used, ReadOptions options) {
-    return database.call(
-        options.deadline(),
-        connection -> {
-          boolean isChanged =
-              !readCatalogVersion(connection, settings).equals(used.catalogVersion());
-          if (isChanged) {
-            binding = bindTables(connection, settings);
-          }
-          return isChanged;
-        });
+  /** Returns nothing if the definitions have changed. The pool ends the transaction. */
+  private static <T> Optional<T> readInTransaction(Connection connection, Binding used, ReadOptions options, Read<T> read, ResultCheck<T> check) throws SQLException {
+    connection.setAutoCommit(false);
+    used.transactionStart().execute(connection);
+    T result = read.run(connection, new ReadScope(used.tables(), options, null, Sql.TRUE));
+    check.run(connection, used.valueCheck(), result);
+    CatalogVersion version = used.version();
+    return Sql.of("SELECT {}", CatalogVersion.formatExpression(version.arguments())).queryStrings(connection).contains(version.text())
+        ? Optional.of(result)
+        : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
@@ -22,6 +23,9 @@ final class SideTables {
   /** The staged loads, whose rows are in tables of their own. */
   static final String LOADS = "loads";
 
+  /** The {@link TableChecksums}. */
+  static final String CHECKSUMS = "checksums";
+
   private static final Logger LOG = LoggerFactory.getLogger(SideTables.class);
   private static final int FORMAT_VERSION = 1;
   private static final List<String> TABLE_NAMES = List.of(STATE, JOURNAL, DOCUMENTS, LOADS);
@@ -40,6 +44,18 @@ final class SideTables {
       BEGIN
         RAISE EXCEPTION '%', message;
       END $$""";
+
+  /**
+   * The planner evaluates get_catalog_version, and plans again after any DDL on the statement's
+   * tables, so an execution pays nothing. The volatile function takes a snapshot of its own, which
+   * includes the DDL that the statement has waited for.
+   */
+  private static final String VERSION_FUNCTIONS =
+      """
+      CREATE OR REPLACE FUNCTION @.read_catalog_version(oid[], oid[], oid[]) RETURNS text LANGUAGE plpgsql
+        SET plan_cache_mode = force_generic_plan AS $$ BEGIN RETURN {}; END $$;
+      CREATE OR REPLACE FUNCTION @.get_catalog_version(oid[], oid[], oid[]) RETURNS text LANGUAGE plpgsql IMMUTABLE
+        AS $$ BEGIN RETURN @.read_catalog_version($1, $2, $3); END $$""";
 
   private SideTables() {}
 
@@ -61,22 +77,27 @@ final class SideTables {
     return true;
   }
 
-  /** Creates and guards whatever is missing, in the caller's transaction, and binds the tables. */
-  static List<MappedTable> install(Connection connection, PostgresSettings settings)
-      throws SQLException {
+  /** Creates whatever is missing, in the caller's transaction. */
+  static void install(Connection connection, PostgresSettings settings) throws SQLException {
     if (checkState(connection, settings)) {
       WriteGuard.checkGuards(connection, settings);
       WriteGuard.defineGuardFunctions(connection, settings);
     } else {
       create(connection, settings);
     }
+    TableChecksums.createIfAbsent(connection, settings);
+    WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(CHECKSUMS));
+    Sql.of(VERSION_FUNCTIONS.replace("@", settings.sideSchema()), CatalogVersion.formatExpression(List.of("$1", "$2", "$3"))).execute(connection);
     for (String name : TABLE_NAMES) {
       WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(name));
     }
     if (settings.createsTables()) {
       OwnTables.createMissing(connection, settings);
     }
-    List<MappedTable> tables = settings.bindTables(connection);
+    }
+
+  /** Guards the owner's tables, and checks the rows of those that had no guard. */
+  static void adoptTables(Connection connection, PostgresSettings settings, List<MappedTable> tables) throws SQLException {
     for (MappedTable table : tables) {
       if (WriteGuard.tryGuardOwnerTable(connection, settings, table)) {
         LOG.info(
@@ -87,7 +108,7 @@ final class SideTables {
         WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }
     }
-    return tables;
+    
   }
 
   static boolean hasRows(Connection connection, MappedTable table) throws SQLException {
@@ -119,15 +140,6 @@ final class SideTables {
   }
 
   /**
-   * Returns the relation {@code t(id)} of a table, its partitions and the tables that inherit it.
-   */
-  static Sql selectDescendants(MappedTable table) {
-    return Sql.of(
-        "(WITH RECURSIVE d(id) AS (SELECT {} UNION SELECT inhrelid::regclass FROM pg_inherits, d WHERE inhparent = id) TABLE d) t",
-        Sql.bind(table.getSqlName(), "regclass"));
-  }
-
-  /**
    * Refuses a table with a rule, and an unlogged one, which crash recovery would empty while the
    * position stays.
    */
@@ -136,7 +148,7 @@ final class SideTables {
     List<String> names =
         Sql.of(
                 "SELECT id::text FROM {} JOIN pg_class ON oid = id WHERE relpersistence <> 'p' OR relkind = 'f'",
-                selectDescendants(table))
+                table.getCatalog().selectDescendants())
             .queryStrings(connection);
     if (!names.isEmpty()) {
       throw settings.createError(
@@ -154,7 +166,7 @@ final class SideTables {
     // The two lowest bits of tgtype are ROW and BEFORE.
     return Sql.of(
             "SELECT FROM {} JOIN pg_trigger ON tgrelid = id WHERE tgtype & 3 = 3",
-            selectDescendants(table))
+            table.getCatalog().selectDescendants())
         .queryExists(connection);
   }
 }

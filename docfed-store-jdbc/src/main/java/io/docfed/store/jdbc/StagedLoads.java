@@ -128,6 +128,9 @@ final class StagedLoads {
       OwnTables.dropIndexes(connection, settings.source(), table);
     }
     copyRows(connection, loadNames, table);
+    for (String name : loadNames) {
+      new TableChecksums(settings, table).addRows(Sql.of("({}) t", selectRows(name, table))).execute(connection);
+    }
     if (rebuildsIndexes) {
       OwnTables.createIndexes(connection, settings.source(), table.getMapping());
     }
@@ -137,18 +140,12 @@ final class StagedLoads {
   void copyRows(Connection connection, List<String> loadNames, MappedTable table)
       throws SQLException {
     String columns = MappedTable.joinNames(table.listColumns());
-    MappedColumn identity = table.getIdentity();
+    
     WriteChecks checks = new WriteChecks(settings, table);
     checks.refuseRules().execute(connection);
     for (String name : loadNames) {
-      Sql rows =
-          Sql.of(
-              "SELECT {} FROM {} t WHERE {} IN (SELECT id FROM {})",
-              columns,
-              getRowTable(name, table.getMapping()),
-              identity.toSideTableId(identity.getValue("t")),
-              getIdTable(name));
-      Sql.of("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}", table.getSqlName(), columns, rows)
+      Sql rows = selectRows(name, table);
+Sql.of("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}", table.getSqlName(), columns, rows)
           .execute(connection);
       if (SideTables.hasBeforeRowTrigger(connection, table)) {
         checks
@@ -158,6 +155,16 @@ final class StagedLoads {
             .execute(connection);
       }
     }
+  }
+
+  private Sql selectRows(String loadName, MappedTable table) {
+    MappedColumn identity = table.getIdentity();
+    return Sql.of(
+        "SELECT {} FROM {} t WHERE {} IN (SELECT id FROM {})",
+        MappedTable.joinNames(table.listColumns()),
+        getRowTable(loadName, table.getMapping()),
+        identity.toSideTableId(identity.getValue("t")),
+        getIdTable(loadName));
   }
 
   void dropImport(Connection connection, String importId) throws SQLException {

@@ -70,9 +70,11 @@ final class StatisticsQuery {
       throws SQLException {
     Sql ids =
         Sql.of(
-            "SELECT {} FROM {} t ORDER BY 1",
+            "SELECT {} FROM {} t WHERE {} AND NOT ({}) ORDER BY 1",
             table.getIdentity().getSortKey("t"),
-            table.getRelation());
+            table.getRelation(),
+            table.matchRange("t", IdRange.atLeast(table.getSmallestId())),
+            table.getIdentity().matchOutOfRange("t"));
     List<DocumentId> ends =
         Sql.of("({} LIMIT 1) UNION ALL ({} DESC LIMIT 1)", ids, ids)
             .queryRows(connection, row -> table.readId(row, 1));

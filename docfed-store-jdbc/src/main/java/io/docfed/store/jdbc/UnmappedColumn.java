@@ -22,7 +22,7 @@ record UnmappedColumn(String tableName, String name, boolean hasDefault) {
                       + " JOIN pg_attribute ON attrelid = id JOIN pg_type ON oid = atttypid"
                       + " WHERE attnum > 0 AND NOT attisdropped AND attgenerated = ''"
                       + " AND (id = {} OR attinhcount = 0) AND attname::text <> ALL({}) ORDER BY 1, attnum",
-                  SideTables.selectDescendants(table),
+                  table.getCatalog().selectDescendants(),
                   Sql.bind(table.getSqlName(), "regclass"),
                   Sql.bindArray(mappedNames, "text"))
               .queryRows(

@@ -43,10 +43,7 @@ final class ValueCheck {
     for (MappedTable table : tables) {
       invalidIds.put(
           table.getMapping().fragment(),
-          Sql.or(
-              List.of(
-                  table.getIdentity().matchUndecidableValue(connection, "t"),
-                  table.matchIdBelowSmallest("t"))));
+          Sql.or(List.of(table.getIdentity().matchUndecidableValue(connection, "t"), table.getIdentity().matchOutOfRange("t"))));
       for (Field field : table.getMapping().view().fields()) {
         if (table.getField(field) instanceof MappedColumn column) {
           undecidableValues.put(field, column.matchUndecidableValue(connection, "t"));
@@ -155,14 +152,20 @@ final class ValueCheck {
           selection,
           Sql.or(Lists.transform(fields, this::matchUndecidableValue)),
           fields);
-      if (selection.ids() == null) {
-        table.checkNoRow(
+      if (selection.ids() == null && !matchInvalidId(table, selection.range()).equals(Sql.FALSE)) { table.checkNoRow(
             connection,
             Sql.of("{}", table.getSqlName()),
-            Sql.and(invalidIds.getOrDefault(atom.fragment(), Sql.FALSE), matchPossibly(atom)),
+            Sql.and(matchInvalidId(table, selection.range()), matchPossibly(atom)),
             List.of());
       }
     }
+  }
+
+  private Sql matchInvalidId(MappedTable table, IdRange range) {
+    return Sql.or(
+        List.of(
+            invalidIds.getOrDefault(table.getMapping().fragment(), Sql.FALSE),
+            range.contains(table.getSmallestId()) ? table.matchIdBelowSmallest("t") : Sql.FALSE));
   }
 
   /** A range also matches the values with too many digits next to its bounds. */

@@ -63,7 +63,7 @@ final class WriteGuard {
     SideTables.checkManageable(connection, settings, table);
     installRowTriggers(connection, settings, table);
     for (String name :
-        Sql.of("SELECT id::text FROM {}", SideTables.selectDescendants(table))
+        Sql.of("SELECT id::text FROM {}", table.getCatalog().selectDescendants())
             .queryStrings(connection)) {
       revokeTriggerPrivileges(connection, name);
     }
@@ -129,7 +129,7 @@ final class WriteGuard {
   static void guardNewDescendants(
       Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
     for (String name : listUnguarded(connection, table)) {
-      Sql.of("SET LOCAL lock_timeout = '3s'").execute(connection);
+      
       SideTables.checkManageable(connection, settings, table);
       guardNewTable(connection, settings, name);
       installRowTriggers(connection, settings, table);
@@ -181,7 +181,7 @@ final class WriteGuard {
       throws SQLException {
     return Sql.of(
             "SELECT id::text FROM {} WHERE NOT {}",
-            SideTables.selectDescendants(table),
+            table.getCatalog().selectDescendants(),
             matchGuarded("id"))
         .queryStrings(connection);
   }
@@ -199,7 +199,7 @@ final class WriteGuard {
                 "SELECT id::text FROM {} JOIN pg_class c ON c.oid = id WHERE (NOT relispartition OR id = {})"
                     + " AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = '{}'"
                     + " AND tgenabled = 'A' AND tgargs = {} AND strpos(pg_get_triggerdef(oid), {}) > 0)",
-                SideTables.selectDescendants(table),
+                table.getCatalog().selectDescendants(),
                 Sql.bind(table.getSqlName(), "regclass"),
                 ROW_TRIGGER,
                 Sql.bind("\\x" + HexFormat.of().formatHex(arguments), "bytea"),

@@ -17,10 +17,15 @@ import org.jspecify.annotations.Nullable;
  * a random number, and a pooled connection is refused unless it finds that lock taken.
  */
 final class WriterSession implements AutoCloseable {
-  /** The keepalives release the locks of a machine that died within half a minute. */
+  /**
+   * The keepalives release the locks of a machine that died within half a minute. A lock request
+   * that waits blocks every other write of the shard, and the owner's sessions behind it.
+   */
   private static final String SETTINGS =
-      "SET synchronous_commit = off; SET statement_timeout = 0; SET tcp_keepalives_idle = 15;"
+      "SET synchronous_commit = off; SET statement_timeout = 0; SET lock_timeout = '3s'; SET tcp_keepalives_idle = 15;"
           + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3";
+
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   private final PostgresSettings settings;
   private final Connection connection;
@@ -61,7 +66,7 @@ final class WriterSession implements AutoCloseable {
 
   private boolean takeLocks(long sessionKey) throws SQLException {
     Sql.of(
-            "{}; {}; {}; SET LOCAL lock_timeout = '3s'",
+            "{}; {}; {}",
             Database.SESSION_SETTINGS,
             SETTINGS,
             WriteGuard.MANAGED_SETTINGS)
@@ -75,7 +80,7 @@ final class WriterSession implements AutoCloseable {
           .execute(connection);
       return true;
     } catch (SQLException e) {
-      if ("55P03".equals(e.getSQLState())) {
+      if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
         throw Database.createUnreachable(
             settings, "another node manages it; each replica needs its own database");
       }
@@ -94,9 +99,17 @@ final class WriterSession implements AutoCloseable {
     return runTransaction(work, true);
   }
 
-  /** Runs the work and undoes it. Throws INVALID_REQUEST if a table refuses the data. */
+  /**
+   * Runs the work and undoes it. Throws INVALID_REQUEST if a table refuses the data, and OVERLOADED
+   * if the work needs a lock that another session holds.
+   */
   void rollBack(Database.Work<?> work) {
-    runTransaction(work, false);
+    runTransaction(
+        connection -> {
+          Sql.of("SET LOCAL lock_timeout = '20ms'").execute(connection);
+          return work.run(connection);
+        },
+        false);
   }
 
   @CanIgnoreReturnValue
@@ -105,8 +118,12 @@ final class WriterSession implements AutoCloseable {
     try {
       return database.callOn(connection, _ -> runAndEnd(work, commits));
     } catch (SQLException e) {
-      DocfedException error =
-          commits
+      if (!commits && LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+        throw new DocfedException(
+            ErrorCode.OVERLOADED,
+            "source %s: another session of its database holds a lock on the rows or their table".formatted(settings.source()));
+      }
+      DocfedException error = commits
               ? Database.translateError(settings, e)
               : Database.translateWriteError(settings, e);
       if (error.code() == ErrorCode.SOURCE_UNREACHABLE) {

@@ -1,10 +1,13 @@
 package io.docfed.store.jdbc;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-
 import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.Selection;
@@ -108,6 +111,34 @@ class ConnectionTest extends ReadOnlyFixture {
         deadline.check();
         Thread.sleep(50);
       }
+    }
+  }
+
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void abandonsSilentConnectionAndKeepsBusyOne(@TempDir Path directory) throws Exception {
+    TestSource source = createSource("integer", "INTEGER", "1");
+    TestSource lockedSource = createSource("integer", "INTEGER", "1");
+    try (TcpRelay relay = new TcpRelay(SERVER.get().getPort());
+        Store lockedStore = lockedSource.openReadOnly("");
+        Connection owner = SERVER.get().connect(lockedSource.database)) {
+      owner.setAutoCommit(false);
+      Sql.of("LOCK TABLE orders").execute(owner);
+      CompletableFuture<Long> blockedCount =
+          CompletableFuture.supplyAsync(() -> lockedStore.count(Selection.of(), LATEST), Thread::startVirtualThread);
+      waitUntil(lockedSource, "SELECT count(*) = 1 FROM pg_locks WHERE NOT granted");
+      String options = "url: 'jdbc:postgresql://127.0.0.1:%d/%s'".formatted(relay.getPort(), source.database);
+      try (Store store = source.openManaged(options, directory)) {
+        relay.silenceConnections();
+        assertFails(store::sync, ErrorCode.SOURCE_UNREACHABLE, "shop");
+      }
+      // The abandoned session held the lock that excludes other nodes.
+      try (Store store = source.openManaged(options, directory)) {
+        assertThat(store.count(Selection.of(), LATEST)).isEqualTo(1);
+      }
+      owner.rollback();
+      assertThat(blockedCount.get()).isEqualTo(1);
     }
   }
 }

@@ -1,9 +1,12 @@
 package io.docfed.store.jdbc;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Assumptions;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -78,8 +81,6 @@ class ValueCheckTest extends ReadOnlyFixture {
       textBlock =
           """
           integer                  | INTEGER       | 1, NULL             |                         | 1 | NULL
-          bigint                   | INTEGER       | 1, -2147483649      |                         | 1 | 2147483649
-          numeric(9,2)             | DECIMAL(15,2) | 1, 'NaN'            |                         | 1 | NaN
           numeric                  | DECIMAL(15,2) | 1, 0.995            |                         | 1 | 0.995
           smallint                 | INTEGER?      | 1, 2                | codes: {1: 7, 3: 8}     | 7 | not one of the codes
           char(2)                  | INTEGER       | 'a', 'b'            | codes: {a: 7, B: 8}     | 7 | not one of the codes
@@ -205,5 +206,65 @@ class ValueCheckTest extends ReadOnlyFixture {
           "source shop, field v",
           "no column \"v\"");
     }
+  }
+
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+          bigint       | INTEGER       | 1, -2147483649             | 1
+          numeric(9,2) | DECIMAL(15,2) | 1, 'NaN'                   | 1
+          date         | DATE          | '2026-03-01', 'infinity'   | 2026-03-01
+          """)
+  void failsOnlyTheReadOfAValueOutOfRange(String columnType, String fieldType, String values, String constant) {
+    TestSource source = createSource(columnType, fieldType, values);
+    try (Store store = source.openReadOnly("")) {
+      assertThat(source.findIds(store, source.createRange("v", constant, constant))).containsExactly("1");
+      assertFails(() -> source.readValues(store, "v"), ErrorCode.SOURCE_ERROR, "field v");
+    }
+  }
+
+  @Test
+  void estimatesStatisticsDespiteInvalidIds() {
+    TestSource source = createSource("integer", "INTEGER", "1, 2");
+    source.execute("ALTER TABLE orders DROP CONSTRAINT orders_pkey, ALTER id DROP NOT NULL; INSERT INTO orders VALUES (NULL, 3), (-1, 4)");
+    try (Store store = source.openReadOnly("")) {
+      assertThat(store.getStatistics(10, LATEST).idRange()).isEqualTo(IdRange.closed(DocumentId.of(1), DocumentId.of(2)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (1, 1)",
+   "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD EXCLUDE USING gist (id WITH <>); INSERT INTO orders VALUES (1, 1)"})
+  void trustsNoIndexThatAllowsADuplicate(String sql, @TempDir Path directory) {
+TestSource source = createSource("integer", "INTEGER", "1");
+    source.execute("CREATE EXTENSION btree_gist; ALTER TABLE orders ALTER v SET NOT NULL");
+    assertChangeIsReported(source, sql, "two rows");
+    assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_ERROR, "two rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+          13 | 17 | ALTER TABLE orders ALTER v SET NOT NULL; CREATE TABLE archive () INHERITS (orders); ALTER TABLE archive ALTER v DROP NOT NULL; INSERT INTO archive VALUES (2, NULL)
+          18 | 99 | ALTER TABLE orders ADD NOT NULL v NO INHERIT; CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (2, NULL)
+          18 | 99 | INSERT INTO orders VALUES (2, NULL); ALTER TABLE orders ADD NOT NULL v NOT VALID
+          """)
+  void trustsNoNotNullConstraintThatSomeRowsEscape(int minVersion, int maxVersion, String sql) {
+    TestSource source = createSource("integer", "INTEGER", "1");
+    int version = Integer.parseInt(SERVER.queryStrings(source.database, "SHOW server_version_num").getFirst()) / 10_000;
+    Assumptions.assumeTrue(minVersion <= version && version <= maxVersion, "other server version");
+    assertChangeIsReported(source, sql, "NULL");
+  }
+
+  private static void assertChangeIsReported(TestSource source, String sql, String expected) {
+    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("v", "1", "1")));
+    try (Store store = source.openReadOnly("")) {
+      assertThat(store.count(selection, LATEST)).isEqualTo(1);
+      source.execute(sql);
+      assertFails(() -> store.count(selection, LATEST), ErrorCode.SOURCE_ERROR, expected);
+    }
+    assertFails(
+        () -> new PostgresStoreProvider().checkSource(source.schema, source.configureShard(true, ""), true),
+        ErrorCode.SOURCE_ERROR,
+        expected);
   }
 }

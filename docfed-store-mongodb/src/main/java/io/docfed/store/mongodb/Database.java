@@ -71,13 +71,15 @@ final class Database implements AutoCloseable {
   /** A server counts as lost after this interval and the connect timeout without a heartbeat. */
   private static final int HEARTBEAT_SECONDS = 2;
 
-  /** For the writer, reads of the journal and cancellations, which never wait at the gate. */
+  /** For the writer, reads of the journal and cancellations, which need no permit of the gate. */
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The codes of ShutdownInProgress and InterruptedAtShutdown. */
-  private static final Set<Integer> SHUTDOWN_CODES = Set.of(91, 11600);
+  /** ShutdownInProgress, InterruptedAtShutdown, SnapshotTooOld and SnapshotUnavailable. */
+  private static final Set<Integer> TRANSIENT_CODES = Set.of(91, 11600, 239, 246);
+
+  private static final int SNAPSHOT_WIRE_VERSION = 13;
 
   private final Source source;
 
@@ -191,22 +193,39 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Runs the action, and translates its failures. */
+  /** Runs the action as {@link OperationGate#callInterruptibly} does, and translates its failures. */
   @CanIgnoreReturnValue
   <T> T call(Supplier<T> action) {
     try {
-      return action.get();
+      return gate.callInterruptibly(action);
     } catch (MongoException e) {
       throw translateFailure(e);
     }
   }
 
   void run(Runnable action) {
-    try {
-      action.run();
-    } catch (MongoException e) {
-      throw translateFailure(e);
-    }
+    call(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  /**
+   * Returns whether the server can read the fragments at one snapshot: a replica set or a sharded
+   * cluster from version 5.0 on can, except from a capped collection.
+   */
+  boolean supportsSnapshots(List<MappedFragment> fragments) {
+    BsonDocument server = describeServer();
+    return server.containsKey("$clusterTime")
+        && server.getNumber("maxWireVersion").intValue() >= SNAPSHOT_WIRE_VERSION
+        && fragments.stream()
+            .map(fragment -> findCollectionInfo(fragment.collectionName()))
+            .noneMatch(info -> info != null && info.getDocument("options").containsKey("capped"));
+  }
+
+  BsonDocument describeServer() {
+    return database.runCommand(new BsonDocument("hello", new BsonInt32(1)), BsonDocument.class);
   }
 
   RuntimeException translateFailure(RuntimeException failure) {
@@ -222,7 +241,7 @@ final class Database implements AutoCloseable {
             || cause instanceof MongoConnectionPoolClearedException
             || cause instanceof MongoWriteConcernException
             || cause.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)
-            || SHUTDOWN_CODES.contains(cause.getCode());
+            || TRANSIENT_CODES.contains(cause.getCode());
     // The driver's text names hosts, and may quote stored values.
     LOG.warn("MongoDB failed at source {}: {}", source, cause.toString());
     return isTransient

@@ -1,5 +1,7 @@
 package io.docfed.store.mongodb;
 
+import java.util.Optional;
+import com.google.common.primitives.Longs;
 import com.google.common.math.LongMath;
 import com.mongodb.client.model.Filters;
 import io.docfed.model.id.DocumentId;
@@ -67,7 +69,42 @@ final class FilterTranslator {
    *     matches values of its own type
    */
   static Bson translate(MappedFragment fragment, RowScan scan, boolean includesInvalid) {
-    List<Bson> clauses = new ArrayList<>(translateIds(fragment.identity(), scan));
+    return combineClauses(translateIds(fragment.identity(), scan), fragment, scan, includesInvalid);
+  }
+
+  /**
+   * Matches the documents that the scan may need but passes over, because their identity has
+   * another BSON type: one that spells a bound id, or any if the scan has a range.
+   */
+  static Bson matchSkippedIds(MappedFragment fragment, RowScan scan) {
+    BsonField identity = fragment.identity();
+    List<Bson> clauses = new ArrayList<>(List.of(matchWrongType(identity, identity.getPath())));
+    if (scan.ids() != null) {
+      List<Object> spellings = new ArrayList<>();
+      for (DocumentId id : scan.ids()) {
+        String text = id.toString();
+        spellings.add(text);
+        Optional.ofNullable(Longs.tryParse(text)).ifPresent(spellings::add);
+        if (ObjectId.isValid(text)) {
+          spellings.add(new ObjectId(text));
+        }
+      }
+      clauses.add(Filters.in(identity.getPath(), spellings));
+    }
+    return combineClauses(clauses, fragment, scan, true);
+  }
+
+  /** A comparison matches only values of its own type. */
+  static Bson matchValidId(BsonField identity) {
+    return switch (identity.type()) {
+      case STRING -> Filters.gt(identity.getPath(), "");
+      case OBJECT_ID -> Filters.type(identity.getPath(), "objectId");
+      default -> Filters.gte(identity.getPath(), 0);
+    };
+  }
+
+  private static Bson combineClauses(List<Bson> idClauses, MappedFragment fragment, RowScan scan, boolean includesInvalid) {
+    List<Bson> clauses = new ArrayList<>(idClauses);
     for (FieldFilter filter : scan.atom().filters()) {
       if (filter.field().equals(Schema.VERSION_FIELD)) {
         continue;
@@ -96,7 +133,7 @@ final class FilterTranslator {
   }
 
   /** Matches a value of another BSON type, and a missing value of a required field. */
-  static Bson matchWrongType(BsonField field, String path) {
+  private static Bson matchWrongType(BsonField field, String path) {
     List<String> expected =
         field.type().isNumber() ? NUMBER_TYPES : List.of(field.type().getAlias());
     Bson wrongType =

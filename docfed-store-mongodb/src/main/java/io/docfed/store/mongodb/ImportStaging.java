@@ -82,6 +82,16 @@ final class ImportStaging {
     }
   }
 
+  /** Throws INVALID_REQUEST if the owner's validator refuses a row of the finished loads. */
+  void checkRows(String importId) {
+    for (MappedFragment fragment : fragments) {
+      new OwnerValidator(database, fragment)
+          .checkPipeline(
+              side.getStagedRowsName(importId, fragment.getFragment()),
+              List.of(Aggregates.match(matchFinishedLoads(importId)), Aggregates.replaceRoot("$" + ROW)));
+    }
+  }
+
   /** Returns the most rows that {@link #copyIntoPlace} adds to the fragment's collection. */
   long countRows(String importId, MappedFragment fragment) {
     return database

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManagedMongoStore extends MongoStore {
   private static final int VERSION_BATCH_SIZE = 500;
+ private static final int JOURNAL_PAGE_SIZE = 256;
 
   private final SideCollections side;
   private final ImportStaging staging;
@@ -64,7 +65,7 @@ final class ManagedMongoStore extends MongoStore {
   private long checkpointedImportPosition;
 
   ManagedMongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
-    super(shard, database, fragments);
+    super(shard, database, fragments, false);
     side = new SideCollections(shard.source());
     staging = new ImportStaging(database, fragments, side);
     writeModels = new WriteModels(fragments, side);
@@ -124,7 +125,14 @@ final class ManagedMongoStore extends MongoStore {
   @Override
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     writeModels.checkRowSizes(changes);
+    database.run(() -> fragments.forEach(fragment -> new OwnerValidator(database, fragment).checkChanges(changes)));
     return List.of();
+  }
+
+  @Override
+  public boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
+    database.run(() -> staging.checkRows(importId));
+    return false;
   }
 
   @Override
@@ -230,23 +238,18 @@ final class ManagedMongoStore extends MongoStore {
   @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
     long expectedWriteCount = writeCount;
-    database.run(
-        () -> {
-          try (MongoCursor<BsonDocument> cursor =
-              database
-                  .getCollectionWithoutTimeout(side.getJournalName())
-                  .find(FilterTranslator.matchPrefix(SideCollections.ID, keyPrefix))
-                  .sort(Sorts.ascending(SideCollections.ID))
-                  .cursor()) {
-            cursor.forEachRemaining(
-                record ->
-                    consumer.accept(
-                        record.getString(SideCollections.ID).getValue(),
-                        record.getBinary(SideCollections.VALUE).getData()));
-          }
-          checkState(
-              database.getCollection(side.getStateName()).find().first(), expectedWriteCount);
-        });
+    Bson hasPrefix = FilterTranslator.matchPrefix(SideCollections.ID, keyPrefix);
+    for (List<BsonDocument> page = readJournalPage(hasPrefix); !page.isEmpty(); ) {
+      page.forEach(record -> consumer.accept(record.getString(SideCollections.ID).getValue(), record.getBinary(SideCollections.VALUE).getData()));
+      page = page.size() < JOURNAL_PAGE_SIZE ? List.of()
+          : readJournalPage(Filters.and(hasPrefix, Filters.gt(SideCollections.ID, page.getLast().get(SideCollections.ID))));
+    }
+    checkState(database.call(() -> database.getCollection(side.getStateName()).find().first()), expectedWriteCount);
+  }
+
+  private List<BsonDocument> readJournalPage(Bson filter) {
+    return database.call(
+        () -> database.getCollection(side.getJournalName()).find(filter).sort(Sorts.ascending(SideCollections.ID)).limit(JOURNAL_PAGE_SIZE).into(new ArrayList<>()));
   }
 
   @Override
@@ -263,7 +266,7 @@ final class ManagedMongoStore extends MongoStore {
    * Runs the action in one transaction with the update of the state, which must be the one that
    * this store last wrote.
    */
-  private synchronized void commit(Bson stateUpdate, Consumer<ClientSession> action) {
+  private void commit(Bson stateUpdate, Consumer<ClientSession> action) {
     try (ClientSession session = database.client().startSession()) {
       session.withTransaction(
           () -> {
@@ -329,8 +332,7 @@ final class ManagedMongoStore extends MongoStore {
     private final Deadline deadline;
 
     VersionScanner(ReadOptions options) {
-      super(ManagedMongoStore.this.database, ManagedMongoStore.this.fragments, options.deadline());
-      deadline = options.deadline();
+      super(ManagedMongoStore.this.database, ManagedMongoStore.this.fragments, options.deadline(), false); deadline = options.deadline();
       maxImportPosition = Math.min(options.maxImportPosition(), position);
     }
 

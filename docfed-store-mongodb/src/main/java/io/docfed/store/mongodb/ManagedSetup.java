@@ -19,7 +19,7 @@ import org.bson.BsonString;
 /** Prepares a database for managed use. Every step can be repeated. */
 final class ManagedSetup {
   /** Fails every insert and update. The engine's own writes bypass validation. */
-  private static final BsonDocument GUARD =
+  static final BsonDocument GUARD =
       BsonDocument.parse(
           "{$jsonSchema: {description: 'managed by docfed: write through an amendment', not: {}}}");
 
@@ -107,10 +107,7 @@ final class ManagedSetup {
       throw database.createError(
           "a managed MongoDB source has one shard and one replica; replicate it in MongoDB instead");
     }
-    if (!database
-        .database()
-        .runCommand(new BsonDocument("hello", new BsonInt32(1)), BsonDocument.class)
-        .containsKey("setName")) {
+    if (!database.describeServer().containsKey("setName")) {
       throw database.createError(
           "a managed source needs transactions, so its MongoDB server must be a replica set member; one member is enough");
     }

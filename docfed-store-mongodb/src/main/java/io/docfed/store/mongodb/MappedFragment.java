@@ -1,5 +1,10 @@
 package io.docfed.store.mongodb;
 
+import java.nio.ByteBuffer;
+import com.google.common.hash.Hashing;
+import org.bson.BsonObjectId;
+import com.google.common.hash.Hasher;
+import org.bson.types.ObjectId;
 import com.google.common.collect.Lists;
 import com.mongodb.client.model.Projections;
 import io.docfed.model.catalog.Source;
@@ -194,9 +199,25 @@ record MappedFragment(
   BsonDocument createDocument(DocumentId id, Row row) {
     BsonDocument values = matchRows(id, List.of(row));
     values.putAll(createValues(row));
-    BsonDocument document = new BsonDocument();
+    BsonDocument document = new BsonDocument("_id", deriveObjectId(id, row));
     values.forEach((path, value) -> putValue(document, path, value));
     return document;
+  }
+
+  /**
+   * Returns the {@code _id} of a row that the engine inserts, which a restore therefore reproduces.
+   * Its first bytes keep the rows of neighbouring numeric ids together in the index.
+   */
+  BsonObjectId deriveObjectId(DocumentId id, Row row) {
+    Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(id.toString()).putChar('\0');
+    if (!getFragment().isHeader()) {
+      hasher.putUnencodedChars(row.key().toString());
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(hasher.hash().asBytes());
+    if (id instanceof DocumentId.Numeric number) {
+      bytes.putInt(0, (int) number.value());
+    }
+    return new BsonObjectId(new ObjectId(bytes));
   }
 
   private static void putValue(BsonDocument document, String path, BsonValue value) {

@@ -1,5 +1,8 @@
 package io.docfed.store.mongodb;
 
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.client.ClientSession;
+import io.docfed.model.DocfedException;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.mongodb.client.FindIterable;
@@ -48,8 +51,11 @@ abstract class MongoScanner implements RowScanner {
   private final Deadline deadline;
   private final String comment = "docfed-" + UUID.randomUUID();
   private final Runnable canceller;
+ private final @Nullable ClientSession session;
 
-  MongoScanner(Database database, List<MappedFragment> fragments, Deadline deadline) {
+  /** If readsSnapshot is true, all scans and counts read the snapshot of the first. */
+  MongoScanner(Database database, List<MappedFragment> fragments, Deadline deadline, boolean readsSnapshot) {
+    session = readsSnapshot ? database.client().startSession(ClientSessionOptions.builder().snapshot(true).build()) : null;
     this.database = database;
     this.fragments = fragments;
     this.deadline = deadline;
@@ -81,15 +87,13 @@ abstract class MongoScanner implements RowScanner {
   @Override
   public OptionalLong countItems(Fragment collection, DocumentId id) {
     MappedFragment fragment = getFragment(collection);
-    return fragment.arrayPath() != null
-        ? OptionalLong.empty()
-        : OptionalLong.of(
-            getCollection(fragment.collectionName())
-                .countDocuments(
-                    Filters.eq(
-                        fragment.identity().getPath(),
-                        FilterTranslator.toIdValue(fragment.identity(), id)),
-                    new CountOptions().collation(Database.BINARY_COLLATION).comment(comment)));
+    if (fragment.arrayPath() != null) {
+      return OptionalLong.empty();
+    }
+    MongoCollection<BsonDocument> rows = getCollection(fragment.collectionName());
+    Bson filter = Filters.eq(fragment.identity().getPath(), FilterTranslator.toIdValue(fragment.identity(), id));
+    CountOptions options = new CountOptions().collation(Database.BINARY_COLLATION).comment(comment);
+    return OptionalLong.of(session == null ? rows.countDocuments(filter, options) : rows.countDocuments(session, filter, options));
   }
 
   @Override
@@ -125,7 +129,7 @@ abstract class MongoScanner implements RowScanner {
             .comment(comment)
             .cursor()) {
       for (; cursor.hasNext(); sampledCount++) {
-        for (ScannedRow row : fragment.readRows(cursor.next(), fragment.fields())) {
+        for (ScannedRow row : readValidRows(fragment, cursor.next())) {
           // Reservoir sampling, since an array gives any number of rows.
           long slot =
               rowCount < sampleSize ? rowCount : ThreadLocalRandom.current().nextLong(rowCount + 1);
@@ -143,8 +147,16 @@ abstract class MongoScanner implements RowScanner {
         rows);
   }
 
-  @Override
-  public IdRange estimateIdRange() {
+  /** A document that does not fit the view is an error only for the queries that read it. */
+  private static List<ScannedRow> readValidRows(MappedFragment fragment, BsonDocument document) {
+    try {
+      return fragment.readRows(document, fragment.fields());
+    } catch (DocfedException e) {
+      return List.of();
+    }
+  }
+
+  @Override public IdRange estimateIdRange() {
     DocumentId first = findEdgeId(false);
     DocumentId last = findEdgeId(true);
     return first == null || last == null ? IdRange.ALL : IdRange.closed(first, last);
@@ -164,11 +176,12 @@ abstract class MongoScanner implements RowScanner {
   @Override
   public void close() {
     deadline.removeCancelListener(canceller);
+ if (session != null) { session.close(); }
   }
 
   final FindIterable<BsonDocument> find(String collectionName, Bson filter) {
-    return getCollection(collectionName)
-        .find(filter)
+    MongoCollection<BsonDocument> collection = getCollection(collectionName);
+    return (session == null ? collection.find(filter) : collection.find(session, filter))
         .collation(Database.BINARY_COLLATION)
         .comment(comment);
   }
@@ -189,7 +202,7 @@ abstract class MongoScanner implements RowScanner {
     MappedFragment fragment = fragments.getFirst();
     String path = fragment.identity().getPath();
     BsonDocument document =
-        find(fragment.collectionName(), Filters.empty())
+        find(fragment.collectionName(), FilterTranslator.matchValidId(fragment.identity()))
             .projection(fragment.createProjection(List.of()))
             .sort(descending ? Sorts.descending(path) : Sorts.ascending(path))
             .first();

@@ -11,17 +11,17 @@ import java.util.function.Supplier;
 class MongoStore extends ScanningStore {
   final Database database;
   final List<MappedFragment> fragments;
-  private final PropertyCheck properties = new PropertyCheck();
+  private final boolean readsSnapshots;
+ private final PropertyCheck properties = new PropertyCheck();
 
-  MongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
-    super(shard);
+  MongoStore(Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) { super(shard); this.readsSnapshots = readsSnapshots;
     this.database = database;
     this.fragments = fragments;
   }
 
   @Override
   protected RowScanner openScanner(ReadOptions options) {
-    return new ReadOnlyScanner(database, fragments, properties, options.deadline());
+    return new ReadOnlyScanner(database, fragments, properties, options.deadline(), readsSnapshots);
   }
 
   @Override

@@ -23,14 +23,17 @@ public final class MongoStoreProvider implements StoreProvider {
     List<MappedFragment> fragments = MappedFragment.readAll(schema, source);
     Database database = new Database(source);
     try {
-      if (source.readOnly()) {
-        fragments.forEach(fragment -> MongoScanner.checkExists(database, fragment));
-        return new MongoStore(shard, database, fragments);
-      }
-      return new ManagedMongoStore(shard, database, fragments);
+      return database.call(
+          () -> {
+            if (!source.readOnly()) {
+              return new ManagedMongoStore(shard, database, fragments);
+            }
+            fragments.forEach(fragment -> MongoScanner.checkExists(database, fragment));
+            return new MongoStore(shard, database, fragments, database.supportsSnapshots(fragments));
+          });
     } catch (RuntimeException e) {
       database.close();
-      throw database.translateFailure(e);
+      throw e;
     }
   }
 

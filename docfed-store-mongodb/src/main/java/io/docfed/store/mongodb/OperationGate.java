@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Bounds the reads and loads that use the pool at once, and ends them when the server is lost.
+ * Bounds the reads and loads that use the pool at once, and ends all operations when the server is lost.
  *
  * <p>The driver does neither. It reports a wait for a busy pool like a failed server selection, and
  * lets an operation on a paused or cut-off server wait for its whole timeout. Thread-safe.
@@ -33,34 +33,51 @@ final class OperationGate implements ClusterListener {
     permits = new Semaphore(permitCount, true);
   }
 
-  /** Runs the operation on a virtual thread, because interrupting one closes its socket. */
+  /** Like {@link #callInterruptibly}, after a wait for one of the permits. */
   @CanIgnoreReturnValue
   <T> T call(Deadline deadline, Supplier<T> operation) {
-    FutureTask<T> task = new FutureTask<>(() -> callWithPermit(deadline, operation));
-    Thread.startVirtualThread(task);
+    return callInterruptibly(
+        () -> {
+          acquirePermit(deadline);
+          try {
+            return operation.get();
+          } finally {
+            permits.release();
+          }
+        });
+  }
+
+  /**
+   * Runs the operation on a virtual thread, because interrupting one closes its socket. So it must
+   * need no lock that the caller holds.
+   */
+  @CanIgnoreReturnValue
+  <T> T callInterruptibly(Supplier<T> operation) {
+    if (threads.contains(Thread.currentThread())) {
+      return operation.get();
+    }
+    FutureTask<T> task = new FutureTask<>(operation::get);
+    Thread thread = Thread.ofVirtual().unstarted(task);
+    threads.add(thread);
     try {
+      thread.start();
       return Uninterruptibles.getUninterruptibly(task);
     } catch (ExecutionException e) {
       Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-      throw DocfedException.sourceUnreachable(
-          List.of(sourceName), "its MongoDB server does not answer");
+      throw new IllegalStateException(e);
+    } finally {
+      threads.remove(thread);
     }
   }
 
-  private <T> T callWithPermit(Deadline deadline, Supplier<T> operation)
-      throws InterruptedException {
-    threads.add(Thread.currentThread());
+  private void acquirePermit(Deadline deadline) {
     try {
       if (!permits.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
         throw deadline.toException();
       }
-      try {
-        return operation.get();
-      } finally {
-        permits.release();
-      }
-    } finally {
-      threads.remove(Thread.currentThread());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw DocfedException.sourceUnreachable(List.of(sourceName), "its MongoDB server does not answer");
     }
   }
 

@@ -21,39 +21,31 @@ final class ReadOnlyScanner extends MongoScanner {
       Database database,
       List<MappedFragment> fragments,
       PropertyCheck properties,
-      Deadline deadline) {
-    super(database, fragments, deadline);
+      Deadline deadline, boolean readsSnapshot) {
+ super(database, fragments, deadline, readsSnapshot);
     this.database = database;
     this.properties = properties;
   }
 
   @Override
   public Stream<ScannedRow> scanRows(RowScan scan) {
-    scannedFields
-        .computeIfAbsent(getFragment(scan.atom().fragment()), _ -> new HashSet<>())
-        .addAll(scan.fields());
+    MappedFragment fragment = getFragment(scan.atom().fragment());
+    scannedFields.computeIfAbsent(fragment, _ -> new HashSet<>()).addAll(scan.fields());
+    BsonDocument skipped = find(fragment.collectionName(), FilterTranslator.matchSkippedIds(fragment, scan)).first();
+    if (skipped != null) {
+      // Throws the error that names the identity.
+      var _ = fragment.readRows(skipped, fragment.fields());
+    }
     return super.scanRows(scan);
   }
 
-  /**
-   * A query by id passes over rows whose identity has another type, and finds nothing in a
-   * collection that was dropped, or under a misspelled name.
-   */
-  @Override
+  /** A query finds nothing in a collection that was dropped, or under a misspelled name. */
+@Override
   public void verifyResult() {
     scannedFields.forEach(this::verifyFragment);
   }
 
   private void verifyFragment(MappedFragment fragment, Set<Field> fields) {
-    BsonField identity = fragment.identity();
-    BsonDocument invalid =
-        find(
-                fragment.collectionName(),
-                FilterTranslator.matchWrongType(identity, identity.getPath()))
-            .first();
-    if (invalid != null) {
-      var _ = fragment.readRows(invalid, fragment.fields());
-    }
     checkExists(database, fragment);
     properties.checkFields(
         getCollection(fragment.collectionName()),

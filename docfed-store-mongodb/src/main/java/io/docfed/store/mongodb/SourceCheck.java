@@ -29,6 +29,9 @@ final class SourceCheck {
                     .find()
                     .first());
     List<String> warnings = new ArrayList<>();
+    if (source.readOnly() && !database.supportsSnapshots(fragments)) {
+      warnings.add("a subquery may see part of its owner's writes: snapshot reads need a replica set of MongoDB 5.0 or later, and no capped collection");
+    }
     for (MappedFragment fragment : fragments) {
       if (!source.readOnly() && database.findCollectionInfo(fragment.collectionName()) == null) {
         warnings.add(

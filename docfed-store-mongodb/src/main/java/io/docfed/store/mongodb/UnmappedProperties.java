@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import io.docfed.source.scan.ScannedRow;
 import com.mongodb.client.MongoCursor;
 import io.docfed.model.Deadline;
 import java.util.HashSet;
@@ -29,7 +30,10 @@ final class UnmappedProperties {
         database.getCollectionWithoutTimeout(fragment.collectionName()).find().cursor()) {
       while (properties.unmappedPaths.size() < MAX_PATH_COUNT && cursor.hasNext()) {
         deadline.check();
-        properties.addPaths("", cursor.next());
+        BsonDocument document = cursor.next();
+        ScannedRow row = fragment.readRows(document, fragment.fields().subList(0, fragment.listSortFields().size() - 1)).getFirst();
+        document.remove("_id", fragment.deriveObjectId(row.id(), row.row()));
+        properties.addPaths("", document);
       }
     }
     return properties.unmappedPaths.stream()
@@ -42,10 +46,8 @@ final class UnmappedProperties {
     document.forEach(
         (name, value) -> {
           String path = prefix + name;
-          // Every insert without an _id generates one, including the engine's own.
-          boolean isGenerated = path.equals("_id") && value.isObjectId();
-          if (mappedPaths.contains(path) || value.isNull() || isGenerated) {
-            return;
+          if (mappedPaths.contains(path) || value.isNull()) {
+return;
           }
           if (value.isDocument()) {
             addPaths(path + ".", value.asDocument());

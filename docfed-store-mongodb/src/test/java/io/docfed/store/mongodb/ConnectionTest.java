@@ -144,4 +144,26 @@ class ConnectionTest extends PaymentsFixture {
       }
     }
   }
+
+
+  @Test
+  
+  void endsOperationsWithoutTimeoutWhenTheServerIsPaused() throws IOException {
+    try (Store store = openStore(false)) {
+      server.sendSignal("STOP");
+      try {
+        List<CompletableFuture<Void>> assertions =
+            Stream.<Runnable>of(
+                    store::computeChecksum,
+                    () -> store.listUnmappedData(Deadline.unlimited()),
+                    () -> store.scanJournal("", (_, _) -> {}))
+                .map(operation -> CompletableFuture.runAsync(
+                    () -> assertFails(operation, ErrorCode.SOURCE_UNREACHABLE, "tested"), Thread::startVirtualThread))
+                .toList();
+        assertThat(assertions).allSatisfy(assertion -> assertThat(assertion).succeedsWithin(Duration.ofSeconds(15)));
+      } finally {
+        server.sendSignal("CONT");
+      }
+    }
+  }
 }

@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sqlName quoted, and qualified where the search path needs it
  * @param isTable false for a view or a foreign table
+  * @param hasChildTables whether other tables inherit from it, whose rows its indexes and constraints may not cover
  * @param columns in table order
  */
 public record CatalogTable(
-    String sqlName, boolean isTable, Map<String, CatalogColumn> columns, List<Index> indexes) {
+    String sqlName, boolean isTable, boolean hasChildTables, Map<String, CatalogColumn> columns, List<Index> indexes) {
+  private static final String TABLE_QUERY =
+      """
+      SELECT relkind IN ('r', 'p'), relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+      FROM pg_class c WHERE oid = to_regclass({})""";
+
   private static final String COLUMN_QUERY =
       """
       WITH RECURSIVE types AS (
@@ -26,7 +32,9 @@ public record CatalogTable(
         WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped
         UNION ALL
         SELECT attnum, typbasetype, typtypmod FROM types JOIN pg_type ON oid = type_id WHERE typtype = 'd')
-      SELECT a.attname, t.typname, format_type(t.oid, -1), types.modifier, a.attnotnull,
+      SELECT a.attname, t.typname, format_type(t.oid, -1), types.modifier,
+        a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = a.attrelid AND contype = 'n' AND conkey[1] = a.attnum AND NOT convalidated),
         CASE WHEN c.oid IS NOT NULL THEN c.oid::regcollation::text END,
         coalesce(c.collisdeterministic, true),
         CASE c.collprovider
@@ -41,23 +49,13 @@ public record CatalogTable(
       ORDER BY a.attnum""";
   private static final String INDEX_QUERY =
       """
-      SELECT indexrelid::regclass::text, indisunique OR indisexclusion, indpred IS NOT NULL,
+      SELECT indexrelid::regclass::text, indisunique, indpred IS NOT NULL,
         ARRAY(SELECT coalesce(attname::text, '') FROM unnest(indkey) WITH ORDINALITY k(number, n)
           LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = k.number
           WHERE n <= indnkeyatts ORDER BY n)
       FROM pg_index WHERE indrelid = {} AND indisvalid ORDER BY NOT indisprimary, indexrelid""";
 
-  /** A catalog row's xmin changes whenever a DDL statement updates the row. */
-  private static final String VERSION_QUERY =
-      """
-      SELECT concat(id::oid,
-        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 ORDER BY attnum),
-        ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = id AND indisvalid ORDER BY 1),
-        ARRAY(WITH RECURSIVE types(type_id) AS (
-            SELECT atttypid FROM pg_attribute WHERE attrelid = id AND attnum > 0
-            UNION SELECT (SELECT typbasetype FROM pg_type WHERE oid = type_id) FROM types)
-          SELECT xmin FROM pg_enum WHERE enumtypid = ANY(ARRAY(TABLE types)) ORDER BY enumtypid, enumlabel))
-      FROM unnest((SELECT {})) name, to_regclass(name) id""";
+  private record Kind(boolean isTable, boolean hasChildTables) {}
 
   /**
    * An index. The primary key's comes first.
@@ -78,18 +76,15 @@ public record CatalogTable(
   public static @Nullable CatalogTable find(Connection connection, String name)
       throws SQLException {
     String sqlName = quoteTableName(name);
-    List<String> kinds =
-        Sql.of(
-                "SELECT relkind FROM pg_class WHERE oid = to_regclass({})",
-                Sql.bind(sqlName, "text"))
-            .queryStrings(connection);
-    if (kinds.isEmpty()) {
+    List<Kind> kinds = Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text")).queryRows(connection, row -> new Kind(row.getBoolean(1), row.getBoolean(2)));
+if (kinds.isEmpty()) {
       return null;
     }
-    Sql table = Sql.bind(sqlName, "regclass");
+    Kind kind = kinds.getFirst(); 
+ Sql table = Sql.bind(sqlName, "regclass");
     Map<String, CatalogColumn> columns = new LinkedHashMap<>();
     Sql.of(COLUMN_QUERY, table, table)
-        .queryRows(connection, CatalogTable::readColumn)
+        .queryRows(connection, row -> readColumn(row, !kind.hasChildTables()))
         .forEach(column -> columns.put(column.name(), column));
     List<Index> indexes =
         Sql.of(INDEX_QUERY, table)
@@ -99,31 +94,36 @@ public record CatalogTable(
                     new Index(
                         row.getString(1), row.getBoolean(2), row.getBoolean(3), readList(row, 4)));
     return new CatalogTable(
-        sqlName, List.of("r", "p").contains(kinds.getFirst()), columns, indexes);
+        sqlName, kind.isTable(), kind.hasChildTables(), columns, indexes);
   }
 
-  /** Returns text that changes with any column, index or enum label of the named tables. */
-  public static String readVersion(Connection connection, List<String> names) throws SQLException {
-    List<String> sqlNames = names.stream().map(CatalogTable::quoteTableName).toList();
-    return Sql.of(VERSION_QUERY, Sql.bindArray(sqlNames, "text"))
-        .queryStrings(connection)
-        .toString();
+  /** Returns the relation {@code t(id)} of an array of tables, their partitions and child tables. */
+  static Sql selectDescendants(Sql tableIds) {
+    return Sql.of(
+        "(WITH RECURSIVE d(id) AS (SELECT unnest({}) UNION SELECT inhrelid::regclass FROM pg_inherits, d WHERE inhparent = id) TABLE d) t",
+        tableIds);
   }
 
-  private static CatalogColumn readColumn(ResultSet row) throws SQLException {
+  /** Returns the relation {@code t(id)} of this table, its partitions and its child tables. */
+  public Sql selectDescendants() {
+    return selectDescendants(Sql.of("ARRAY[{}]", Sql.bind(sqlName, "regclass")));
+  }
+
+  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull) throws SQLException {
     return new CatalogColumn(
         row.getString(1),
         row.getString(2),
         row.getString(3),
         row.getInt(4),
-        !row.getBoolean(5),
+        !(enforcesNotNull && row.getBoolean(5)),
         row.getString(6),
         row.getBoolean(7),
         row.getBoolean(8),
         readList(row, 9));
   }
 
-  private static List<String> readList(ResultSet row, int index) throws SQLException {
+  /** Returns a result's column of the type text[]. */
+ public static List<String> readList(ResultSet row, int index) throws SQLException {
     return List.of((String[]) row.getArray(index).getArray());
   }
 

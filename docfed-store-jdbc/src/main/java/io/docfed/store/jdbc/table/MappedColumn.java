@@ -63,7 +63,7 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /** Matches a value below or above all those of the field. An index serves the condition. */
-  Sql matchOutOfRange(String alias) {
+  public Sql matchOutOfRange(String alias) {
     return Sql.FALSE;
   }
 
@@ -73,17 +73,17 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /**
-   * Matches the values for which a filter is undecidable: a NULL in a required field, an unknown
-   * code, or a value out of range. Returns {@link Sql#FALSE} if the column's definition excludes
-   * them.
+   * Matches the values for which a filter is undecidable: a NULL in a required field, or an unknown
+   * code. Returns {@link Sql#FALSE} if the column's definition excludes them. A value out of range
+   * is not among them, because it compares correctly with every value of the field.
    */
   public Sql matchUndecidableValue(Connection connection, String alias) throws SQLException {
-    return Sql.or(
-        List.of(
-            column.nullable() && !mapping.field().nullable()
-                ? Sql.of("{} IS NULL", getReference(alias))
-                : Sql.FALSE,
-            matchOutOfRange(alias)));
+    return canLackValue() ? Sql.of("{} IS NULL", getReference(alias)) : Sql.FALSE;
+  }
+
+  /** Returns an expression whose text is the same for equal values in any type of the family. */
+  Sql getCanonicalValue(String alias) {
+    return Sql.of("{}", getValue(alias));
   }
 
   /** Returns whether a written literal is read back unchanged. */

@@ -1,5 +1,6 @@
 package io.docfed.store.jdbc.table;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.Suggestions;
@@ -266,14 +267,27 @@ public final class MappedTable {
     checkKeys(connection, Sql.TRUE);
   }
 
+  /** Returns a hash of a row's mapped values that does not depend on the columns' types. */
+  public Sql hashRow(String alias) {
+    List<MappedColumn> all = listColumns();
+    return Sql.join(
+        " # ",
+        IntStream.range(0, all.size())
+            .mapToObj(i -> Sql.of("coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)", all.get(i).getCanonicalValue(alias), i))
+            .toList());
+  }
+
+  /** Returns the smallest valid identity. */
+  public DocumentId getSmallestId() {
+    return mapping.identity().field().type().isText()
+        ? Objects.requireNonNull(new DocumentId.Text("").successor())
+        : DocumentId.of(0);
+  }
+
   /** Matches a negative or empty identity. */
   public Sql matchIdBelowSmallest(String alias) {
-    Object smallestId =
-        mapping.identity().field().type().isText()
-            ? new DocumentId.Text("").successor().storedValue()
-            : (Object) 0L;
-    return identity.matchRange(alias, null, smallestId);
-  }
+    return identity.matchRange(alias, null, getSmallestId().storedValue());
+}
 
   /**
    * Throws SOURCE_ERROR if a row {@code t} of the relation satisfies the condition. The error names
@@ -311,7 +325,7 @@ public final class MappedTable {
   /** Returns whether an index guarantees that no two rows have the same identity and key. */
   private boolean hasUniqueKey() {
     List<String> keyNames = listKeyNames();
-    return catalog.indexes().stream()
+    return !catalog.hasChildTables() && catalog.indexes().stream()
         .anyMatch(
             index ->
                 index.isUnique()

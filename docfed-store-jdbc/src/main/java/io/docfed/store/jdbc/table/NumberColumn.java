@@ -52,6 +52,11 @@ final class NumberColumn extends MappedColumn {
   }
 
   @Override
+  Sql getCanonicalValue(String alias) {
+    return Sql.of(isInteger ? "{}" : "trim_scale({})", getValue(alias));
+  }
+
+  @Override
   public String getValueType() {
     return isInteger ? "bigint" : "numeric";
   }
@@ -168,7 +173,7 @@ final class NumberColumn extends MappedColumn {
 
   /** PostgreSQL orders NaN above all numbers. */
   @Override
-  Sql matchOutOfRange(String alias) {
+  public Sql matchOutOfRange(String alias) {
     DataType type = mapping.field().type();
     long max =
         switch (type.kind()) {

@@ -98,6 +98,11 @@ public record Sql(String text, List<Object> parameters) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  /** Quotes trusted text, for where the planner must see a constant. */
+  public static String quoteLiteral(String text) {
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
   /** Returns the statement with its parameters set. The driver caches its server-side plan. */
   public PreparedStatement prepare(Connection connection) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(text);

@@ -105,8 +105,21 @@ final class TemporalColumn extends MappedColumn {
   }
 
   @Override
-  Sql matchOutOfRange(String alias) {
+  public Sql matchOutOfRange(String alias) {
     return Sql.of("{} OR {}", matchRange(alias, null, minValue), matchRange(alias, maxValue, null));
+  }
+
+  @Override
+  Sql getCanonicalValue(String alias) {
+    if (!column.hasType("timestamp")) {
+      return super.getCanonicalValue(alias);
+    }
+    return Sql.of(
+        "{} AT TIME ZONE {}",
+        getValue(alias),
+        zone.normalized() instanceof ZoneOffset offset
+            ? Sql.bind(offset.getTotalSeconds() + " seconds", "interval")
+            : Sql.bind(zone.getId(), "text"));
   }
 
   /** Matches a local time that a transition of the zone skips. */

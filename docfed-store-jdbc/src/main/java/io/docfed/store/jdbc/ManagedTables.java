@@ -1,0 +1,134 @@
+package io.docfed.store.jdbc;
+
+import java.util.function.Function;
+import java.sql.Connection;
+import io.docfed.store.jdbc.table.Sql;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.sql.SQLException;
+import io.docfed.model.DocfedException;
+import io.docfed.store.jdbc.table.MappedTable;
+import io.docfed.model.ErrorCode;
+import java.util.List;
+import io.docfed.store.jdbc.table.CatalogVersion;
+
+/**
+ * The owner's tables, bound to their current definitions. A changed type or collation can make a
+ * statement inexact without making it fail, so every statement carries a condition that fails it
+ * after any DDL. Thread-safe.
+ */
+final class ManagedTables {
+  private static final String DIVISION_BY_ZERO = "22012";
+
+  /**
+   * The tables as of one version of their definitions.
+   *
+   * @param precondition true, or an error if the definitions have changed
+   */
+  record Binding(CatalogVersion version, List<MappedTable> tables, Sql precondition) {}
+
+  private final PostgresSettings settings;
+  private final WriterSession writer;
+
+  /**
+   * Fails a statement if pg_restore has replaced the tables while the server kept running. The
+   * planner evaluates it, and plans again when the table is dropped, so an execution pays nothing.
+   */
+  private final Sql sameStateCondition;
+
+  private volatile Binding binding;
+
+  /** Installs the side tables and the guard, and verifies the rows, in the writer's transaction. */
+  ManagedTables(PostgresSettings settings, WriterSession writer, Connection connection) throws SQLException {
+    this.settings = settings;
+    this.writer = writer;
+    SideTables.install(connection, settings);
+    String stateId = Sql.quoteLiteral(settings.getSideTable(SideTables.STATE)) + "::regclass::oid";
+    sameStateCondition = requireEqual(stateId, Sql.of("SELECT {}::bigint", stateId).queryLong(connection) + "::oid");
+    binding = bindTables(connection);
+    SideTables.adoptTables(connection, settings, binding.tables());
+    for (MappedTable table : binding.tables()) {
+      new TableChecksums(settings, table).verifyRows(connection);
+    }
+  }
+
+  private static Sql requireEqual(String actual, String expected) {
+    return Sql.of("1 / ({} = {})::int = 1", actual, expected);
+  }
+
+  private Binding bindTables(Connection connection) throws SQLException {
+    CatalogVersion version = settings.readCatalogVersion(connection);
+    Sql sameVersion = requireEqual(formatCall("get_catalog_version", version), Sql.quoteLiteral(version.text()));
+    return new Binding(version, settings.bindTables(connection), Sql.and(sameStateCondition, sameVersion));
+  }
+
+  private String formatCall(String functionName, CatalogVersion version) {
+    return settings.getSideTable(functionName) + "(" + String.join(", ", version.arguments()) + ")";
+  }
+
+  List<MappedTable> list() {
+    return binding.tables();
+  }
+
+  /** Returns the precondition of a statement that needs only side tables. */
+  Sql getSameStateCondition() {
+    return sameStateCondition;
+  }
+
+  /** Runs the action, and again with a new binding if it has failed because of DDL. */
+  @CanIgnoreReturnValue
+  <T> T callWithBinding(Function<Binding, T> action) {
+    while (true) {
+      Binding used = binding;
+      try {
+        return action.apply(used);
+      } catch (DocfedException e) {
+        if (e.code() != ErrorCode.SOURCE_ERROR || !(e.getCause() instanceof SQLException)) {
+          throw e;
+        }
+        refreshBinding();
+        if (binding.equals(used)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Checks the guards, and adapts to DDL that cannot have changed a row. After other DDL it throws
+   * SOURCE_UNREACHABLE, so that the node opens the store again, which scans the table.
+   */
+  void refreshBinding() {
+    try {
+      writer.commit(
+          connection -> {
+            Sql.of("SELECT {}", sameStateCondition).execute(connection);
+            WriteGuard.checkGuards(connection, settings);
+            CatalogVersion version = binding.version();
+            if (!Sql.of("SELECT {}", formatCall("read_catalog_version", version)).queryStrings(connection).contains(version.text())) {
+              adaptBinding(connection);
+            }
+            return true;
+          });
+    } catch (DocfedException e) {
+      if (e.getCause() instanceof SQLException cause
+          && List.of(DIVISION_BY_ZERO, "42P01", "3F000", "42883").contains(cause.getSQLState())) {
+        // The other states mean a missing table, schema or function.
+        throw writer.invalidate("its tables were dropped or replaced");
+      }
+      throw e;
+    }
+  }
+
+  private void adaptBinding(Connection connection) throws SQLException {
+    Binding next = bindTables(connection);
+    for (MappedTable table : next.tables()) {
+      WriteGuard.guardNewDescendants(connection, settings, table);
+      TableChecksums checksums = new TableChecksums(settings, table);
+      if (checksums.needsScan(connection)) {
+        throw writer.invalidate("table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));
+      }
+      checksums.verifyRows(connection);
+    }
+    binding = next;
+  }
+}

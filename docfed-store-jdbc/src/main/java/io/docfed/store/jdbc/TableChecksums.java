@@ -1,0 +1,186 @@
+package io.docfed.store.jdbc;
+
+import com.google.common.collect.Lists;
+import io.docfed.store.jdbc.table.CatalogTable;
+import java.sql.Connection;
+import io.docfed.store.jdbc.table.Sql;
+import org.slf4j.LoggerFactory;
+import java.sql.SQLException;
+import java.util.Set;
+import java.sql.ResultSet;
+import io.docfed.store.jdbc.table.MappedTable;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.List;
+import org.slf4j.Logger;
+
+/**
+ * Detects DDL that has changed the rows of a managed table, such as a dropped partition or a
+ * rewritten column. No trigger fires for it.
+ *
+ * <p>A side table holds the sum of each table's row hashes, which every write adjusts, and the
+ * table's {@link Layout}. After a change of the layout that can affect rows, a scan must give the
+ * same sum.
+ */
+final class TableChecksums {
+  private static final Logger LOG = LoggerFactory.getLogger(TableChecksums.class);
+
+  private static final String LAYOUT_QUERY =
+      """
+      WITH relations AS (SELECT id FROM {}),
+        columns AS (SELECT attname, attnum, atttypid, xmin AS version FROM pg_attribute
+          WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped AND {})
+      SELECT ARRAY(SELECT id::oid::text FROM relations),
+        ARRAY(SELECT concat_ws(' ', attnum, atttypid, attname) FROM columns
+          UNION ALL SELECT concat_ws(' ', e.oid, enumlabel) FROM columns JOIN pg_type t ON t.oid = atttypid
+            JOIN pg_enum e ON enumtypid IN (t.oid, typbasetype)),
+        ARRAY(SELECT concat_ws(' ', id::oid, pg_relation_filenode(id)) FROM relations),
+        ARRAY(SELECT concat_ws(' ', attnum, version) FROM columns)""";
+
+  /**
+   * What the catalog says about a table's storage.
+   *
+   * @param columns the number, type and name of each column, and the labels of its enum
+   * @param files the file of each relation, which VACUUM FULL changes too
+   * @param columnVersions the xmin of each column's catalog row, which SET NOT NULL changes too
+   */
+  private record Layout(List<String> relationIds, List<String> columns, List<String> files, List<String> columnVersions) {
+    static Layout read(ResultSet row) throws SQLException {
+      return new Layout(CatalogTable.readList(row, 1), CatalogTable.readList(row, 2), CatalogTable.readList(row, 3), CatalogTable.readList(row, 4));
+    }
+
+    /** Returns whether the rows that existed in the earlier layout are certainly unchanged. */
+    boolean keepsRowsOf(Layout earlier) {
+      return Set.copyOf(relationIds).containsAll(earlier.relationIds)
+          && columns.containsAll(earlier.columns)
+          && (Set.copyOf(files).containsAll(earlier.files) || columnVersions.containsAll(earlier.columnVersions));
+    }
+  }
+
+  /** A row of the side table. The signature is that of {@link #formatSignature}. */
+  private record Entry(Layout layout, String signature, String checksum) {}
+
+  private final PostgresSettings settings;
+  private final MappedTable table;
+  private final String sideTable;
+
+  TableChecksums(PostgresSettings settings, MappedTable table) {
+    this.settings = settings;
+    this.table = table;
+    sideTable = settings.getSideTable(SideTables.CHECKSUMS);
+  }
+
+  /** Side tables from a release without checksums get the table at their next start. */
+  static void createIfAbsent(Connection connection, PostgresSettings settings) throws SQLException {
+    String name = settings.getSideTable(SideTables.CHECKSUMS);
+    if (Sql.of("SELECT WHERE to_regclass({}) IS NULL", Sql.bind(name, "text")).queryExists(connection)) {
+      Sql.of(
+              "CREATE TABLE {} (fragment integer PRIMARY KEY, signature text NOT NULL, checksum numeric NOT NULL,"
+                  + " relation_ids text[] NOT NULL, columns text[] NOT NULL, files text[] NOT NULL, column_versions text[] NOT NULL)"
+                  + " WITH (fillfactor = 10)",
+              name)
+          .execute(connection);
+      WriteGuard.guardTable(connection, settings, name);
+      WriteGuard.recordGuard(connection, settings, name);
+    }
+  }
+
+  /** Returns the statement that adds the hashes of the rows {@code t} of a FROM clause. */
+  Sql addRows(Sql rows) {
+    return adjustChecksum("+", rows);
+  }
+
+  /** Returns the statement that subtracts the hashes of the rows {@code t} of a FROM clause. */
+  Sql subtractRows(Sql rows) {
+    return adjustChecksum("-", rows);
+  }
+
+  private Sql adjustChecksum(String operator, Sql rows) {
+    return Sql.of("UPDATE {} SET checksum = checksum {} ({}) WHERE fragment = {}", sideTable, operator, sumHashes(rows), getFragmentIndex());
+  }
+
+  private Sql sumHashes(Sql rows) {
+    return Sql.of("SELECT coalesce(sum({}), 0) FROM {}", table.hashRow("t"), rows);
+  }
+
+  /** Returns whether {@link #verifyRows} would have to scan the table. */
+  boolean needsScan(Connection connection) throws SQLException {
+    Entry entry = readEntry(connection);
+    return entry == null || mayHaveChanged(connection, entry.layout());
+  }
+
+  /** Records the current layout, or throws SOURCE_UNREACHABLE if the rows have changed with it. */
+  void verifyRows(Connection connection) throws SQLException {
+    // No DDL may come between the comparison and the layout that is recorded.
+    Sql.of("LOCK TABLE {} IN ACCESS SHARE MODE", table.getSqlName()).execute(connection);
+    List<String> names = listColumnNames();
+    Layout layout = readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
+    Entry entry = readEntry(connection);
+    boolean isSuspect = entry != null && mayHaveChanged(connection, entry.layout());
+    String checksum;
+    if (entry == null || isSuspect || !entry.signature().equals(formatSignature())) {
+      LOG.info("Computing the checksum of table {}", table.getSqlName());
+      checksum = sumHashes(Sql.of("{} t", table.getSqlName())).queryStrings(connection).getFirst();
+    } else {
+      checksum = entry.checksum();
+    }
+    if (entry != null && isSuspect && !checksum.equals(entry.checksum())) {
+      throw Database.createUnreachable(
+          settings,
+          "the rows of table %s differ from those that docfed has written, since a change of its partitions or columns; undo that, or restore the database"
+              .formatted(table.getSqlName()));
+    }
+    Sql.of(
+            "DELETE FROM {} WHERE fragment = {}; INSERT INTO {} VALUES ({}, {}, {}, {})",
+            sideTable,
+            getFragmentIndex(),
+            sideTable,
+            getFragmentIndex(),
+            Sql.bind(formatSignature(), "text"),
+            Sql.bind(checksum, "numeric"),
+            Sql.join(", ", Stream.of(layout.relationIds(), layout.columns(), layout.files(), layout.columnVersions())
+                    .map(values -> Sql.bindArray(values, "text"))
+                    .toList()))
+        .execute(connection);
+  }
+
+  private boolean mayHaveChanged(Connection connection, Layout earlier) throws SQLException {
+    if (!readLayout(connection, Sql.TRUE).keepsRowsOf(earlier)) {
+      return true;
+    }
+    for (String name :
+        Sql.of("SELECT id::text FROM {} WHERE id::oid <> ALL({})", table.getCatalog().selectDescendants(), Sql.bindArray(earlier.relationIds(), "oid"))
+            .queryStrings(connection)) {
+      if (Sql.of("SELECT FROM {}", name).queryExists(connection)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Layout readLayout(Connection connection, Sql columnCondition) throws SQLException {
+    return Sql.of(LAYOUT_QUERY, table.getCatalog().selectDescendants(), Sql.bind(table.getSqlName(), "regclass"), columnCondition)
+        .queryRows(connection, Layout::read)
+        .getFirst();
+  }
+
+  private @Nullable Entry readEntry(Connection connection) throws SQLException {
+    List<Entry> entries =
+        Sql.of("SELECT relation_ids, columns, files, column_versions, signature, checksum FROM {} WHERE fragment = {}", sideTable, getFragmentIndex())
+            .queryRows(connection, row -> new Entry(Layout.read(row), row.getString(5), row.getString(6)));
+    return entries.isEmpty() ? null : entries.getFirst();
+  }
+
+  /** Returns what the hashes depend on in the federation file. An edit of it starts a new sum. */
+  private String formatSignature() {
+    return listColumnNames() + " " + table.getMapping().identity().timeZone();
+  }
+
+  private List<String> listColumnNames() {
+    return Lists.transform(table.listColumns(), column -> column.getMapping().name());
+  }
+
+  private int getFragmentIndex() {
+    return table.getMapping().fragment().index();
+  }
+}

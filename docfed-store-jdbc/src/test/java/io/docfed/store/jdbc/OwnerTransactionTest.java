@@ -1,0 +1,105 @@
+package io.docfed.store.jdbc;
+
+import io.docfed.model.id.IdList;
+import java.sql.SQLException;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.Atom;
+import java.util.function.Function;
+import io.docfed.model.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import io.docfed.model.Deadline;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.Subquery;
+import java.io.IOException;
+import io.docfed.model.schema.Fragment;
+import io.docfed.store.jdbc.table.Sql;
+import io.docfed.source.store.Store;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.sql.Connection;
+import static io.docfed.store.jdbc.TestSource.LATEST;
+import static io.docfed.store.jdbc.TestSource.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A read-only subquery reads one snapshot, whatever its owner commits between two statements. */
+class OwnerTransactionTest extends ReadOnlyFixture {
+  private static final String ONE_WAITING_SESSION =
+      "SELECT count(*) = 1 FROM pg_locks WHERE NOT granted";
+
+  /** Reading the view waits for the advisory lock 1, after the statement's snapshot is taken. */
+  private final TestSource source =
+      new TestSource(
+          SERVER,
+          """
+          CREATE TABLE orders (id integer PRIMARY KEY, total integer);
+          CREATE TABLE stored_lines (id integer, n integer, PRIMARY KEY (id, n));
+          CREATE VIEW lines AS SELECT * FROM stored_lines WHERE (SELECT pg_advisory_xact_lock_shared(1)::text) = '';
+          INSERT INTO orders VALUES (1, 3);
+          INSERT INTO stored_lines VALUES (1, 1), (1, 2), (1, 3)""",
+          "identity: {id: BIGINT}, fields: {total: INTEGER}, collections: {lines: {n: INTEGER}}",
+          "SELECT id, total, lines FROM orders");
+
+  private final Fragment lines = source.schema.getCollection("lines");
+
+  @Test
+  void countsItemsInTheSnapshotOfTheHeader() throws Exception {
+    RowProjection header = RowProjection.of(source.schema.header(), List.of(source.getField("total")));
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of(1)),
+            List.of(header, new RowProjection(Atom.of(lines), lines.fields(), 1)),
+            null,
+            1000);
+    FetchResult result =
+        readDuringCommit(
+            "SELECT pg_advisory_xact_lock(1); UPDATE orders SET total = 4; INSERT INTO stored_lines VALUES (1, 4)",
+            store -> store.fetch(fetch, LATEST));
+    assertThat(result.readRows(0, 0, header).getFirst().get(source.getField("total")))
+        .isEqualTo((long) result.getTotalCount(0, 1));
+  }
+
+  @Test
+  void checksValuesInTheSnapshotOfTheAnswer() {
+    source.execute("UPDATE orders SET total = NULL; INSERT INTO orders VALUES (2, 3); INSERT INTO stored_lines VALUES (2, 1)");
+    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")), Atom.of(lines));
+    assertFails(
+        () -> readDuringCommit("SELECT pg_advisory_xact_lock(1); UPDATE orders SET total = 3", store -> store.count(selection, LATEST)),
+        ErrorCode.SOURCE_ERROR,
+        "field total");
+  }
+
+  /** A snapshot from before a TRUNCATE sees neither the old rows nor the new ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsTableThatIsReloaded(boolean hasTablePrivilege) throws Exception {
+    String role = "reader_" + source.database;
+    source.execute(
+        "CREATE ROLE %1$s; GRANT SELECT ON lines TO %1$s; GRANT SELECT %2$s ON orders TO %1$s; ALTER DATABASE %3$s SET role = %1$s"
+            .formatted(role, hasTablePrivilege ? "" : "(id, total)", source.database));
+    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")));
+    long count =
+        readDuringCommit(
+            "SET ROLE NONE; TRUNCATE orders; INSERT INTO orders VALUES (1, 3)",
+            store -> store.count(selection, LATEST));
+    assertThat(count).isEqualTo(1);
+  }
+
+  /** Runs the owner's statements, starts the read, and commits once the read waits for them. */
+  private <T> T readDuringCommit(String ownerSql, Function<Store, T> read) {
+    try (Store store = source.openReadOnly("");
+        Connection owner = SERVER.get().connect(source.database)) {
+      owner.setAutoCommit(false);
+      Sql.of(ownerSql).execute(owner);
+      CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> read.apply(store), Thread::startVirtualThread);
+      waitUntil(source, ONE_WAITING_SESSION);
+      owner.commit();
+      return Deadline.unlimited().await(result);
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
