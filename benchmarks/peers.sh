@@ -13,12 +13,16 @@ Steps, run in the order given (default: central fdw trino docfed-postgresql docf
   trino     Trino over the same 33 databases, staged by hand
   docfed-postgresql
             docfed over the same 33 databases. It amends them, so a later step loads them again
+  docfed-managed, docfed-read-only
+            docfed over the same 33 databases in that mode, without views and, like the peers, without amendments
+  adopt     only load the databases, and let docfed-managed adopt them
   docfed    a docfed cluster, through benchmarks/run-cluster.sh
 
   --dossiers N    $dossier_count
   --seed S        $seed
   --cores LIST    $cores; for the servers and their clients, as for taskset
   --duration S    $duration; seconds of each run
+  --rate R        $rate_per_core; searches a second and core at which docfed-managed and docfed-read-only begin
   --memory GB     $memory_gb; PostgreSQL's shared buffers, and Trino's heap
   --port P        $port; uses ports up to P+510
   --work-dir DIR  $work_directory; installations, databases and results, kept for the next invocation
@@ -26,7 +30,7 @@ USAGE
 }
 
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
-dossier_count=3000000 seed=1 cores=0-15 duration=12 memory_gb=24 port=21400
+dossier_count=3000000 seed=1 cores=0-15 duration=12 rate_per_core=30 memory_gb=24 port=21400
 work_directory=${TMPDIR:-/tmp}/docfed-peers
 steps=()
 while (($#)); do
@@ -35,10 +39,11 @@ while (($#)); do
     --seed) seed=$2 && shift ;;
     --cores) cores=$2 && shift ;;
     --duration) duration=$2 && shift ;;
+    --rate) rate_per_core=$2 && shift ;;
     --memory) memory_gb=$2 && shift ;;
     --port) port=$2 && shift ;;
     --work-dir) work_directory=$(readlink -m "$2") && shift ;;
-    prepare | central | fdw | trino | docfed-postgresql | docfed) steps+=("$1") ;;
+    prepare | central | fdw | trino | docfed-postgresql | docfed-managed | docfed-read-only | adopt | docfed) steps+=("$1") ;;
     --help) print_usage && exit ;;
     *) echo "Unknown argument: $1" >&2 && print_usage >&2 && exit 2 ;;
   esac
@@ -68,6 +73,7 @@ prepare_peers() {
   (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
   install_conda_package postgresql postgresql=18
   if [[ ! -e $database_directory/.loaded ]]; then
+    rm -rf "$database_directory"-*
     initialize_postgresql
     start_postgresql
     run_peer_driver load
@@ -84,6 +90,26 @@ install_trino() {
 
 measure_peer() {
   run_peer_driver "$@" --process "postgresql=$postgresql_pid" --json "$result_directory/$1.json" | tee "$result_directory/$1.txt"
+  stop_servers
+}
+
+# The cluster's directory is kept beside the databases, because a managed node's belongs to them.
+start_federation() {
+  local name=$1
+  prepare_peers
+  start_postgresql
+  run_peer_driver federation "${@:2}" <"$root/examples/customs/federation.yaml" >"$result_directory/$name.yaml"
+  start_docfed "$result_directory/$name.yaml" "$database_directory-$name"
+}
+
+measure_without_views() {
+  local name=$1 rate=$((rate_per_core * core_count))
+  start_federation "$@"
+  run_docfed bench --dossiers "$dossier_count" --seed "$seed" --no-views --amendment-rate 0 --huge-rate 0 \
+    --rate "$((rate / 4)),$((rate / 2)),$((rate / 2)),$((3 * rate / 4)),$rate" --rate-step 1.25 --max-trials 7 \
+    --max-p99 700 --max-class-p99 10000 --samples 10 --warm-up "$((5 * duration))" --duration "$duration" \
+    --process "postgresql=$postgresql_pid" --label "$name, without views" --json "$result_directory/$name.json" |
+    tee "$result_directory/$name.txt"
   stop_servers
 }
 
@@ -113,12 +139,19 @@ for step in "${steps[@]}"; do
       measure_peer trino --clients "$client_count,$client_count,$client_count" --warm-up "$((10 * duration))" --duration "$((2 * duration))" \
         --process "trino=$trino_pid" --process "pgbouncer=$pgbouncer_pid"
       ;;
+    adopt)
+      start_federation docfed-managed
+      stop_servers
+      ;;
+    docfed-managed)
+      measure_without_views "$step"
+      ;;
+    docfed-read-only)
+      measure_without_views "$step" --read-only
+      ;;
     docfed-postgresql)
-      prepare_peers
-      start_postgresql
+      start_federation docfed-managed
       rm "$database_directory/.loaded"
-      run_peer_driver federation <"$root/examples/customs/federation.yaml" >"$result_directory/federation.yaml"
-      start_docfed "$result_directory/federation.yaml"
       run_docfed bench --dossiers "$dossier_count" --seed "$seed" \
         --rate "$((10 * core_count)),$((50 * core_count)),$((100 * core_count)),$((100 * core_count))" \
         --max-p99 200 --max-class-p99 1000 --max-trials 6 --huge-rate 0 --samples 30 \

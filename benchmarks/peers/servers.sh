@@ -7,7 +7,6 @@ postgresql_port=$port
 pgbouncer_port=$((port + 1))
 trino_port=$((port + 2))
 docfed_port=$((port + 10))
-docfed_directory=$work_directory/docfed
 background_pids=()
 
 # The password for this invocation. The driver, postgres_fdw, Trino and docfed inherit it.
@@ -134,7 +133,7 @@ run_docfed() {
 }
 
 start_docfed() {
-  rm -rf "$docfed_directory"
+  docfed_directory=$2
   is_docfed_started=true
   run_docfed cluster up --config "$1" --port "$docfed_port" >&2
 }

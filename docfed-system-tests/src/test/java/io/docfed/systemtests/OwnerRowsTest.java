@@ -55,19 +55,28 @@ class OwnerRowsTest {
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
       ApiClient client = federation.getClient(0);
       waitForReason(client, "id 3, which is a document of source north");
-      assertThat(client.sendQuery("SELECT id FROM orders WHERE id > 3 ORDER BY id").getColumn("id")).containsExactly("4", "5");
-      assertThat(client.sendQuery("SELECT count(*) FROM orders WHERE reference = '5'").getColumn("count")).containsExactly("1");
+      assertThat(client.sendQuery("SELECT id FROM orders WHERE id > 3 ORDER BY id").getColumn("id"))
+          .containsExactly("4", "5");
+      assertThat(
+              client
+                  .sendQuery("SELECT count(*) FROM orders WHERE reference = '5'")
+                  .getColumn("count"))
+          .containsExactly("1");
       // The node remembers the id, so these fail although they do not ask north.
       federation.stopSource("north");
       for (String selectList : List.of("*", "id", "count(*)")) {
-        assertThat(client.sendQuery("SELECT " + selectList + " FROM orders WHERE region = 'S'").requireError(502, "SOURCE_ERROR"))
+        assertThat(
+                client
+                    .sendQuery("SELECT " + selectList + " FROM orders WHERE region = 'S'")
+                    .requireError(502, "SOURCE_ERROR"))
             .contains("south", "north")
             .doesNotContain("3");
       }
       server.execute("south", "UPDATE orders SET id = 6 WHERE id = 3");
       federation.startStoppedSources();
       Polling.waitUntil("south has no conflict", () -> client.sendQuery(SEARCH).status() == 200);
-      assertThat(client.sendQuery(SEARCH).getColumn("id")).containsExactly("1", "2", "3", "4", "5", "6");
+      assertThat(client.sendQuery(SEARCH).getColumn("id"))
+          .containsExactly("1", "2", "3", "4", "5", "6");
 
       server.execute("south", "INSERT INTO orders VALUES (2, 'S', '2')");
       waitForReason(client, "id 2, which is a document of source north");
@@ -80,7 +89,8 @@ class OwnerRowsTest {
     server.execute("south", "INSERT INTO orders VALUES (-1, 'S', ''), (5, 'S', '5')");
     try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
       ApiClient client = federation.getClient(0);
-      assertThat(client.sendQuery("SELECT id FROM orders WHERE reference = '5'").getColumn("id")).containsExactly("5");
+      assertThat(client.sendQuery("SELECT id FROM orders WHERE reference = '5'").getColumn("id"))
+          .containsExactly("5");
       client.sendQuery(SEARCH).requireError(502, "SOURCE_ERROR");
       waitForReason(client, "is not a valid identity");
     }
@@ -253,6 +263,7 @@ class OwnerRowsTest {
   }
 
   private static void waitForReason(ApiClient client, String reason) {
-    Polling.waitUntil(reason, () -> client.sendGet("/v1/cluster").body().toString().contains(reason));
+    Polling.waitUntil(
+        reason, () -> client.sendGet("/v1/cluster").body().toString().contains(reason));
   }
 }

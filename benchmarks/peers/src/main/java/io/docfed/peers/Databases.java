@@ -1,7 +1,11 @@
 package io.docfed.peers;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.customs.CustomsStores;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -45,7 +49,7 @@ record Databases(int port) {
         .toList();
   }
 
-  /** Returns docfed's store on a source's database, in managed mode. */
+  /** Returns docfed's store on a source's database. */
   CustomsStores.Assignment assignStore(String source) {
     String url =
         "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
@@ -54,6 +58,24 @@ record Databases(int port) {
         "postgresql",
         Map.of(
             "url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE, "time_zone", "UTC"));
+  }
+
+  /**
+   * Returns the edited federation file. A port's database holds only that port's rows, as the
+   * partition bounds of postgres_fdw also assume, so the mapping makes the port a constant.
+   */
+  static String makeSourcesReadOnly(String federationText) throws IOException {
+    YAMLMapper mapper = new YAMLMapper();
+    ObjectNode federation = (ObjectNode) mapper.readTree(federationText);
+    for (JsonNode source : federation.path("sources")) {
+      ((ObjectNode) source).put("read_only", true);
+      if (source.has("parameters")) {
+        source
+            .withObject("/store/options/mapping/dossiers/fields/port")
+            .set("constant", source.at("/parameters/0"));
+      }
+    }
+    return mapper.writeValueAsString(federation);
   }
 
   Connection connect(String database) throws SQLException {

@@ -63,6 +63,11 @@ public final class PeerBenchmark implements Callable<Integer> {
   @Option(names = "--postgresql-port", required = true)
   private int postgresqlPort;
 
+  @Option(
+      names = "--read-only",
+      description = "The action FEDERATION attaches the databases read-only.")
+  private boolean isReadOnly;
+
   @Option(names = "--trino-port")
   private int trinoPort;
 
@@ -116,7 +121,8 @@ public final class PeerBenchmark implements Callable<Integer> {
     }
     if (action == Action.FEDERATION) {
       String federation = new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-      System.out.print(CustomsStores.assignStores(federation, databases::assignStore));
+      String assigned = CustomsStores.assignStores(federation, databases::assignStore);
+      System.out.print(isReadOnly ? Databases.makeSourcesReadOnly(assigned) : assigned);
       return 0;
     }
     if (action == Action.DOCFED) {

@@ -45,6 +45,9 @@ enum Table {
   static final List<Table> COLLECTIONS = List.of(PARTIES, LINE_ITEMS, INSPECTIONS, PAYMENTS);
   static final String HEADER_COLUMNS = "dossier_id, " + DOSSIERS.getFieldNames();
 
+  private static final List<String> NULLABLE_FIELDS =
+      List.of("container_number ", "findings ", "paid_at ");
+
   private final String fields;
   private final String fieldNames;
   private final ImmutableList<String> indexes;
@@ -74,7 +77,14 @@ enum Table {
 
   String getColumnDefinitions() {
     return "dossier_id bigint NOT NULL, "
-        + fields
+        + Splitter.on(", ")
+            .splitToStream(fields)
+            .map(
+                field ->
+                    NULLABLE_FIELDS.stream().anyMatch(field::startsWith)
+                        ? field
+                        : field + " NOT NULL")
+            .collect(Collectors.joining(", "))
         + (this == PARTIES ? ", port varchar, lodged_at timestamp(6)" : "");
   }
 

@@ -1,17 +1,17 @@
 package io.docfed.source.node;
 
-import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.subquery.FindResult;
-import io.docfed.source.mapping.StoredValueException;
-import io.docfed.model.subquery.Subquery;
-import io.docfed.model.subquery.Order;
-import java.util.function.Function;
-import io.docfed.model.subquery.Selection;
-import java.util.Map;
 import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.mapping.StoredValueException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Ids of a read-only shard that belong to another partition or shard. It is unknown which rows are
@@ -55,11 +55,19 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
     Map.Entry<String, IdList> first = idsByHolder.entrySet().iterator().next();
     int otherCount = listIds().size() - 1;
     return "it has rows with %s %s, which %s%s"
-        .formatted(identityName, first.getValue().getFirst(), first.getKey(), otherCount == 0 ? "" : ", and " + otherCount + " more such ids");
+        .formatted(
+            identityName,
+            first.getValue().getFirst(),
+            first.getKey(),
+            otherCount == 0 ? "" : ", and " + otherCount + " more such ids");
   }
 
   /** Throws SOURCE_ERROR if the subquery's result has, or counts, one of the ids. */
-  void checkResult(Source source, Subquery<?> subquery, Object result, Function<Subquery.Find, FindResult> store) {
+  void checkResult(
+      Source source,
+      Subquery<?> subquery,
+      Object result,
+      Function<Subquery.Find, FindResult> store) {
     idsByHolder.forEach(
         (holder, ids) -> {
           IdList usedIds =
@@ -70,15 +78,24 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
                 default -> IdList.EMPTY;
               };
           if (!usedIds.isEmpty()) {
-            throw StoredValueException.inDocument("source %s has rows with an id that %s".formatted(source, holder), usedIds.getFirst());
+            throw StoredValueException.inDocument(
+                "source %s has rows with an id that %s".formatted(source, holder),
+                usedIds.getFirst());
           }
         });
   }
 
-  private static IdList findSelectedId(Selection selection, IdList ids, Function<Subquery.Find, FindResult> store) {
+  private static IdList findSelectedId(
+      Selection selection, IdList ids, Function<Subquery.Find, FindResult> store) {
     IdList candidates = selection.ids() == null ? ids : selection.ids().intersect(ids);
     return candidates.within(selection.range()).partition(Subquery.MAX_IDS).stream()
-        .map(batch -> store.apply(new Subquery.Find(selection.withIds(batch), Order.IDENTITY_ASCENDING, 1, List.of())).ids())
+        .map(
+            batch ->
+                store
+                    .apply(
+                        new Subquery.Find(
+                            selection.withIds(batch), Order.IDENTITY_ASCENDING, 1, List.of()))
+                    .ids())
         .filter(found -> !found.isEmpty())
         .findFirst()
         .orElse(IdList.EMPTY);

@@ -30,7 +30,7 @@ final class NodeState {
 
   private volatile @Nullable Visibility visibility;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
- private volatile long appliedCommit;
+  private volatile long appliedCommit;
   private volatile boolean applying;
 
   NodeState(String nodeName) {
@@ -39,7 +39,9 @@ final class NodeState {
 
   Current getCurrent() {
     Current observed = current;
-    return observed.state() == State.READY && !activation.reason().isEmpty() ? activation : observed;
+    return observed.state() == State.READY && !activation.reason().isEmpty()
+        ? activation
+        : observed;
   }
 
   synchronized void reportActivation(State state, String reason) {

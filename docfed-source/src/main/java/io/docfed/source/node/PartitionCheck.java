@@ -1,9 +1,9 @@
 package io.docfed.source.node;
 
-import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
@@ -35,19 +35,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionCheck {
   private static final int PAGE_SIZE = 65_536;
- private static final int MAX_DIRECTLY_BOUND_IDS = 4096;
+  private static final int MAX_DIRECTLY_BOUND_IDS = 4096;
 
   private final Federation federation;
   private final Shard shard;
   private final Topology topology;
   private final Transport transport;
   private final ShardStorage storage;
-  
+
   private final Map<Topology.Node, Peer> peers = new HashMap<>();
 
   private List<Shard> otherShards;
 
-/** Where the current pass continues. */
+  /** Where the current pass continues. */
   private int viewIndex;
 
   private IdRange remainingRange = IdRange.ALL;
@@ -66,7 +66,9 @@ final class PartitionCheck {
     otherShards = federation.listOtherPartitions(shard.source());
   }
 
-  /** Leaves the conflicts with read-only partitions to their own nodes, if this shard is managed. */
+  /**
+   * Leaves the conflicts with read-only partitions to their own nodes, if this shard is managed.
+   */
   void skipReadOnlyPartitions() {
     if (!shard.source().readOnly()) {
       otherShards = otherShards.stream().filter(other -> !other.source().readOnly()).toList();
@@ -101,7 +103,11 @@ final class PartitionCheck {
     List<FragmentView> views = shard.source().views();
     try {
       while (viewIndex < views.size()) {
-        IdList ids = findOwnIds(Selection.of(Atom.of(views.get(viewIndex).fragment())).withRange(remainingRange), snapshot, deadline);
+        IdList ids =
+            findOwnIds(
+                Selection.of(Atom.of(views.get(viewIndex).fragment())).withRange(remainingRange),
+                snapshot,
+                deadline);
         IdConflicts conflicts = checkPage(ids, snapshot, deadline);
         if (conflicts.isEmpty() || skipsPage) {
           boolean isLast = ids.size() < PAGE_SIZE;
@@ -125,7 +131,14 @@ final class PartitionCheck {
     try {
       for (IdList page : known.listIds().partition(PAGE_SIZE)) {
         List<IdList> ownIds =
-            shard.source().views().stream().map(view -> findOwnIds(Selection.of(Atom.of(view.fragment())).withIds(page), snapshot, deadline)).toList();
+            shard.source().views().stream()
+                .map(
+                    view ->
+                        findOwnIds(
+                            Selection.of(Atom.of(view.fragment())).withIds(page),
+                            snapshot,
+                            deadline))
+                .toList();
         remaining = remaining.union(checkPage(IdList.unionAll(ownIds), snapshot, deadline));
       }
       return remaining;
@@ -161,7 +174,8 @@ final class PartitionCheck {
 
   /** Returns whether this shard's rows would be misplaced if another partition held {@code id}. */
   boolean collidesWith(DocumentId id, Snapshot snapshot, Deadline deadline) {
-    return !otherShards.isEmpty() && !findOwnIds(Selection.of().withIds(IdList.of(id)), snapshot, deadline).isEmpty();
+    return !otherShards.isEmpty()
+        && !findOwnIds(Selection.of().withIds(IdList.of(id)), snapshot, deadline).isEmpty();
   }
 
   private IdConflicts checkPage(IdList ids, Snapshot snapshot, Deadline deadline) {
@@ -172,7 +186,10 @@ final class PartitionCheck {
       }
     }
     for (Shard other : otherShards) {
-      conflicts = conflicts.add("is a document of source " + other.source(), findSharedIds(other, other.selectIds(ids), snapshot, deadline));
+      conflicts =
+          conflicts.add(
+              "is a document of source " + other.source(),
+              findSharedIds(other, other.selectIds(ids), snapshot, deadline));
     }
     return conflicts;
   }
@@ -189,26 +206,37 @@ final class PartitionCheck {
     Selection headers = Selection.of(Atom.of(other.source().views().getFirst().fragment()));
     IdList sharedIds = IdList.EMPTY;
     IdList undecidedIds = ids;
-    
+
     if (capabilities.scan() && ids.size() > MAX_DIRECTLY_BOUND_IDS) {
       try {
-        IdList listed = findOtherIds(other, createFind(headers.withRange(ids.getRange()), ids.size()), snapshot, deadline);
+        IdList listed =
+            findOtherIds(
+                other,
+                createFind(headers.withRange(ids.getRange()), ids.size()),
+                snapshot,
+                deadline);
         sharedIds = listed.intersect(ids);
-        undecidedIds = listed.size() < ids.size() ? IdList.EMPTY : ids.within(IdRange.above(listed.getLast()));
+        undecidedIds =
+            listed.size() < ids.size() ? IdList.EMPTY : ids.within(IdRange.above(listed.getLast()));
       } catch (DocfedException e) {
         // A row without a valid id fails a scan, but no lookup.
-        if (!(e.getCause() instanceof DocfedException cause) || cause.code() != ErrorCode.SOURCE_ERROR) {
+        if (!(e.getCause() instanceof DocfedException cause)
+            || cause.code() != ErrorCode.SOURCE_ERROR) {
           throw e;
         }
       }
     }
     for (IdList batch : undecidedIds.partition(capabilities.maxBoundIds())) {
-      sharedIds = sharedIds.union(findOtherIds(other, createFind(headers.withIds(batch), batch.size()), snapshot, deadline));
+      sharedIds =
+          sharedIds.union(
+              findOtherIds(
+                  other, createFind(headers.withIds(batch), batch.size()), snapshot, deadline));
     }
     return sharedIds;
   }
 
-  private IdList findOtherIds(Shard other, Subquery.Find find, Snapshot snapshot, Deadline deadline) {
+  private IdList findOtherIds(
+      Shard other, Subquery.Find find, Snapshot snapshot, Deadline deadline) {
     byte[] request = SubqueryCodec.encodeRequest(snapshot, other, true, find);
     DocfedException failure = null;
     for (Topology.Node node : topology.getReplicas(other.source().name(), other.number())) {

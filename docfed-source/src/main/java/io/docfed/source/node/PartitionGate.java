@@ -43,7 +43,7 @@ final class PartitionGate {
 
   PartitionGate(PartitionCheck check, ShardStorage storage) {
     this.check = check;
- check.skipReadOnlyPartitions();
+    check.skipReadOnlyPartitions();
     this.storage = storage;
     markerFile = storage.getDirectory().resolve(PASSED_MARKER);
   }
@@ -94,7 +94,8 @@ final class PartitionGate {
    * writing, so this repeats the check until the lifetime is cancelled. Conflicts fail only the
    * subqueries that return them, and are checked again until the owner has resolved them.
    */
-  void monitorReadOnlyRows(CommitLog log, NodeState state, Deadline lifetime) throws IOException, InterruptedException {
+  void monitorReadOnlyRows(CommitLog log, NodeState state, Deadline lifetime)
+      throws IOException, InterruptedException {
     if (!check.isNeeded() || Files.exists(markerFile)) {
       state.enter(State.READY, "");
     }
@@ -107,7 +108,9 @@ final class PartitionGate {
       boolean isComplete = tryUpdateConflicts(log, state, lifetime, runsPass);
       long pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
       if (runsPass && isComplete) {
-        nextPassNanos = System.nanoTime() + Math.max(MIN_PASS_INTERVAL.toNanos(), pauseNanos * check.countPartitions());
+        nextPassNanos =
+            System.nanoTime()
+                + Math.max(MIN_PASS_INTERVAL.toNanos(), pauseNanos * check.countPartitions());
       }
       if (state.getIdConflicts().isEmpty() && isComplete) {
         Files.write(markerFile, new byte[0]);
@@ -124,7 +127,8 @@ final class PartitionGate {
   }
 
   /** Returns false if this store, the log or another partition could not answer. */
-  private boolean tryUpdateConflicts(CommitLog log, NodeState state, Deadline lifetime, boolean runsPass) {
+  private boolean tryUpdateConflicts(
+      CommitLog log, NodeState state, Deadline lifetime, boolean runsPass) {
     String failure = "";
     try {
       Snapshot snapshot = log.readSnapshot(lifetime);

@@ -102,13 +102,20 @@ final class SubqueryService implements AutoCloseable {
   /** Two partitions that compare their ids before they become ready must answer each other. */
   void submitInAnyState(ServerCall call) {
     ByteReader input = new ByteReader(call.getPayload());
-    scheduleSubquery(call, RequestHeader.read(input), SubqueryCodec.read(schema, input), IdConflicts.NONE);
+    scheduleSubquery(
+        call, RequestHeader.read(input), SubqueryCodec.read(schema, input), IdConflicts.NONE);
   }
 
-  private void scheduleSubquery(ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
+  private void scheduleSubquery(
+      ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
     capabilityCheck.checkSubquery(subquery);
     Request request =
-        new Request(call, subquery, header.snapshot(), source.readOnly() ? 0 : header.lastCommit(), conflicts);
+        new Request(
+            call,
+            subquery,
+            header.snapshot(),
+            source.readOnly() ? 0 : header.lastCommit(),
+            conflicts);
     state.runAfterCommit(
         request.lastCommit,
         call.getDeadline(),
@@ -147,10 +154,17 @@ final class SubqueryService implements AutoCloseable {
     private final Subquery<?> subquery;
     private final long snapshot;
     private final long lastCommit;
- private final IdConflicts conflicts;
+    private final IdConflicts conflicts;
     private final long startNanos = System.nanoTime();
 
-    Request(ServerCall call, Subquery<?> subquery, long snapshot, long lastCommit, IdConflicts conflicts) { this.call = call; this.conflicts = conflicts;
+    Request(
+        ServerCall call,
+        Subquery<?> subquery,
+        long snapshot,
+        long lastCommit,
+        IdConflicts conflicts) {
+      this.call = call;
+      this.conflicts = conflicts;
       this.subquery = subquery;
       this.snapshot = snapshot;
       this.lastCommit = lastCommit;
@@ -184,7 +198,8 @@ final class SubqueryService implements AutoCloseable {
       }
       Object result = data.versions.execute(subquery, snapshot, deadline);
       if (!conflicts.isEmpty()) {
-        conflicts.checkResult(source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
+        conflicts.checkResult(
+            source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
       }
       return result;
     }

@@ -1,12 +1,10 @@
 package io.docfed.store.http;
 
-import java.util.regex.Matcher;
-import com.google.common.net.UrlEscapers;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.net.UrlEscapers;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -32,6 +30,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,8 @@ final class ServiceClient implements AutoCloseable {
   private static final Set<Integer> RETRIED_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
 
   private static final Pattern ORIGIN = Pattern.compile("(\\w+:)?//[^/?#]*");
-  private static final Pattern UNESCAPED_CHARACTERS = Pattern.compile("[^\\w.~:/?#@!$&'()*+,;=%-]+|%(?!\\p{XDigit}{2})");
+  private static final Pattern UNESCAPED_CHARACTERS =
+      Pattern.compile("[^\\w.~:/?#@!$&'()*+,;=%-]+|%(?!\\p{XDigit}{2})");
   private static final int NOT_FOUND = 404;
   private static final int MAX_BODY_BYTES = 32 << 20;
   private static final long FIRST_BACKOFF_MILLIS = 50;
@@ -126,7 +127,9 @@ final class ServiceClient implements AutoCloseable {
   URI resolveLink(URI pageUrl, String link) {
     try {
       // URI.resolve follows RFC 2396, which drops the last path segment before a bare query.
-      URI url = pageUrl.resolve(new URI(escapeLink(link.startsWith("?") ? pageUrl.getRawPath() + link : link)));
+      URI url =
+          pageUrl.resolve(
+              new URI(escapeLink(link.startsWith("?") ? pageUrl.getRawPath() + link : link)));
       if (baseUrl.getScheme().equalsIgnoreCase(url.getScheme())
           && baseUrl.getHost().equalsIgnoreCase(url.getHost())
           && getPort(baseUrl) == getPort(url)) {

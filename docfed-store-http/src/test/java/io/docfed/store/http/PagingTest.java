@@ -1,8 +1,8 @@
 package io.docfed.store.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.subquery.Order;
@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans of several pages. */
 class PagingTest extends LicencesFixture {
@@ -148,7 +149,6 @@ class PagingTest extends LicencesFixture {
         .toList()
         .toString();
   }
-
 
   @ParameterizedTest
   @ValueSource(strings = {"a b", "a|b{c}^[d]", "a\\b`c", "100%", "caf\u00e9"})

@@ -83,10 +83,19 @@ final class ChangeStatements {
       List<List<@Nullable String>> changedRows =
           change.rows().stream()
               .filter(row -> row.fragmentIndex() == table.getMapping().fragment().index())
-              .map(row -> table.formatRow(change.id(), Objects.requireNonNull(row.after() == null ? row.before() : row.after())))
+              .map(
+                  row ->
+                      table.formatRow(
+                          change.id(),
+                          Objects.requireNonNull(row.after() == null ? row.before() : row.after())))
               .toList();
       if (!changedRows.isEmpty()) {
-        Sql rows = Sql.of("{} JOIN {} t ON {}", bindRows(table.listKeyColumns(), changedRows), table.getSqlName(), matchKey(table));
+        Sql rows =
+            Sql.of(
+                "{} JOIN {} t ON {}",
+                bindRows(table.listKeyColumns(), changedRows),
+                table.getSqlName(),
+                matchKey(table));
         TableChecksums checksums = new TableChecksums(settings, table);
         statements.addFirst(checksums.subtractRows(rows));
         statements.add(checksums.addRows(rows));

@@ -168,7 +168,8 @@ final class ConstraintOverride {
         Sql.join(
             " UNION ",
             Lists.transform(
-                tables, table -> Sql.of("SELECT id FROM {}", table.getCatalog().selectDescendants())));
+                tables,
+                table -> Sql.of("SELECT id FROM {}", table.getCatalog().selectDescendants())));
     return Sql.of(OBJECT_QUERY, tableIds, WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER)
         .queryRows(
             connection,

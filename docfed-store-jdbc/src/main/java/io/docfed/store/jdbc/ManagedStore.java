@@ -18,7 +18,6 @@ import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import io.docfed.store.jdbc.table.SqlField;
 import java.nio.file.Path;
@@ -30,7 +29,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +42,9 @@ final class ManagedStore extends PostgresStore {
   private static final Logger LOG = LoggerFactory.getLogger(ManagedStore.class);
   private static final int JOURNAL_PAGE_SIZE = 256;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  
-  private record State(ManagedTables tables, long position, long importPosition, @Nullable String adoptedChecksum) {}
+
+  private record State(
+      ManagedTables tables, long position, long importPosition, @Nullable String adoptedChecksum) {}
 
   private final WriterSession writer;
   private final StagedLoads loads;
@@ -57,7 +56,7 @@ final class ManagedStore extends PostgresStore {
 
   private final ManagedTables tables;
 
-private volatile long position;
+  private volatile long position;
   private volatile long importPosition;
   private volatile long checkNanos = System.nanoTime();
 
@@ -70,7 +69,7 @@ private volatile long position;
     journalTable = settings.getSideTable(SideTables.JOURNAL);
     documentTable = settings.getSideTable(SideTables.DOCUMENTS);
     tables = state.tables();
-position = state.position();
+    position = state.position();
     importPosition = state.importPosition();
   }
 
@@ -78,7 +77,8 @@ position = state.position();
     WriterSession writer = WriterSession.open(settings);
     try {
       AdoptedRows adoptedRows = new AdoptedRows(settings, directory);
-      State state = writer.commit(connection -> loadState(connection, settings, writer, adoptedRows));
+      State state =
+          writer.commit(connection -> loadState(connection, settings, writer, adoptedRows));
       if (state.adoptedChecksum() != null) {
         adoptedRows.saveChecksum(state.adoptedChecksum());
       }
@@ -90,10 +90,13 @@ position = state.position();
   }
 
   private static State loadState(
-      Connection connection, PostgresSettings settings, WriterSession writer, AdoptedRows adoptedRows)
+      Connection connection,
+      PostgresSettings settings,
+      WriterSession writer,
+      AdoptedRows adoptedRows)
       throws SQLException {
     Sql.of("SET LOCAL synchronous_commit = on").execute(connection);
-boolean isNew = !SideTables.checkState(connection, settings);
+    boolean isNew = !SideTables.checkState(connection, settings);
     ManagedTables tables = new ManagedTables(settings, writer, connection);
     String checksum = isNew ? adoptedRows.verifyChecksum(connection, tables.list()) : null;
     new StagedLoads(settings).dropUnfinished(connection);
@@ -101,9 +104,7 @@ boolean isNew = !SideTables.checkState(connection, settings);
     return Sql.of(
             "UPDATE {} SET position = position RETURNING position, import_position",
             settings.getSideTable(SideTables.STATE))
-        .queryRows(
-            connection,
-            row -> new State(tables, row.getLong(1), row.getLong(2), checksum))
+        .queryRows(connection, row -> new State(tables, row.getLong(1), row.getLong(2), checksum))
         .getFirst();
   }
 
@@ -118,7 +119,14 @@ boolean isNew = !SideTables.checkState(connection, settings);
               binding ->
                   database.call(
                       options.deadline(),
-                      connection -> read.run(connection, new ReadScope(binding.tables(), options, importTable, binding.precondition()))));
+                      connection ->
+                          read.run(
+                              connection,
+                              new ReadScope(
+                                  binding.tables(),
+                                  options,
+                                  importTable,
+                                  binding.precondition()))));
       if (hidesImports || importPosition <= options.maxImportPosition()) {
         return result;
       }
@@ -181,12 +189,12 @@ boolean isNew = !SideTables.checkState(connection, settings);
     writer.checkOpen();
     if (System.nanoTime() - checkNanos > CHECK_INTERVAL_NANOS) {
       tables.refreshBinding();
-checkNanos = System.nanoTime();
+      checkNanos = System.nanoTime();
     }
   }
 
   /** Sends the statements together. */
-@CanIgnoreReturnValue
+  @CanIgnoreReturnValue
   private static boolean executeAll(Connection connection, List<Sql> statements)
       throws SQLException {
     Sql.join("; ", statements).execute(connection);
@@ -213,7 +221,9 @@ checkNanos = System.nanoTime();
 
   private void commitWrite(StoreWrite write) {
     try {
-      tables.callWithBinding(binding -> writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
+      tables.callWithBinding(
+          binding ->
+              writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
     } catch (DocfedException e) {
       if (e.code() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
         throw e;
@@ -221,13 +231,15 @@ checkNanos = System.nanoTime();
       writer.commit(
           connection -> {
             // The override itself changes the definitions.
-            new ConstraintOverride(settings, connection).applyWrites(listSteps(write, tables.getSameStateCondition()), tables.list());
+            new ConstraintOverride(settings, connection)
+                .applyWrites(listSteps(write, tables.getSameStateCondition()), tables.list());
             return true;
           });
     }
   }
 
-  private boolean applyWrite(Connection connection, StoreWrite write, Sql precondition) throws SQLException {
+  private boolean applyWrite(Connection connection, StoreWrite write, Sql precondition)
+      throws SQLException {
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
       // The common write takes one round trip.
       List<Sql> statements = listBookkeeping(write, precondition);
@@ -291,14 +303,20 @@ checkNanos = System.nanoTime();
         "UPDATE {} SET position = {}, import_position = {} WHERE {}",
         stateTable,
         Sql.bindLong(newPosition),
-        Sql.bindLong(importPosition), precondition);
+        Sql.bindLong(importPosition),
+        precondition);
   }
 
   /** A synchronous commit that has written something flushes the log of all earlier commits. */
   @Override
   public void sync() {
-    Sql statements = Sql.of("UPDATE {} SET position = position WHERE {}; SET LOCAL synchronous_commit = on", stateTable, tables.getSameStateCondition());
-    tables.callWithBinding(_ -> writer.commit(connection -> executeAll(connection, List.of(statements))));
+    Sql statements =
+        Sql.of(
+            "UPDATE {} SET position = position WHERE {}; SET LOCAL synchronous_commit = on",
+            stateTable,
+            tables.getSameStateCondition());
+    tables.callWithBinding(
+        _ -> writer.commit(connection -> executeAll(connection, List.of(statements))));
   }
 
   /**
@@ -311,7 +329,9 @@ checkNanos = System.nanoTime();
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
           for (DocumentChange change : changes) {
-            List<Sql> statements = new ArrayList<>(new ChangeStatements(settings, tables.list()).listStatements(change));
+            List<Sql> statements =
+                new ArrayList<>(
+                    new ChangeStatements(settings, tables.list()).listStatements(change));
             statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
             values.addAll(constrained.listRemoved(change));
             executeAll(connection, statements);
@@ -350,7 +370,9 @@ checkNanos = System.nanoTime();
 
   @Override
   public String computeChecksum() {
-    return tables.callWithBinding(binding -> writer.commit(connection -> AdoptedRows.computeChecksum(connection, binding.tables())));
+    return tables.callWithBinding(
+        binding ->
+            writer.commit(connection -> AdoptedRows.computeChecksum(connection, binding.tables())));
   }
 
   @Override
@@ -378,11 +400,14 @@ checkNanos = System.nanoTime();
               "SELECT key, value FROM {} WHERE {} ORDER BY key LIMIT {}",
               journalTable,
               Sql.and(
-                  tables.getSameStateCondition(), Sql.of("key >= {}", Sql.bind(start, "text")),
+                  tables.getSameStateCondition(),
+                  Sql.of("key >= {}", Sql.bind(start, "text")),
                   end == null ? Sql.TRUE : Sql.of("key < {}", Sql.bind(end, "text"))),
               JOURNAL_PAGE_SIZE);
       List<Map.Entry<String, byte[]>> page =
-          tables.callWithBinding(_ -> database.call(
+          tables.callWithBinding(
+              _ ->
+                  database.call(
                       Deadline.unlimited(),
                       connection ->
                           query.queryRows(

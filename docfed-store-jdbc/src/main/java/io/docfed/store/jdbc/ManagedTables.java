@@ -1,15 +1,15 @@
 package io.docfed.store.jdbc;
 
-import java.util.function.Function;
-import java.sql.Connection;
-import io.docfed.store.jdbc.table.Sql;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.sql.SQLException;
 import io.docfed.model.DocfedException;
-import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.model.ErrorCode;
-import java.util.List;
 import io.docfed.store.jdbc.table.CatalogVersion;
+import io.docfed.store.jdbc.table.MappedTable;
+import io.docfed.store.jdbc.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The owner's tables, bound to their current definitions. A changed type or collation can make a
@@ -38,12 +38,14 @@ final class ManagedTables {
   private volatile Binding binding;
 
   /** Installs the side tables and the guard, and verifies the rows, in the writer's transaction. */
-  ManagedTables(PostgresSettings settings, WriterSession writer, Connection connection) throws SQLException {
+  ManagedTables(PostgresSettings settings, WriterSession writer, Connection connection)
+      throws SQLException {
     this.settings = settings;
     this.writer = writer;
     SideTables.install(connection, settings);
     String stateId = Sql.quoteLiteral(settings.getSideTable(SideTables.STATE)) + "::regclass::oid";
-    sameStateCondition = requireEqual(stateId, Sql.of("SELECT {}::bigint", stateId).queryLong(connection) + "::oid");
+    sameStateCondition =
+        requireEqual(stateId, Sql.of("SELECT {}::bigint", stateId).queryLong(connection) + "::oid");
     binding = bindTables(connection);
     SideTables.adoptTables(connection, settings, binding.tables());
     for (MappedTable table : binding.tables()) {
@@ -57,8 +59,10 @@ final class ManagedTables {
 
   private Binding bindTables(Connection connection) throws SQLException {
     CatalogVersion version = settings.readCatalogVersion(connection);
-    Sql sameVersion = requireEqual(formatCall("get_catalog_version", version), Sql.quoteLiteral(version.text()));
-    return new Binding(version, settings.bindTables(connection), Sql.and(sameStateCondition, sameVersion));
+    Sql sameVersion =
+        requireEqual(formatCall("get_catalog_version", version), Sql.quoteLiteral(version.text()));
+    return new Binding(
+        version, settings.bindTables(connection), Sql.and(sameStateCondition, sameVersion));
   }
 
   private String formatCall(String functionName, CatalogVersion version) {
@@ -104,7 +108,9 @@ final class ManagedTables {
             Sql.of("SELECT {}", sameStateCondition).execute(connection);
             WriteGuard.checkGuards(connection, settings);
             CatalogVersion version = binding.version();
-            if (!Sql.of("SELECT {}", formatCall("read_catalog_version", version)).queryStrings(connection).contains(version.text())) {
+            if (!Sql.of("SELECT {}", formatCall("read_catalog_version", version))
+                .queryStrings(connection)
+                .contains(version.text())) {
               adaptBinding(connection);
             }
             return true;
@@ -125,7 +131,8 @@ final class ManagedTables {
       WriteGuard.guardNewDescendants(connection, settings, table);
       TableChecksums checksums = new TableChecksums(settings, table);
       if (checksums.needsScan(connection)) {
-        throw writer.invalidate("table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));
+        throw writer.invalidate(
+            "table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));
       }
       checksums.verifyRows(connection);
     }

@@ -1,7 +1,6 @@
 package io.docfed.store.jdbc;
 
 import com.google.common.collect.Lists;
-import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -10,6 +9,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.store.jdbc.table.CatalogTable;
+import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;

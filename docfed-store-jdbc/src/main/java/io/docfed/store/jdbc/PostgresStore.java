@@ -1,7 +1,5 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
@@ -9,13 +7,8 @@ import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.ReadableStore;
-import io.docfed.store.jdbc.table.MappedTable;
-import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The reads of both modes. {@link ManagedStore} adds writes, and {@link ReadOnlyStore} checks. */
 abstract sealed class PostgresStore extends ReadableStore permits ManagedStore, ReadOnlyStore {
@@ -26,7 +19,7 @@ abstract sealed class PostgresStore extends ReadableStore permits ManagedStore, 
 
   final PostgresSettings settings;
   final Database database;
-  
+
   PostgresStore(PostgresSettings settings, Database database) {
     super(settings.source());
     this.settings = settings;

@@ -1,10 +1,5 @@
 package io.docfed.store.jdbc;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.Optional;
-import io.docfed.store.jdbc.table.CatalogVersion;
-import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
@@ -14,16 +9,20 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
-import io.docfed.store.jdbc.table.CatalogTable;
+import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
- * Read-only mode: the owner changes rows and definitions at any time. A subquery reads one snapshot,
- * and counts only if the definitions are the bound ones and {@link ValueCheck} finds no invalid row.
+ * Read-only mode: the owner changes rows and definitions at any time. A subquery reads one
+ * snapshot, and counts only if the definitions are the bound ones and {@link ValueCheck} finds no
+ * invalid row.
  */
 final class ReadOnlyStore extends PostgresStore {
   /**
@@ -31,7 +30,11 @@ final class ReadOnlyStore extends PostgresStore {
    *
    * @param transactionStart the statements that precede the snapshot of a transaction
    */
-  private record Binding(CatalogVersion version, List<MappedTable> tables, ValueCheck valueCheck, Sql transactionStart) {}
+  private record Binding(
+      CatalogVersion version,
+      List<MappedTable> tables,
+      ValueCheck valueCheck,
+      Sql transactionStart) {}
 
   /** Verifies the result of a read. */
   private interface ResultCheck<T> {
@@ -41,9 +44,7 @@ final class ReadOnlyStore extends PostgresStore {
   private volatile Binding binding;
 
   private ReadOnlyStore(PostgresSettings settings, Binding binding) {
-    super(
-        settings,
-        new Database(settings, "SET default_transaction_read_only = on"));
+    super(settings, new Database(settings, "SET default_transaction_read_only = on"));
     this.binding = binding;
   }
 
@@ -56,7 +57,8 @@ final class ReadOnlyStore extends PostgresStore {
       throws SQLException {
     CatalogVersion version = settings.readCatalogVersion(connection);
     List<MappedTable> tables = settings.bindTables(connection);
-    List<Sql> statements = new ArrayList<>(List.of(Sql.of("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")));
+    List<Sql> statements =
+        new ArrayList<>(List.of(Sql.of("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")));
     for (MappedTable table : tables) {
       // A snapshot from before a TRUNCATE or a rewrite sees no rows, so the lock must come first.
       Sql lock = Sql.of("LOCK TABLE {} IN ACCESS SHARE MODE", table.getSqlName());
@@ -64,7 +66,8 @@ final class ReadOnlyStore extends PostgresStore {
         statements.add(lock);
       }
     }
-    return new Binding(version, tables, new ValueCheck(connection, tables), Sql.join("; ", statements));
+    return new Binding(
+        version, tables, new ValueCheck(connection, tables), Sql.join("; ", statements));
   }
 
   /**
@@ -94,10 +97,16 @@ final class ReadOnlyStore extends PostgresStore {
       Binding current = binding;
       Optional<T> result = Optional.empty();
       try {
-        result = database.call(options.deadline(), connection -> readInTransaction(connection, current, options, read, check));
+        result =
+            database.call(
+                options.deadline(),
+                connection -> readInTransaction(connection, current, options, read, check));
       } catch (DocfedException e) {
         // If a table has changed, binding it again either adapts or names the field that broke.
-        if (e.code() != ErrorCode.SOURCE_ERROR || database.call(options.deadline(), settings::readCatalogVersion).equals(current.version())) {
+        if (e.code() != ErrorCode.SOURCE_ERROR
+            || database
+                .call(options.deadline(), settings::readCatalogVersion)
+                .equals(current.version())) {
           throw e;
         }
       }
@@ -109,13 +118,17 @@ final class ReadOnlyStore extends PostgresStore {
   }
 
   /** Returns nothing if the definitions have changed. The pool ends the transaction. */
-  private static <T> Optional<T> readInTransaction(Connection connection, Binding used, ReadOptions options, Read<T> read, ResultCheck<T> check) throws SQLException {
+  private static <T> Optional<T> readInTransaction(
+      Connection connection, Binding used, ReadOptions options, Read<T> read, ResultCheck<T> check)
+      throws SQLException {
     connection.setAutoCommit(false);
     used.transactionStart().execute(connection);
     T result = read.run(connection, new ReadScope(used.tables(), options, null, Sql.TRUE));
     check.run(connection, used.valueCheck(), result);
     CatalogVersion version = used.version();
-    return Sql.of("SELECT {}", CatalogVersion.formatExpression(version.arguments())).queryStrings(connection).contains(version.text())
+    return Sql.of("SELECT {}", CatalogVersion.formatExpression(version.arguments()))
+            .queryStrings(connection)
+            .contains(version.text())
         ? Optional.of(result)
         : Optional.empty();
   }

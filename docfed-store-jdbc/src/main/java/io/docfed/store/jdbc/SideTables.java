@@ -87,17 +87,22 @@ final class SideTables {
     }
     TableChecksums.createIfAbsent(connection, settings);
     WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(CHECKSUMS));
-    Sql.of(VERSION_FUNCTIONS.replace("@", settings.sideSchema()), CatalogVersion.formatExpression(List.of("$1", "$2", "$3"))).execute(connection);
+    Sql.of(
+            VERSION_FUNCTIONS.replace("@", settings.sideSchema()),
+            CatalogVersion.formatExpression(List.of("$1", "$2", "$3")))
+        .execute(connection);
     for (String name : TABLE_NAMES) {
       WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(name));
     }
     if (settings.createsTables()) {
       OwnTables.createMissing(connection, settings);
     }
-    }
+  }
 
   /** Guards the owner's tables, and checks the rows of those that had no guard. */
-  static void adoptTables(Connection connection, PostgresSettings settings, List<MappedTable> tables) throws SQLException {
+  static void adoptTables(
+      Connection connection, PostgresSettings settings, List<MappedTable> tables)
+      throws SQLException {
     for (MappedTable table : tables) {
       if (WriteGuard.tryGuardOwnerTable(connection, settings, table)) {
         LOG.info(
@@ -108,7 +113,6 @@ final class SideTables {
         WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }
     }
-    
   }
 
   static boolean hasRows(Connection connection, MappedTable table) throws SQLException {

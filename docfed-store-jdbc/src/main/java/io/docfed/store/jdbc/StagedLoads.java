@@ -129,7 +129,9 @@ final class StagedLoads {
     }
     copyRows(connection, loadNames, table);
     for (String name : loadNames) {
-      new TableChecksums(settings, table).addRows(Sql.of("({}) t", selectRows(name, table))).execute(connection);
+      new TableChecksums(settings, table)
+          .addRows(Sql.of("({}) t", selectRows(name, table)))
+          .execute(connection);
     }
     if (rebuildsIndexes) {
       OwnTables.createIndexes(connection, settings.source(), table.getMapping());
@@ -140,12 +142,12 @@ final class StagedLoads {
   void copyRows(Connection connection, List<String> loadNames, MappedTable table)
       throws SQLException {
     String columns = MappedTable.joinNames(table.listColumns());
-    
+
     WriteChecks checks = new WriteChecks(settings, table);
     checks.refuseRules().execute(connection);
     for (String name : loadNames) {
       Sql rows = selectRows(name, table);
-Sql.of("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}", table.getSqlName(), columns, rows)
+      Sql.of("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}", table.getSqlName(), columns, rows)
           .execute(connection);
       if (SideTables.hasBeforeRowTrigger(connection, table)) {
         checks

@@ -2,17 +2,17 @@ package io.docfed.store.jdbc;
 
 import com.google.common.collect.Lists;
 import io.docfed.store.jdbc.table.CatalogTable;
-import java.sql.Connection;
-import io.docfed.store.jdbc.table.Sql;
-import org.slf4j.LoggerFactory;
-import java.sql.SQLException;
-import java.util.Set;
-import java.sql.ResultSet;
 import io.docfed.store.jdbc.table.MappedTable;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
+import io.docfed.store.jdbc.table.Sql;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects DDL that has changed the rows of a managed table, such as a dropped partition or a
@@ -44,16 +44,25 @@ final class TableChecksums {
    * @param files the file of each relation, which VACUUM FULL changes too
    * @param columnVersions the xmin of each column's catalog row, which SET NOT NULL changes too
    */
-  private record Layout(List<String> relationIds, List<String> columns, List<String> files, List<String> columnVersions) {
+  private record Layout(
+      List<String> relationIds,
+      List<String> columns,
+      List<String> files,
+      List<String> columnVersions) {
     static Layout read(ResultSet row) throws SQLException {
-      return new Layout(CatalogTable.readList(row, 1), CatalogTable.readList(row, 2), CatalogTable.readList(row, 3), CatalogTable.readList(row, 4));
+      return new Layout(
+          CatalogTable.readList(row, 1),
+          CatalogTable.readList(row, 2),
+          CatalogTable.readList(row, 3),
+          CatalogTable.readList(row, 4));
     }
 
     /** Returns whether the rows that existed in the earlier layout are certainly unchanged. */
     boolean keepsRowsOf(Layout earlier) {
       return Set.copyOf(relationIds).containsAll(earlier.relationIds)
           && columns.containsAll(earlier.columns)
-          && (Set.copyOf(files).containsAll(earlier.files) || columnVersions.containsAll(earlier.columnVersions));
+          && (Set.copyOf(files).containsAll(earlier.files)
+              || columnVersions.containsAll(earlier.columnVersions));
     }
   }
 
@@ -73,7 +82,8 @@ final class TableChecksums {
   /** Side tables from a release without checksums get the table at their next start. */
   static void createIfAbsent(Connection connection, PostgresSettings settings) throws SQLException {
     String name = settings.getSideTable(SideTables.CHECKSUMS);
-    if (Sql.of("SELECT WHERE to_regclass({}) IS NULL", Sql.bind(name, "text")).queryExists(connection)) {
+    if (Sql.of("SELECT WHERE to_regclass({}) IS NULL", Sql.bind(name, "text"))
+        .queryExists(connection)) {
       Sql.of(
               "CREATE TABLE {} (fragment integer PRIMARY KEY, signature text NOT NULL, checksum numeric NOT NULL,"
                   + " relation_ids text[] NOT NULL, columns text[] NOT NULL, files text[] NOT NULL, column_versions text[] NOT NULL)"
@@ -96,7 +106,12 @@ final class TableChecksums {
   }
 
   private Sql adjustChecksum(String operator, Sql rows) {
-    return Sql.of("UPDATE {} SET checksum = checksum {} ({}) WHERE fragment = {}", sideTable, operator, sumHashes(rows), getFragmentIndex());
+    return Sql.of(
+        "UPDATE {} SET checksum = checksum {} ({}) WHERE fragment = {}",
+        sideTable,
+        operator,
+        sumHashes(rows),
+        getFragmentIndex());
   }
 
   private Sql sumHashes(Sql rows) {
@@ -114,7 +129,8 @@ final class TableChecksums {
     // No DDL may come between the comparison and the layout that is recorded.
     Sql.of("LOCK TABLE {} IN ACCESS SHARE MODE", table.getSqlName()).execute(connection);
     List<String> names = listColumnNames();
-    Layout layout = readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
+    Layout layout =
+        readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
     Entry entry = readEntry(connection);
     boolean isSuspect = entry != null && mayHaveChanged(connection, entry.layout());
     String checksum;
@@ -138,7 +154,13 @@ final class TableChecksums {
             getFragmentIndex(),
             Sql.bind(formatSignature(), "text"),
             Sql.bind(checksum, "numeric"),
-            Sql.join(", ", Stream.of(layout.relationIds(), layout.columns(), layout.files(), layout.columnVersions())
+            Sql.join(
+                ", ",
+                Stream.of(
+                        layout.relationIds(),
+                        layout.columns(),
+                        layout.files(),
+                        layout.columnVersions())
                     .map(values -> Sql.bindArray(values, "text"))
                     .toList()))
         .execute(connection);
@@ -149,7 +171,10 @@ final class TableChecksums {
       return true;
     }
     for (String name :
-        Sql.of("SELECT id::text FROM {} WHERE id::oid <> ALL({})", table.getCatalog().selectDescendants(), Sql.bindArray(earlier.relationIds(), "oid"))
+        Sql.of(
+                "SELECT id::text FROM {} WHERE id::oid <> ALL({})",
+                table.getCatalog().selectDescendants(),
+                Sql.bindArray(earlier.relationIds(), "oid"))
             .queryStrings(connection)) {
       if (Sql.of("SELECT FROM {}", name).queryExists(connection)) {
         return true;
@@ -159,15 +184,23 @@ final class TableChecksums {
   }
 
   private Layout readLayout(Connection connection, Sql columnCondition) throws SQLException {
-    return Sql.of(LAYOUT_QUERY, table.getCatalog().selectDescendants(), Sql.bind(table.getSqlName(), "regclass"), columnCondition)
+    return Sql.of(
+            LAYOUT_QUERY,
+            table.getCatalog().selectDescendants(),
+            Sql.bind(table.getSqlName(), "regclass"),
+            columnCondition)
         .queryRows(connection, Layout::read)
         .getFirst();
   }
 
   private @Nullable Entry readEntry(Connection connection) throws SQLException {
     List<Entry> entries =
-        Sql.of("SELECT relation_ids, columns, files, column_versions, signature, checksum FROM {} WHERE fragment = {}", sideTable, getFragmentIndex())
-            .queryRows(connection, row -> new Entry(Layout.read(row), row.getString(5), row.getString(6)));
+        Sql.of(
+                "SELECT relation_ids, columns, files, column_versions, signature, checksum FROM {} WHERE fragment = {}",
+                sideTable,
+                getFragmentIndex())
+            .queryRows(
+                connection, row -> new Entry(Layout.read(row), row.getString(5), row.getString(6)));
     return entries.isEmpty() ? null : entries.getFirst();
   }
 

@@ -43,7 +43,10 @@ final class ValueCheck {
     for (MappedTable table : tables) {
       invalidIds.put(
           table.getMapping().fragment(),
-          Sql.or(List.of(table.getIdentity().matchUndecidableValue(connection, "t"), table.getIdentity().matchOutOfRange("t"))));
+          Sql.or(
+              List.of(
+                  table.getIdentity().matchUndecidableValue(connection, "t"),
+                  table.getIdentity().matchOutOfRange("t"))));
       for (Field field : table.getMapping().view().fields()) {
         if (table.getField(field) instanceof MappedColumn column) {
           undecidableValues.put(field, column.matchUndecidableValue(connection, "t"));
@@ -152,7 +155,8 @@ final class ValueCheck {
           selection,
           Sql.or(Lists.transform(fields, this::matchUndecidableValue)),
           fields);
-      if (selection.ids() == null && !matchInvalidId(table, selection.range()).equals(Sql.FALSE)) { table.checkNoRow(
+      if (selection.ids() == null && !matchInvalidId(table, selection.range()).equals(Sql.FALSE)) {
+        table.checkNoRow(
             connection,
             Sql.of("{}", table.getSqlName()),
             Sql.and(matchInvalidId(table, selection.range()), matchPossibly(atom)),

@@ -2,15 +2,13 @@ package io.docfed.store.jdbc;
 
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
-import io.docfed.store.jdbc.table.Sql;
-import org.postgresql.core.PGStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
+import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +17,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.PGStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,10 +62,10 @@ final class Watchdog implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private long nextCancelNanos = startNanos;
     private final Thread thread = Thread.currentThread();
- private int cancelCount;
- private @Nullable Backend lastBackend;
- private int silentProbeCount;
- private boolean isFinished;
+    private int cancelCount;
+    private @Nullable Backend lastBackend;
+    private int silentProbeCount;
+    private boolean isFinished;
     private boolean isInterrupted;
 
     private Watch(Connection connection, Deadline deadline) {
@@ -102,7 +102,8 @@ final class Watchdog implements AutoCloseable {
       // An idle backend is no fault while the work computes its next statement.
       boolean isSilent =
           backend.clientWait() != null
-              && Arrays.stream(thread.getStackTrace()).anyMatch(frame -> frame.getClassName().equals(PGStream.class.getName()));
+              && Arrays.stream(thread.getStackTrace())
+                  .anyMatch(frame -> frame.getClassName().equals(PGStream.class.getName()));
       silentProbeCount = !isSilent ? 0 : backend.equals(lastBackend) ? silentProbeCount + 1 : 1;
       lastBackend = backend;
       return silentProbeCount >= (backend.isIdle() ? IDLE_PROBE_COUNT : TRANSFER_PROBE_COUNT);
@@ -157,7 +158,10 @@ final class Watchdog implements AutoCloseable {
       // The server ignores a request that arrives before its statement, so it is repeated.
       if (watch.deadline.isExpired() && nowNanos - watch.nextCancelNanos >= 0) {
         watch.nextCancelNanos = nowNanos + CANCEL_INTERVAL_NANOS;
-        Thread.startVirtualThread(++watch.cancelCount > MAX_CANCEL_COUNT ? watch::abortConnection : watch::cancelStatement);
+        Thread.startVirtualThread(
+            ++watch.cancelCount > MAX_CANCEL_COUNT
+                ? watch::abortConnection
+                : watch::cancelStatement);
       }
       if (nowNanos - watch.startNanos > PROBE_INTERVAL_NANOS
           && nowNanos - probeNanos > PROBE_INTERVAL_NANOS
@@ -171,7 +175,8 @@ final class Watchdog implements AutoCloseable {
   private void probeServer() {
     List<Watch> waiting = List.copyOf(watches);
     try (Connection probe = endpoint.connect()) {
-      probe.setNetworkTimeout(Runnable::run, (int) TimeUnit.NANOSECONDS.toMillis(2 * PROBE_INTERVAL_NANOS));
+      probe.setNetworkTimeout(
+          Runnable::run, (int) TimeUnit.NANOSECONDS.toMillis(2 * PROBE_INTERVAL_NANOS));
       abortSilentConnections(probe, waiting);
     } catch (SQLException e) {
       if (e.getSQLState() == null || e.getSQLState().startsWith("08")) {
@@ -188,23 +193,30 @@ final class Watchdog implements AutoCloseable {
   private void abortSilentConnections(Connection probe, List<Watch> waiting) throws SQLException {
     Multimap<Long, Watch> watchesByPid = Multimaps.index(waiting, Watch::getBackendPid);
     List<Backend> backends =
-        Sql.of(BACKEND_QUERY, Sql.bind(Longs.toArray(watchesByPid.keySet()), "bigint[]"), probe.unwrap(PGConnection.class).getBackendPID())
-            .queryRows(probe, row -> new Backend(row.getLong(1), row.getString(2), row.getBoolean(3)));
+        Sql.of(
+                BACKEND_QUERY,
+                Sql.bind(Longs.toArray(watchesByPid.keySet()), "bigint[]"),
+                probe.unwrap(PGConnection.class).getBackendPID())
+            .queryRows(
+                probe, row -> new Backend(row.getLong(1), row.getString(2), row.getBoolean(3)));
     for (Backend backend : backends) {
       for (Watch watch : watchesByPid.get(backend.pid())) {
         if (watch.recordProbe(backend) && watch.tryInterrupt()) {
           LOG.warn("Closing a connection to {} that has become silent", endpoint);
           watch.abortConnection();
           // The server would keep the session and its locks.
-          Sql.of("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {} AND state_change::text = {}",
-                  Sql.bindLong(backend.pid()), Sql.bind(String.valueOf(backend.clientWait()), "text"))
+          Sql.of(
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {} AND state_change::text = {}",
+                  Sql.bindLong(backend.pid()),
+                  Sql.bind(String.valueOf(backend.clientWait()), "text"))
               .execute(probe);
         }
       }
     }
   }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     checks.cancel(false);
     timer.shutdown();
   }

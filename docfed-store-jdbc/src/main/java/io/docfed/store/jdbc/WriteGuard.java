@@ -129,7 +129,7 @@ final class WriteGuard {
   static void guardNewDescendants(
       Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
     for (String name : listUnguarded(connection, table)) {
-      
+
       SideTables.checkManageable(connection, settings, table);
       guardNewTable(connection, settings, name);
       installRowTriggers(connection, settings, table);

@@ -65,11 +65,7 @@ final class WriterSession implements AutoCloseable {
   }
 
   private boolean takeLocks(long sessionKey) throws SQLException {
-    Sql.of(
-            "{}; {}; {}",
-            Database.SESSION_SETTINGS,
-            SETTINGS,
-            WriteGuard.MANAGED_SETTINGS)
+    Sql.of("{}; {}; {}", Database.SESSION_SETTINGS, SETTINGS, WriteGuard.MANAGED_SETTINGS)
         .execute(connection);
     try {
       Sql.of(
@@ -121,9 +117,11 @@ final class WriterSession implements AutoCloseable {
       if (!commits && LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
         throw new DocfedException(
             ErrorCode.OVERLOADED,
-            "source %s: another session of its database holds a lock on the rows or their table".formatted(settings.source()));
+            "source %s: another session of its database holds a lock on the rows or their table"
+                .formatted(settings.source()));
       }
-      DocfedException error = commits
+      DocfedException error =
+          commits
               ? Database.translateError(settings, e)
               : Database.translateWriteError(settings, e);
       if (error.code() == ErrorCode.SOURCE_UNREACHABLE) {

@@ -1,27 +1,28 @@
 package io.docfed.store.jdbc;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Timeout;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.Selection;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.store.jdbc.table.Sql;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,7 +115,6 @@ class ConnectionTest extends ReadOnlyFixture {
     }
   }
 
-
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void abandonsSilentConnectionAndKeepsBusyOne(@TempDir Path directory) throws Exception {
@@ -126,9 +126,11 @@ class ConnectionTest extends ReadOnlyFixture {
       owner.setAutoCommit(false);
       Sql.of("LOCK TABLE orders").execute(owner);
       CompletableFuture<Long> blockedCount =
-          CompletableFuture.supplyAsync(() -> lockedStore.count(Selection.of(), LATEST), Thread::startVirtualThread);
+          CompletableFuture.supplyAsync(
+              () -> lockedStore.count(Selection.of(), LATEST), Thread::startVirtualThread);
       waitUntil(lockedSource, "SELECT count(*) = 1 FROM pg_locks WHERE NOT granted");
-      String options = "url: 'jdbc:postgresql://127.0.0.1:%d/%s'".formatted(relay.getPort(), source.database);
+      String options =
+          "url: 'jdbc:postgresql://127.0.0.1:%d/%s'".formatted(relay.getPort(), source.database);
       try (Store store = source.openManaged(options, directory)) {
         relay.silenceConnections();
         assertFails(store::sync, ErrorCode.SOURCE_UNREACHABLE, "shop");

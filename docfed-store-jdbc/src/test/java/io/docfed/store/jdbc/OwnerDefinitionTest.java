@@ -1,19 +1,20 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.model.ErrorCode;
-import java.sql.Connection;
-import org.junit.jupiter.api.Timeout;
-import java.util.List;
-import io.docfed.source.store.Store;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.docfed.store.jdbc.table.Sql;
-import org.junit.jupiter.api.BeforeEach;
 import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
 import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.ErrorCode;
+import io.docfed.source.store.Store;
+import io.docfed.store.jdbc.table.Sql;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner's DDL and locks on managed tables. */
 class OwnerDefinitionTest extends ManagedFixture {
@@ -43,7 +44,10 @@ class OwnerDefinitionTest extends ManagedFixture {
       source.execute(sql);
       assertFails(() -> source.readValues(store, "total"), ErrorCode.SOURCE_UNREACHABLE, "shop");
     }
-    assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ from those that docfed has written");
+    assertFails(
+        () -> source.openManaged("", directory),
+        ErrorCode.SOURCE_UNREACHABLE,
+        "differ from those that docfed has written");
   }
 
   @ParameterizedTest
@@ -103,11 +107,15 @@ class OwnerDefinitionTest extends ManagedFixture {
         Connection owner = SERVER.get().connect(source.database)) {
       owner.setAutoCommit(false);
       Sql.of("SELECT FROM orders WHERE id = 1 FOR SHARE").execute(owner);
-      assertFails(() -> store.checkChanges(List.of(dropFirstOrder())), ErrorCode.OVERLOADED, "lock");
+      assertFails(
+          () -> store.checkChanges(List.of(dropFirstOrder())), ErrorCode.OVERLOADED, "lock");
       store.checkChanges(List.of(createOrder(2, "N", 10)));
       store.write(createWrite(5, createOrder(2, "N", 10)));
       assertThat(source.findIds(store)).containsExactly("1", "2");
-      assertFails(() -> store.write(createWrite(6, dropFirstOrder())), ErrorCode.SOURCE_UNREACHABLE, "lock");
+      assertFails(
+          () -> store.write(createWrite(6, dropFirstOrder())),
+          ErrorCode.SOURCE_UNREACHABLE,
+          "lock");
     }
   }
 }

@@ -1,29 +1,30 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.model.id.IdList;
-import java.sql.SQLException;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.subquery.Atom;
-import java.util.function.Function;
-import io.docfed.model.ErrorCode;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.Deadline;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.Subquery;
-import java.io.IOException;
-import io.docfed.model.schema.Fragment;
-import io.docfed.store.jdbc.table.Sql;
-import io.docfed.source.store.Store;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Selection;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.sql.Connection;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.Store;
+import io.docfed.store.jdbc.table.Sql;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read-only subquery reads one snapshot, whatever its owner commits between two statements. */
 class OwnerTransactionTest extends ReadOnlyFixture {
@@ -47,7 +48,8 @@ class OwnerTransactionTest extends ReadOnlyFixture {
 
   @Test
   void countsItemsInTheSnapshotOfTheHeader() throws Exception {
-    RowProjection header = RowProjection.of(source.schema.header(), List.of(source.getField("total")));
+    RowProjection header =
+        RowProjection.of(source.schema.header(), List.of(source.getField("total")));
     Subquery.Fetch fetch =
         new Subquery.Fetch(
             IdList.of(DocumentId.of(1)),
@@ -64,10 +66,16 @@ class OwnerTransactionTest extends ReadOnlyFixture {
 
   @Test
   void checksValuesInTheSnapshotOfTheAnswer() {
-    source.execute("UPDATE orders SET total = NULL; INSERT INTO orders VALUES (2, 3); INSERT INTO stored_lines VALUES (2, 1)");
-    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")), Atom.of(lines));
+    source.execute(
+        "UPDATE orders SET total = NULL; INSERT INTO orders VALUES (2, 3); INSERT INTO stored_lines VALUES (2, 1)");
+    Selection selection =
+        Selection.of(
+            Atom.of(source.schema.header(), source.createRange("total", "3", "3")), Atom.of(lines));
     assertFails(
-        () -> readDuringCommit("SELECT pg_advisory_xact_lock(1); UPDATE orders SET total = 3", store -> store.count(selection, LATEST)),
+        () ->
+            readDuringCommit(
+                "SELECT pg_advisory_xact_lock(1); UPDATE orders SET total = 3",
+                store -> store.count(selection, LATEST)),
         ErrorCode.SOURCE_ERROR,
         "field total");
   }
@@ -80,7 +88,8 @@ class OwnerTransactionTest extends ReadOnlyFixture {
     source.execute(
         "CREATE ROLE %1$s; GRANT SELECT ON lines TO %1$s; GRANT SELECT %2$s ON orders TO %1$s; ALTER DATABASE %3$s SET role = %1$s"
             .formatted(role, hasTablePrivilege ? "" : "(id, total)", source.database));
-    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")));
+    Selection selection =
+        Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")));
     long count =
         readDuringCommit(
             "SET ROLE NONE; TRUNCATE orders; INSERT INTO orders VALUES (1, 3)",
@@ -94,7 +103,8 @@ class OwnerTransactionTest extends ReadOnlyFixture {
         Connection owner = SERVER.get().connect(source.database)) {
       owner.setAutoCommit(false);
       Sql.of(ownerSql).execute(owner);
-      CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> read.apply(store), Thread::startVirtualThread);
+      CompletableFuture<T> result =
+          CompletableFuture.supplyAsync(() -> read.apply(store), Thread::startVirtualThread);
       waitUntil(source, ONE_WAITING_SESSION);
       owner.commit();
       return Deadline.unlimited().await(result);

@@ -1,13 +1,13 @@
 package io.docfed.store.jdbc;
 
-import java.net.InetAddress;
-import java.net.Socket;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
-import java.util.List;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Forwards loopback connections to a port, and can drop the bytes of the established ones. */
 final class TcpRelay implements AutoCloseable {

@@ -1,12 +1,9 @@
 package io.docfed.store.jdbc;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Assumptions;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -19,12 +16,16 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.Store;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner's rows and definitions that do not fit the view. */
 class ValueCheckTest extends ReadOnlyFixture {
@@ -208,17 +209,22 @@ class ValueCheckTest extends ReadOnlyFixture {
     }
   }
 
-
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
           bigint       | INTEGER       | 1, -2147483649             | 1
           numeric(9,2) | DECIMAL(15,2) | 1, 'NaN'                   | 1
           date         | DATE          | '2026-03-01', 'infinity'   | 2026-03-01
           """)
-  void failsOnlyTheReadOfAValueOutOfRange(String columnType, String fieldType, String values, String constant) {
+  void failsOnlyTheReadOfAValueOutOfRange(
+      String columnType, String fieldType, String values, String constant) {
     TestSource source = createSource(columnType, fieldType, values);
     try (Store store = source.openReadOnly("")) {
-      assertThat(source.findIds(store, source.createRange("v", constant, constant))).containsExactly("1");
+      assertThat(source.findIds(store, source.createRange("v", constant, constant)))
+          .containsExactly("1");
       assertFails(() -> source.readValues(store, "v"), ErrorCode.SOURCE_ERROR, "field v");
     }
   }
@@ -226,44 +232,57 @@ class ValueCheckTest extends ReadOnlyFixture {
   @Test
   void estimatesStatisticsDespiteInvalidIds() {
     TestSource source = createSource("integer", "INTEGER", "1, 2");
-    source.execute("ALTER TABLE orders DROP CONSTRAINT orders_pkey, ALTER id DROP NOT NULL; INSERT INTO orders VALUES (NULL, 3), (-1, 4)");
+    source.execute(
+        "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ALTER id DROP NOT NULL; INSERT INTO orders VALUES (NULL, 3), (-1, 4)");
     try (Store store = source.openReadOnly("")) {
-      assertThat(store.getStatistics(10, LATEST).idRange()).isEqualTo(IdRange.closed(DocumentId.of(1), DocumentId.of(2)));
+      assertThat(store.getStatistics(10, LATEST).idRange())
+          .isEqualTo(IdRange.closed(DocumentId.of(1), DocumentId.of(2)));
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (1, 1)",
-   "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD EXCLUDE USING gist (id WITH <>); INSERT INTO orders VALUES (1, 1)"})
+  @ValueSource(
+      strings = {
+        "CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (1, 1)",
+        "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD EXCLUDE USING gist (id WITH <>); INSERT INTO orders VALUES (1, 1)"
+      })
   void trustsNoIndexThatAllowsADuplicate(String sql, @TempDir Path directory) {
-TestSource source = createSource("integer", "INTEGER", "1");
+    TestSource source = createSource("integer", "INTEGER", "1");
     source.execute("CREATE EXTENSION btree_gist; ALTER TABLE orders ALTER v SET NOT NULL");
     assertChangeIsReported(source, sql, "two rows");
     assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_ERROR, "two rows");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           13 | 17 | ALTER TABLE orders ALTER v SET NOT NULL; CREATE TABLE archive () INHERITS (orders); ALTER TABLE archive ALTER v DROP NOT NULL; INSERT INTO archive VALUES (2, NULL)
           18 | 99 | ALTER TABLE orders ADD NOT NULL v NO INHERIT; CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (2, NULL)
           18 | 99 | INSERT INTO orders VALUES (2, NULL); ALTER TABLE orders ADD NOT NULL v NOT VALID
           """)
   void trustsNoNotNullConstraintThatSomeRowsEscape(int minVersion, int maxVersion, String sql) {
     TestSource source = createSource("integer", "INTEGER", "1");
-    int version = Integer.parseInt(SERVER.queryStrings(source.database, "SHOW server_version_num").getFirst()) / 10_000;
+    int version =
+        Integer.parseInt(SERVER.queryStrings(source.database, "SHOW server_version_num").getFirst())
+            / 10_000;
     Assumptions.assumeTrue(minVersion <= version && version <= maxVersion, "other server version");
     assertChangeIsReported(source, sql, "NULL");
   }
 
   private static void assertChangeIsReported(TestSource source, String sql, String expected) {
-    Selection selection = Selection.of(Atom.of(source.schema.header(), source.createRange("v", "1", "1")));
+    Selection selection =
+        Selection.of(Atom.of(source.schema.header(), source.createRange("v", "1", "1")));
     try (Store store = source.openReadOnly("")) {
       assertThat(store.count(selection, LATEST)).isEqualTo(1);
       source.execute(sql);
       assertFails(() -> store.count(selection, LATEST), ErrorCode.SOURCE_ERROR, expected);
     }
     assertFails(
-        () -> new PostgresStoreProvider().checkSource(source.schema, source.configureShard(true, ""), true),
+        () ->
+            new PostgresStoreProvider()
+                .checkSource(source.schema, source.configureShard(true, ""), true),
         ErrorCode.SOURCE_ERROR,
         expected);
   }

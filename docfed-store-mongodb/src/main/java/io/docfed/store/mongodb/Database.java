@@ -193,7 +193,9 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Runs the action as {@link OperationGate#callInterruptibly} does, and translates its failures. */
+  /**
+   * Runs the action as {@link OperationGate#callInterruptibly} does, and translates its failures.
+   */
   @CanIgnoreReturnValue
   <T> T call(Supplier<T> action) {
     try {

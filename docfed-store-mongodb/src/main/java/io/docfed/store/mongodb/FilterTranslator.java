@@ -1,8 +1,7 @@
 package io.docfed.store.mongodb;
 
-import java.util.Optional;
-import com.google.common.primitives.Longs;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import com.mongodb.client.model.Filters;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.DataType;
@@ -16,6 +15,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.bson.BsonDateTime;
@@ -103,7 +103,8 @@ final class FilterTranslator {
     };
   }
 
-  private static Bson combineClauses(List<Bson> idClauses, MappedFragment fragment, RowScan scan, boolean includesInvalid) {
+  private static Bson combineClauses(
+      List<Bson> idClauses, MappedFragment fragment, RowScan scan, boolean includesInvalid) {
     List<Bson> clauses = new ArrayList<>(idClauses);
     for (FieldFilter filter : scan.atom().filters()) {
       if (filter.field().equals(Schema.VERSION_FIELD)) {

@@ -88,7 +88,9 @@ final class ImportStaging {
       new OwnerValidator(database, fragment)
           .checkPipeline(
               side.getStagedRowsName(importId, fragment.getFragment()),
-              List.of(Aggregates.match(matchFinishedLoads(importId)), Aggregates.replaceRoot("$" + ROW)));
+              List.of(
+                  Aggregates.match(matchFinishedLoads(importId)),
+                  Aggregates.replaceRoot("$" + ROW)));
     }
   }
 

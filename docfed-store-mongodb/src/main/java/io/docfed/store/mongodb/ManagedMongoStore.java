@@ -8,7 +8,6 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.bulk.BulkWriteResult;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Sorts;
@@ -49,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManagedMongoStore extends MongoStore {
   private static final int VERSION_BATCH_SIZE = 500;
- private static final int JOURNAL_PAGE_SIZE = 256;
+  private static final int JOURNAL_PAGE_SIZE = 256;
 
   private final SideCollections side;
   private final ImportStaging staging;
@@ -125,7 +124,10 @@ final class ManagedMongoStore extends MongoStore {
   @Override
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     writeModels.checkRowSizes(changes);
-    database.run(() -> fragments.forEach(fragment -> new OwnerValidator(database, fragment).checkChanges(changes)));
+    database.run(
+        () ->
+            fragments.forEach(
+                fragment -> new OwnerValidator(database, fragment).checkChanges(changes)));
     return List.of();
   }
 
@@ -240,16 +242,33 @@ final class ManagedMongoStore extends MongoStore {
     long expectedWriteCount = writeCount;
     Bson hasPrefix = FilterTranslator.matchPrefix(SideCollections.ID, keyPrefix);
     for (List<BsonDocument> page = readJournalPage(hasPrefix); !page.isEmpty(); ) {
-      page.forEach(record -> consumer.accept(record.getString(SideCollections.ID).getValue(), record.getBinary(SideCollections.VALUE).getData()));
-      page = page.size() < JOURNAL_PAGE_SIZE ? List.of()
-          : readJournalPage(Filters.and(hasPrefix, Filters.gt(SideCollections.ID, page.getLast().get(SideCollections.ID))));
+      page.forEach(
+          record ->
+              consumer.accept(
+                  record.getString(SideCollections.ID).getValue(),
+                  record.getBinary(SideCollections.VALUE).getData()));
+      page =
+          page.size() < JOURNAL_PAGE_SIZE
+              ? List.of()
+              : readJournalPage(
+                  Filters.and(
+                      hasPrefix,
+                      Filters.gt(SideCollections.ID, page.getLast().get(SideCollections.ID))));
     }
-    checkState(database.call(() -> database.getCollection(side.getStateName()).find().first()), expectedWriteCount);
+    checkState(
+        database.call(() -> database.getCollection(side.getStateName()).find().first()),
+        expectedWriteCount);
   }
 
   private List<BsonDocument> readJournalPage(Bson filter) {
     return database.call(
-        () -> database.getCollection(side.getJournalName()).find(filter).sort(Sorts.ascending(SideCollections.ID)).limit(JOURNAL_PAGE_SIZE).into(new ArrayList<>()));
+        () ->
+            database
+                .getCollection(side.getJournalName())
+                .find(filter)
+                .sort(Sorts.ascending(SideCollections.ID))
+                .limit(JOURNAL_PAGE_SIZE)
+                .into(new ArrayList<>()));
   }
 
   @Override
@@ -332,7 +351,12 @@ final class ManagedMongoStore extends MongoStore {
     private final Deadline deadline;
 
     VersionScanner(ReadOptions options) {
-      super(ManagedMongoStore.this.database, ManagedMongoStore.this.fragments, options.deadline(), false); deadline = options.deadline();
+      super(
+          ManagedMongoStore.this.database,
+          ManagedMongoStore.this.fragments,
+          options.deadline(),
+          false);
+      deadline = options.deadline();
       maxImportPosition = Math.min(options.maxImportPosition(), position);
     }
 

@@ -1,11 +1,8 @@
 package io.docfed.store.mongodb;
 
-import java.nio.ByteBuffer;
-import com.google.common.hash.Hashing;
-import org.bson.BsonObjectId;
-import com.google.common.hash.Hasher;
-import org.bson.types.ObjectId;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.mongodb.client.model.Projections;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
@@ -17,14 +14,17 @@ import io.docfed.model.value.Values;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.source.scan.ScannedRow;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonObjectId;
 import org.bson.BsonValue;
 import org.bson.conversions.Bson;
+import org.bson.types.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**

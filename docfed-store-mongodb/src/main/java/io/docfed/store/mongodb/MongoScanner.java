@@ -1,10 +1,9 @@
 package io.docfed.store.mongodb;
 
-import com.mongodb.ClientSessionOptions;
-import com.mongodb.client.ClientSession;
-import io.docfed.model.DocfedException;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
@@ -13,6 +12,7 @@ import com.mongodb.client.model.CountOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Sorts;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
@@ -51,11 +51,15 @@ abstract class MongoScanner implements RowScanner {
   private final Deadline deadline;
   private final String comment = "docfed-" + UUID.randomUUID();
   private final Runnable canceller;
- private final @Nullable ClientSession session;
+  private final @Nullable ClientSession session;
 
   /** If readsSnapshot is true, all scans and counts read the snapshot of the first. */
-  MongoScanner(Database database, List<MappedFragment> fragments, Deadline deadline, boolean readsSnapshot) {
-    session = readsSnapshot ? database.client().startSession(ClientSessionOptions.builder().snapshot(true).build()) : null;
+  MongoScanner(
+      Database database, List<MappedFragment> fragments, Deadline deadline, boolean readsSnapshot) {
+    session =
+        readsSnapshot
+            ? database.client().startSession(ClientSessionOptions.builder().snapshot(true).build())
+            : null;
     this.database = database;
     this.fragments = fragments;
     this.deadline = deadline;
@@ -91,9 +95,14 @@ abstract class MongoScanner implements RowScanner {
       return OptionalLong.empty();
     }
     MongoCollection<BsonDocument> rows = getCollection(fragment.collectionName());
-    Bson filter = Filters.eq(fragment.identity().getPath(), FilterTranslator.toIdValue(fragment.identity(), id));
+    Bson filter =
+        Filters.eq(
+            fragment.identity().getPath(), FilterTranslator.toIdValue(fragment.identity(), id));
     CountOptions options = new CountOptions().collation(Database.BINARY_COLLATION).comment(comment);
-    return OptionalLong.of(session == null ? rows.countDocuments(filter, options) : rows.countDocuments(session, filter, options));
+    return OptionalLong.of(
+        session == null
+            ? rows.countDocuments(filter, options)
+            : rows.countDocuments(session, filter, options));
   }
 
   @Override
@@ -156,7 +165,8 @@ abstract class MongoScanner implements RowScanner {
     }
   }
 
-  @Override public IdRange estimateIdRange() {
+  @Override
+  public IdRange estimateIdRange() {
     DocumentId first = findEdgeId(false);
     DocumentId last = findEdgeId(true);
     return first == null || last == null ? IdRange.ALL : IdRange.closed(first, last);
@@ -176,7 +186,9 @@ abstract class MongoScanner implements RowScanner {
   @Override
   public void close() {
     deadline.removeCancelListener(canceller);
- if (session != null) { session.close(); }
+    if (session != null) {
+      session.close();
+    }
   }
 
   final FindIterable<BsonDocument> find(String collectionName, Bson filter) {

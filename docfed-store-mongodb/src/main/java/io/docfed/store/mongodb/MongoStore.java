@@ -12,9 +12,12 @@ class MongoStore extends ScanningStore {
   final Database database;
   final List<MappedFragment> fragments;
   private final boolean readsSnapshots;
- private final PropertyCheck properties = new PropertyCheck();
+  private final PropertyCheck properties = new PropertyCheck();
 
-  MongoStore(Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) { super(shard); this.readsSnapshots = readsSnapshots;
+  MongoStore(
+      Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) {
+    super(shard);
+    this.readsSnapshots = readsSnapshots;
     this.database = database;
     this.fragments = fragments;
   }

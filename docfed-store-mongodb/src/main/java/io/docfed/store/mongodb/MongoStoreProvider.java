@@ -29,7 +29,8 @@ public final class MongoStoreProvider implements StoreProvider {
               return new ManagedMongoStore(shard, database, fragments);
             }
             fragments.forEach(fragment -> MongoScanner.checkExists(database, fragment));
-            return new MongoStore(shard, database, fragments, database.supportsSnapshots(fragments));
+            return new MongoStore(
+                shard, database, fragments, database.supportsSnapshots(fragments));
           });
     } catch (RuntimeException e) {
       database.close();

@@ -18,7 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Bounds the reads and loads that use the pool at once, and ends all operations when the server is lost.
+ * Bounds the reads and loads that use the pool at once, and ends all operations when the server is
+ * lost.
  *
  * <p>The driver does neither. It reports a wait for a busy pool like a failed server selection, and
  * lets an operation on a paused or cut-off server wait for its whole timeout. Thread-safe.
@@ -77,7 +78,8 @@ final class OperationGate implements ClusterListener {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw DocfedException.sourceUnreachable(List.of(sourceName), "its MongoDB server does not answer");
+      throw DocfedException.sourceUnreachable(
+          List.of(sourceName), "its MongoDB server does not answer");
     }
   }
 

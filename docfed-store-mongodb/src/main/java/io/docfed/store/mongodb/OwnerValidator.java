@@ -1,24 +1,24 @@
 package io.docfed.store.mongodb;
 
 import com.mongodb.client.model.Aggregates;
-import org.bson.codecs.BsonDocumentCodec;
-import org.bson.RawBsonDocument;
-import io.docfed.model.id.DocumentId;
-import java.util.ArrayList;
 import com.mongodb.client.model.Filters;
-import java.util.concurrent.TimeUnit;
-import org.bson.conversions.Bson;
 import io.docfed.model.DocfedException;
-import org.bson.BsonDocument;
-import org.bson.BsonValue;
-import io.docfed.model.change.DocumentChange;
 import io.docfed.model.ErrorCode;
-import org.bson.BsonString;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
-import java.util.List;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.value.Row;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
+import org.bson.conversions.Bson;
 
 /**
  * Has the server evaluate a collection's own validator on the rows that the engine is about to
@@ -57,7 +57,9 @@ final class OwnerValidator {
     }
     BsonValue level = options.get("validationLevel");
     isModerate = new BsonString("moderate").equals(level);
-    boolean isEnforced = !new BsonString("off").equals(level) && !new BsonString("warn").equals(options.get("validationAction"));
+    boolean isEnforced =
+        !new BsonString("off").equals(level)
+            && !new BsonString("warn").equals(options.get("validationAction"));
     validator = isEnforced ? declared : new BsonDocument();
   }
 
@@ -78,7 +80,9 @@ final class OwnerValidator {
           checkUpdate(change.id(), after);
           continue;
         }
-        batch.add(new RawBsonDocument(fragment.createDocument(change.id(), after), new BsonDocumentCodec()));
+        batch.add(
+            new RawBsonDocument(
+                fragment.createDocument(change.id(), after), new BsonDocumentCodec()));
         batchBytes += batch.getLast().getByteBuffer().remaining();
         if (batch.size() == MAX_BATCH_SIZE || batchBytes > MAX_BATCH_BYTES) {
           checkInserts(batch);
@@ -95,7 +99,11 @@ final class OwnerValidator {
   /** The validator also sees the stored document's unmapped properties. */
   private void checkUpdate(DocumentId id, Row row) {
     BsonDocument stored =
-        database.getCollection(fragment.collectionName()).find(fragment.matchRows(id, List.of(row))).collation(Database.BINARY_COLLATION).first();
+        database
+            .getCollection(fragment.collectionName())
+            .find(fragment.matchRows(id, List.of(row)))
+            .collation(Database.BINARY_COLLATION)
+            .first();
     if (stored != null) {
       List<Bson> pipeline = new ArrayList<>(selectLiterals(List.of(stored)));
       if (isModerate) {
@@ -117,7 +125,8 @@ final class OwnerValidator {
   /** Returns the stages that turn the one state record into the documents. */
   private static List<Bson> selectLiterals(List<? extends BsonDocument> documents) {
     return List.of(
-        Aggregates.project(new BsonDocument("row", new BsonDocument("$literal", new BsonArray(documents)))),
+        Aggregates.project(
+            new BsonDocument("row", new BsonDocument("$literal", new BsonArray(documents)))),
         Aggregates.unwind("$row"),
         Aggregates.replaceRoot("$row"));
   }
@@ -128,14 +137,22 @@ final class OwnerValidator {
       return;
     }
     BsonArray pipeline = new BsonArray();
-    Stream.concat(stages.stream(), Stream.of(Aggregates.match(Filters.nor(validator)), Aggregates.limit(1)))
+    Stream.concat(
+            stages.stream(),
+            Stream.of(Aggregates.match(Filters.nor(validator)), Aggregates.limit(1)))
         .forEach(stage -> pipeline.add(stage.toBsonDocument()));
     BsonDocument command =
         new BsonDocument("aggregate", new BsonString(inputName))
             .append("pipeline", pipeline)
             .append("collation", collation)
             .append("cursor", new BsonDocument());
-    if (!database.database().withTimeout(0, TimeUnit.MILLISECONDS).runCommand(command, BsonDocument.class).getDocument("cursor").getArray("firstBatch").isEmpty()) {
+    if (!database
+        .database()
+        .withTimeout(0, TimeUnit.MILLISECONDS)
+        .runCommand(command, BsonDocument.class)
+        .getDocument("cursor")
+        .getArray("firstBatch")
+        .isEmpty()) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "source %s refuses the data: a row of %s fails the validator of the collection %s"

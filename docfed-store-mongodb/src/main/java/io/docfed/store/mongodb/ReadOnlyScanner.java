@@ -21,8 +21,9 @@ final class ReadOnlyScanner extends MongoScanner {
       Database database,
       List<MappedFragment> fragments,
       PropertyCheck properties,
-      Deadline deadline, boolean readsSnapshot) {
- super(database, fragments, deadline, readsSnapshot);
+      Deadline deadline,
+      boolean readsSnapshot) {
+    super(database, fragments, deadline, readsSnapshot);
     this.database = database;
     this.properties = properties;
   }
@@ -31,7 +32,8 @@ final class ReadOnlyScanner extends MongoScanner {
   public Stream<ScannedRow> scanRows(RowScan scan) {
     MappedFragment fragment = getFragment(scan.atom().fragment());
     scannedFields.computeIfAbsent(fragment, _ -> new HashSet<>()).addAll(scan.fields());
-    BsonDocument skipped = find(fragment.collectionName(), FilterTranslator.matchSkippedIds(fragment, scan)).first();
+    BsonDocument skipped =
+        find(fragment.collectionName(), FilterTranslator.matchSkippedIds(fragment, scan)).first();
     if (skipped != null) {
       // Throws the error that names the identity.
       var _ = fragment.readRows(skipped, fragment.fields());
@@ -40,7 +42,7 @@ final class ReadOnlyScanner extends MongoScanner {
   }
 
   /** A query finds nothing in a collection that was dropped, or under a misspelled name. */
-@Override
+  @Override
   public void verifyResult() {
     scannedFields.forEach(this::verifyFragment);
   }

@@ -30,7 +30,8 @@ final class SourceCheck {
                     .first());
     List<String> warnings = new ArrayList<>();
     if (source.readOnly() && !database.supportsSnapshots(fragments)) {
-      warnings.add("a subquery may see part of its owner's writes: snapshot reads need a replica set of MongoDB 5.0 or later, and no capped collection");
+      warnings.add(
+          "a subquery may see part of its owner's writes: snapshot reads need a replica set of MongoDB 5.0 or later, and no capped collection");
     }
     for (MappedFragment fragment : fragments) {
       if (!source.readOnly() && database.findCollectionInfo(fragment.collectionName()) == null) {

@@ -1,8 +1,8 @@
 package io.docfed.store.mongodb;
 
-import io.docfed.source.scan.ScannedRow;
 import com.mongodb.client.MongoCursor;
 import io.docfed.model.Deadline;
+import io.docfed.source.scan.ScannedRow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +31,11 @@ final class UnmappedProperties {
       while (properties.unmappedPaths.size() < MAX_PATH_COUNT && cursor.hasNext()) {
         deadline.check();
         BsonDocument document = cursor.next();
-        ScannedRow row = fragment.readRows(document, fragment.fields().subList(0, fragment.listSortFields().size() - 1)).getFirst();
+        ScannedRow row =
+            fragment
+                .readRows(
+                    document, fragment.fields().subList(0, fragment.listSortFields().size() - 1))
+                .getFirst();
         document.remove("_id", fragment.deriveObjectId(row.id(), row.row()));
         properties.addPaths("", document);
       }
@@ -47,7 +51,7 @@ final class UnmappedProperties {
         (name, value) -> {
           String path = prefix + name;
           if (mappedPaths.contains(path) || value.isNull()) {
-return;
+            return;
           }
           if (value.isDocument()) {
             addPaths(path + ".", value.asDocument());

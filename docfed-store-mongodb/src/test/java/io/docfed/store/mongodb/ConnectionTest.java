@@ -145,9 +145,7 @@ class ConnectionTest extends PaymentsFixture {
     }
   }
 
-
   @Test
-  
   void endsOperationsWithoutTimeoutWhenTheServerIsPaused() throws IOException {
     try (Store store = openStore(false)) {
       server.sendSignal("STOP");
@@ -157,10 +155,14 @@ class ConnectionTest extends PaymentsFixture {
                     store::computeChecksum,
                     () -> store.listUnmappedData(Deadline.unlimited()),
                     () -> store.scanJournal("", (_, _) -> {}))
-                .map(operation -> CompletableFuture.runAsync(
-                    () -> assertFails(operation, ErrorCode.SOURCE_UNREACHABLE, "tested"), Thread::startVirtualThread))
+                .map(
+                    operation ->
+                        CompletableFuture.runAsync(
+                            () -> assertFails(operation, ErrorCode.SOURCE_UNREACHABLE, "tested"),
+                            Thread::startVirtualThread))
                 .toList();
-        assertThat(assertions).allSatisfy(assertion -> assertThat(assertion).succeedsWithin(Duration.ofSeconds(15)));
+        assertThat(assertions)
+            .allSatisfy(assertion -> assertThat(assertion).succeedsWithin(Duration.ofSeconds(15)));
       } finally {
         server.sendSignal("CONT");
       }

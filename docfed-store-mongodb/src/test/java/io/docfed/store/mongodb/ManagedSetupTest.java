@@ -1,18 +1,10 @@
 package io.docfed.store.mongodb;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.docfed.model.value.Row;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.change.RowChange;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.value.Document;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.docfed.source.store.conformance.StoreExerciser;
 import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
 import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.mongodb.MongoException;
 import com.mongodb.MongoWriteException;
 import com.mongodb.client.ClientSession;
@@ -20,12 +12,21 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.conformance.StoreExerciser;
 import java.util.List;
 import java.util.Map;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which collections are adopted, and how. */
 class ManagedSetupTest extends PaymentsFixture {
@@ -125,10 +126,15 @@ class ManagedSetupTest extends PaymentsFixture {
     }
   }
 
-
   @ParameterizedTest
-  @CsvSource({"strict, error, true, true", "moderate, error, true, false", "off, error, false, false", "strict, warn, false, false"})
-  void appliesTheOwnersValidator(String level, String action, boolean checksValidRows, boolean checksInvalidRows) {
+  @CsvSource({
+    "strict, error, true, true",
+    "moderate, error, true, false",
+    "off, error, false, false",
+    "strict, warn, false, false"
+  })
+  void appliesTheOwnersValidator(
+      String level, String action, boolean checksValidRows, boolean checksInvalidRows) {
     insert("{id: 1, number: 1, status: 'U', amount: 5, clerk: 'jm'}");
     insert("{id: 1, number: 2, status: 'U', amount: 500}");
     database.runCommand(
@@ -137,20 +143,33 @@ class ManagedSetupTest extends PaymentsFixture {
                 .formatted(level, action)));
     try (Store store = openStore(false)) {
       assertValidation(false, () -> store.checkChanges(createAmountChange(1, 500L, 9900)));
-      assertValidation(checksValidRows, () -> store.checkChanges(createAmountChange(1, 500L, 10_000)));
-      assertValidation(checksInvalidRows, () -> store.checkChanges(createAmountChange(2, 50_000L, 10_000)));
+      assertValidation(
+          checksValidRows, () -> store.checkChanges(createAmountChange(1, 500L, 10_000)));
+      assertValidation(
+          checksInvalidRows, () -> store.checkChanges(createAmountChange(2, 50_000L, 10_000)));
       assertValidation(false, () -> store.checkChanges(createAmountChange(3, null, 900)));
-      assertValidation(checksValidRows, () -> store.checkChanges(createAmountChange(3, null, 9900)));
-      StoreExerciser.stage(store, "import", List.of(new Document(DocumentId.of(2), List.of(List.of(), List.of(Row.of(1L, "PAID", 9900L, null))))));
+      assertValidation(
+          checksValidRows, () -> store.checkChanges(createAmountChange(3, null, 9900)));
+      StoreExerciser.stage(
+          store,
+          "import",
+          List.of(
+              new Document(
+                  DocumentId.of(2), List.of(List.of(), List.of(Row.of(1L, "PAID", 9900L, null))))));
       assertValidation(checksValidRows, () -> store.checkImport("import", List.of()));
     }
   }
 
-  private static List<DocumentChange> createAmountChange(long key, @Nullable Long before, long after) {
+  private static List<DocumentChange> createAmountChange(
+      long key, @Nullable Long before, long after) {
     return List.of(
         new DocumentChange(
             DocumentId.of(1),
-            List.of(new RowChange(1, before == null ? null : Row.of(key, "UNPAID", before, null), Row.of(key, "UNPAID", after, null)))));
+            List.of(
+                new RowChange(
+                    1,
+                    before == null ? null : Row.of(key, "UNPAID", before, null),
+                    Row.of(key, "UNPAID", after, null)))));
   }
 
   private static void assertValidation(boolean isRefused, Runnable check) {

@@ -160,7 +160,8 @@ class ManagedWriteTest extends PaymentsFixture {
     insert("{id: 1, number: 1, status: 'U', amount: 1, unused: null}");
     insert("{_id: 'receipt-7', id: 1, number: 2, status: 'U', amount: 1, bank: {iban: 'NL1'}}");
     try (Store store = openStore(false)) {
-      assertThat(store.listUnmappedData(Deadline.unlimited())).containsExactly("payments._id", "payments.bank.iban");
+      assertThat(store.listUnmappedData(Deadline.unlimited()))
+          .containsExactly("payments._id", "payments.bank.iban");
       RowChange delete = new RowChange(1, Row.of(2L, "UNPAID", 100L, null), null);
       store.write(createWrite(1, new DocumentChange(DocumentId.of(1), List.of(delete))));
       // A restore could not reproduce the owner's ObjectId.

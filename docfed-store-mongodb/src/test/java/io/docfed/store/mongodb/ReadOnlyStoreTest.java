@@ -1,11 +1,8 @@
 package io.docfed.store.mongodb;
 
-import io.docfed.model.subquery.FindResult;
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.Output;
 import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
@@ -18,6 +15,9 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -27,6 +27,7 @@ import io.docfed.source.store.Store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -175,16 +176,27 @@ class ReadOnlyStoreTest extends PaymentsFixture {
     }
   }
 
-
   @Test
   void readsOneSnapshotInAllScansOfASubquery() {
     insert("{id: 1, number: 1, status: 'P', amount: 5}");
-    Subquery.Find find = new Subquery.Find(large, Order.IDENTITY_ASCENDING, 10, List.of(new Output.ItemCount(large.atoms().getFirst())));
+    Subquery.Find find =
+        new Subquery.Find(
+            large,
+            Order.IDENTITY_ASCENDING,
+            10,
+            List.of(new Output.ItemCount(large.atoms().getFirst())));
     try (Store store = openStore(true)) {
       long enteredCount =
-          setFailPoint("failCommand", "{skip: 2}", "failCommands: ['find'], blockConnection: true, blockTimeMS: 500");
-      CompletableFuture<FindResult> result = CompletableFuture.supplyAsync(() -> store.find(find, LATEST), Thread::startVirtualThread);
-      admin.runCommand(BsonDocument.parse("{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 60000}".formatted(enteredCount + 1)));
+          setFailPoint(
+              "failCommand",
+              "{skip: 2}",
+              "failCommands: ['find'], blockConnection: true, blockTimeMS: 500");
+      CompletableFuture<FindResult> result =
+          CompletableFuture.supplyAsync(() -> store.find(find, LATEST), Thread::startVirtualThread);
+      admin.runCommand(
+          BsonDocument.parse(
+              "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 60000}"
+                  .formatted(enteredCount + 1)));
       payments.deleteMany(new BsonDocument());
       setFailPoint("failCommand", "'off'", "");
       assertThat(result.join().columns().getFirst().getLong(0)).isEqualTo(1);
@@ -198,9 +210,14 @@ class ReadOnlyStoreTest extends PaymentsFixture {
     insert("{number: 1, status: 'U', amount: 5}");
     try (Store store = openStore(true)) {
       assertThat(store.count(large, LATEST)).isEqualTo(1);
-      assertThat(store.count(Selection.of().withIds(IdList.of(DocumentId.of(1))), LATEST)).isEqualTo(1);
-      assertThat(store.getStatistics(10, LATEST).idRange()).isEqualTo(IdRange.closed(DocumentId.of(1), DocumentId.of(1)));
-      assertFails(() -> store.count(Selection.of().withRange(IdRange.above(DocumentId.of(1))), LATEST), ErrorCode.SOURCE_ERROR, "field payments.id");
+      assertThat(store.count(Selection.of().withIds(IdList.of(DocumentId.of(1))), LATEST))
+          .isEqualTo(1);
+      assertThat(store.getStatistics(10, LATEST).idRange())
+          .isEqualTo(IdRange.closed(DocumentId.of(1), DocumentId.of(1)));
+      assertFails(
+          () -> store.count(Selection.of().withRange(IdRange.above(DocumentId.of(1))), LATEST),
+          ErrorCode.SOURCE_ERROR,
+          "field payments.id");
     }
   }
 }

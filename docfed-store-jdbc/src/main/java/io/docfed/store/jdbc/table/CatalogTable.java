@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sqlName quoted, and qualified where the search path needs it
  * @param isTable false for a view or a foreign table
-  * @param hasChildTables whether other tables inherit from it, whose rows its indexes and constraints may not cover
+ * @param hasChildTables whether other tables inherit from it, whose rows its indexes and
+ *     constraints may not cover
  * @param columns in table order
  */
 public record CatalogTable(
-    String sqlName, boolean isTable, boolean hasChildTables, Map<String, CatalogColumn> columns, List<Index> indexes) {
+    String sqlName,
+    boolean isTable,
+    boolean hasChildTables,
+    Map<String, CatalogColumn> columns,
+    List<Index> indexes) {
   private static final String TABLE_QUERY =
       """
       SELECT relkind IN ('r', 'p'), relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
@@ -76,12 +81,14 @@ public record CatalogTable(
   public static @Nullable CatalogTable find(Connection connection, String name)
       throws SQLException {
     String sqlName = quoteTableName(name);
-    List<Kind> kinds = Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text")).queryRows(connection, row -> new Kind(row.getBoolean(1), row.getBoolean(2)));
-if (kinds.isEmpty()) {
+    List<Kind> kinds =
+        Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text"))
+            .queryRows(connection, row -> new Kind(row.getBoolean(1), row.getBoolean(2)));
+    if (kinds.isEmpty()) {
       return null;
     }
-    Kind kind = kinds.getFirst(); 
- Sql table = Sql.bind(sqlName, "regclass");
+    Kind kind = kinds.getFirst();
+    Sql table = Sql.bind(sqlName, "regclass");
     Map<String, CatalogColumn> columns = new LinkedHashMap<>();
     Sql.of(COLUMN_QUERY, table, table)
         .queryRows(connection, row -> readColumn(row, !kind.hasChildTables()))
@@ -93,11 +100,12 @@ if (kinds.isEmpty()) {
                 row ->
                     new Index(
                         row.getString(1), row.getBoolean(2), row.getBoolean(3), readList(row, 4)));
-    return new CatalogTable(
-        sqlName, kind.isTable(), kind.hasChildTables(), columns, indexes);
+    return new CatalogTable(sqlName, kind.isTable(), kind.hasChildTables(), columns, indexes);
   }
 
-  /** Returns the relation {@code t(id)} of an array of tables, their partitions and child tables. */
+  /**
+   * Returns the relation {@code t(id)} of an array of tables, their partitions and child tables.
+   */
   static Sql selectDescendants(Sql tableIds) {
     return Sql.of(
         "(WITH RECURSIVE d(id) AS (SELECT unnest({}) UNION SELECT inhrelid::regclass FROM pg_inherits, d WHERE inhparent = id) TABLE d) t",
@@ -109,7 +117,8 @@ if (kinds.isEmpty()) {
     return selectDescendants(Sql.of("ARRAY[{}]", Sql.bind(sqlName, "regclass")));
   }
 
-  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull) throws SQLException {
+  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull)
+      throws SQLException {
     return new CatalogColumn(
         row.getString(1),
         row.getString(2),
@@ -123,7 +132,7 @@ if (kinds.isEmpty()) {
   }
 
   /** Returns a result's column of the type text[]. */
- public static List<String> readList(ResultSet row, int index) throws SQLException {
+  public static List<String> readList(ResultSet row, int index) throws SQLException {
     return List.of((String[]) row.getArray(index).getArray());
   }
 

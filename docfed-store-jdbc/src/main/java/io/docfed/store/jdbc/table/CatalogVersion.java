@@ -1,10 +1,10 @@
 package io.docfed.store.jdbc.table;
 
-import java.util.stream.Collectors;
-import java.sql.Connection;
 import com.google.common.collect.Lists;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The state of some tables' definitions. It changes with any column, index, partition, child table
@@ -40,7 +40,10 @@ public record CatalogVersion(List<String> arguments, String text) {
             connection,
             row ->
                 new CatalogVersion(
-                    List.of(tableIds, "'" + row.getString(1) + "'::oid[]", "'" + row.getString(2) + "'::oid[]"),
+                    List.of(
+                        tableIds,
+                        "'" + row.getString(1) + "'::oid[]",
+                        "'" + row.getString(2) + "'::oid[]"),
                     row.getString(3)))
         .getFirst();
   }

@@ -1,6 +1,5 @@
 package io.docfed.store.jdbc.table;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.Suggestions;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -273,7 +273,12 @@ public final class MappedTable {
     return Sql.join(
         " # ",
         IntStream.range(0, all.size())
-            .mapToObj(i -> Sql.of("coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)", all.get(i).getCanonicalValue(alias), i))
+            .mapToObj(
+                i ->
+                    Sql.of(
+                        "coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)",
+                        all.get(i).getCanonicalValue(alias),
+                        i))
             .toList());
   }
 
@@ -287,7 +292,7 @@ public final class MappedTable {
   /** Matches a negative or empty identity. */
   public Sql matchIdBelowSmallest(String alias) {
     return identity.matchRange(alias, null, getSmallestId().storedValue());
-}
+  }
 
   /**
    * Throws SOURCE_ERROR if a row {@code t} of the relation satisfies the condition. The error names
@@ -325,12 +330,13 @@ public final class MappedTable {
   /** Returns whether an index guarantees that no two rows have the same identity and key. */
   private boolean hasUniqueKey() {
     List<String> keyNames = listKeyNames();
-    return !catalog.hasChildTables() && catalog.indexes().stream()
-        .anyMatch(
-            index ->
-                index.isUnique()
-                    && !index.isPartial()
-                    && keyNames.containsAll(index.columnNames()));
+    return !catalog.hasChildTables()
+        && catalog.indexes().stream()
+            .anyMatch(
+                index ->
+                    index.isUnique()
+                        && !index.isPartial()
+                        && keyNames.containsAll(index.columnNames()));
   }
 
   private List<String> listKeyNames() {
