@@ -15,6 +15,29 @@ A budget of steps and RE2/J bound what a statement can cost. The catalog is trie
 
 psql's commands worked at the first run. pgJDBC 42.7.15 did not, because it spells `LIKE` as `OPERATOR(pg_catalog.~~)`, which a pattern written from older versions would also have missed.
 
+### The first interpreter guessed, and was replaced
+
+That interpreter had no types. A cast that it did not know became text, so `10::float8 > 9::float8` was false, and it received every `SELECT` without `FROM` that the engine refused. It typed a result column by running the query with null parameters. An unknown table had every column, so a misspelled one was NULL.
+SQLAlchemy, asyncpg, psqlODBC and four methods of JDBC's metadata also failed on it. Their statements, logged by a real PostgreSQL 15, need three-part names, joins in parentheses, aggregates, `WITH RECURSIVE`, and parameter and result types, because asyncpg uses only the binary format.
+
+| Option | Verdict |
+|---|---|
+| Add the missing casts and syntax to the interpreter | Not built. The next unknown type would again be text, and asyncpg needs `oid[]` inferred for a parameter before any value exists |
+| Run catalog queries in the engine | Not built. The engine joins only on the identity, and that restriction is what makes its plans complete |
+| Compile to typed closures, against PostgreSQL's own table definitions | Chosen |
+
+The compiler knows booleans, integers, text and arrays. Everything else has the type `unknown`, and is either NULL or an error when it is evaluated. Text functions, `LIKE` and regular expressions are the engine's. A statement is the catalog's only if it names a system table, function or type; otherwise the engine's refusal stands.
+Each condition is tested at the first table that decides it, and a join with an empty table ends before any loop. JDBC's `getImportedKeys` joins nine tables with commas, and the interpreter had enumerated their cross product.
+
+## One lexer
+
+There were four: the engine's grammar, the catalog's grammar, regular expressions for session commands, and a loop that split scripts. They disagreed on `E''` strings and comments, and the engine read `1_000` as `1` with the alias `_000`.
+A shared ANTLR lexer would need recursion for nested comments and predicates for dollar quotes and for PostgreSQL's rule on operators that end in a sign. A hand-written one is linear, and gives each grammar canonical tokens, so no analyzer knows about escapes or radixes.
+
+## Offsets in timestamp parameters
+
+PostgreSQL ignores the offset of a `timestamp` without time zone, and the protocol code copied that. But docfed's timestamps are instants in UTC, and literals and HTTP parameters apply the offset, so one search gave two answers. All now share one parser and apply it. The price is that JDBC's `setTimestamp` in a JVM outside UTC now means the instant and not the wall-clock time.
+
 ## Rows of any size
 
 A DataRow starts with its length, and a 500,000-item collection is 82 MB of JSON. Buffering it breaks the memory bound. Spooling it to a file lets slow readers fill the disk. So a row beyond 512 KiB is produced twice at the same snapshot, first to count its bytes and then to stream them.

@@ -9,7 +9,6 @@ import io.docfed.server.json.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,55 +16,12 @@ import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class PostgresJdbcTest extends ClusterTestBase {
-  private Connection connection;
-
-  @BeforeEach
-  void openConnection() throws SQLException {
-    connection = cluster.connectJdbc(TestCluster.ADMIN_TOKEN, "prepareThreshold=2");
-  }
-
-  @AfterEach
-  void closeConnection() throws SQLException {
-    connection.close();
-  }
-
-  static List<String> readColumn(Connection connection, String sql, int column)
-      throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      return readColumn(statement.executeQuery(sql), column);
-    }
-  }
-
-  private static List<String> readColumn(ResultSet rows, int column) throws SQLException {
-    List<String> values = new ArrayList<>();
-    while (rows.next()) {
-      values.add(rows.getString(column));
-    }
-    return values;
-  }
-
-  private void execute(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
-  }
-
-  private void assertFails(String sql, String sqlState, String messagePart) {
-    assertThatThrownBy(() -> execute(sql))
-        .hasMessageContaining(messagePart)
-        .isInstanceOfSatisfying(
-            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(sqlState));
-  }
-
+class PostgresJdbcTest extends JdbcTestBase {
   @Test
   void runsTheSearchInTextAndThenBinaryFormat() throws SQLException {
     PreparedStatement search =
@@ -246,39 +202,5 @@ class PostgresJdbcTest extends ClusterTestBase {
     assertFails("SELECT 1", "25P02", "aborted");
     connection.rollback();
     assertThat(readColumn(connection, "SHOW allow_partial", 1)).containsExactly("off");
-  }
-
-  @Test
-  void listsTablesAndColumnsThroughDatabaseMetaData() throws SQLException {
-    DatabaseMetaData metadata = connection.getMetaData();
-    assertThat(readColumn(metadata.getTables(null, null, "%", new String[] {"TABLE"}), 3))
-        .containsExactly("lines", "orders", "reviews");
-    assertThat(readColumn(metadata.getTables(null, "public", "ord%", null), 3))
-        .containsExactly("orders");
-    assertThat(readColumn(metadata.getColumns(null, null, "lines", "%"), 4))
-        .containsExactly("order_id", "line_number", "product", "price");
-    assertThat(readColumn(metadata.getColumns(null, "public", "lines", null), 6))
-        .containsExactly("int8", "int4", "varchar", "numeric");
-    assertThat(readColumn(metadata.getColumns(null, null, "orders", "total"), 9))
-        .containsExactly("2");
-    assertThat(readColumn(metadata.getColumns(null, null, "orders", "lines"), 6))
-        .containsExactly("jsonb");
-    assertThat(readColumn(metadata.getColumns(null, null, "orders", "due\\_date"), 17))
-        .containsExactly("6");
-    assertThat(readColumn(metadata.getSchemas(), 1)).contains("public");
-    assertThat(readColumn(metadata.getCatalogs(), 1)).containsExactly("docfed");
-    assertThat(readColumn(metadata.getPrimaryKeys(null, null, "orders"), 4)).isEmpty();
-    assertThat(readColumn(metadata.getImportedKeys(null, null, "lines"), 4)).isEmpty();
-    assertThat(readColumn(metadata.getIndexInfo(null, null, "lines", false, true), 6)).isEmpty();
-    assertThat(readColumn(metadata.getTypeInfo(), 1)).contains("numeric");
-    assertThat(connection.getSchema()).isEqualTo("public");
-  }
-
-  @Test
-  void boundsTheWorkOfACatalogQuery() {
-    assertFails(
-        "SELECT count(*) FROM pg_attribute a, pg_attribute b, pg_attribute c, pg_attribute d, pg_attribute e, pg_attribute f",
-        "54000",
-        "steps");
   }
 }

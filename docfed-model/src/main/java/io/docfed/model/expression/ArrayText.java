@@ -1,11 +1,17 @@
 package io.docfed.model.expression;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the text of a one-dimensional array, such as {@code {a,"b c",NULL}}. */
+/** Parses and formats the text of a one-dimensional array, such as {@code {a,"b c",NULL}}. */
 public final class ArrayText {
+  private static final CharMatcher SPECIAL =
+      CharMatcher.anyOf("{},\"\\").or(CharMatcher.whitespace());
+
   private final String text;
   private int index = 1;
 
@@ -16,6 +22,19 @@ public final class ArrayText {
   /** Returns the elements as text. Throws INVALID_QUERY if the text is not such an array. */
   public static List<@Nullable String> parse(String text) {
     return new ArrayText(text.strip()).readElements();
+  }
+
+  /** The formatter gives the text of an element that is not null. */
+  public static String format(List<?> elements, Function<Object, String> formatter) {
+    return elements.stream()
+        .map(element -> element == null ? "NULL" : quoteElement(formatter.apply(element)))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static String quoteElement(String element) {
+    return element.isEmpty() || element.equalsIgnoreCase("NULL") || SPECIAL.matchesAnyOf(element)
+        ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
+        : element;
   }
 
   private List<@Nullable String> readElements() {

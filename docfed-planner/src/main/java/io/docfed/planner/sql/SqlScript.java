@@ -15,18 +15,25 @@ import java.util.stream.Stream;
  */
 public record SqlScript(List<String> statements, String remainder) {
   public static SqlScript split(String text) {
+    return split(text, false);
+  }
+
+  /** With {@code keepsLeadingComments}, a statement starts right after the previous semicolon. */
+  public static SqlScript split(String text, boolean keepsLeadingComments) {
     Tokenizer tokenizer = new Tokenizer(text);
     List<String> statements = new ArrayList<>();
     int start = -1;
+    int previousEnd = 0;
     for (Lexeme token = tokenizer.readNext();
         token.kind() != Lexeme.Kind.END;
         token = tokenizer.readNext()) {
       if (!token.matches(";")) {
-        start = start < 0 ? token.start() : start;
+        start = start >= 0 ? start : keepsLeadingComments ? previousEnd : token.start();
       } else if (start >= 0) {
         statements.add(text.substring(start, token.start()));
         start = -1;
       }
+      previousEnd = token.end();
     }
     return new SqlScript(List.copyOf(statements), start < 0 ? "" : text.substring(start));
   }
@@ -40,11 +47,15 @@ public record SqlScript(List<String> statements, String remainder) {
 
   /** Returns the keywords in upper case, and the functions in lower case. */
   public static List<String> listVocabulary() {
-    Stream<String> keywords =
-        IntStream.rangeClosed(1, SqlParser.VOCABULARY.getMaxTokenType())
-            .mapToObj(SqlParser.VOCABULARY::getLiteralName)
-            .filter(literal -> literal != null && literal.matches("'[a-z]+'"))
-            .map(literal -> Ascii.toUpperCase(Syntax.unquote(literal)));
-    return Stream.concat(keywords, FunctionAnalyzer.listNames().stream()).toList();
+    return Stream.concat(listKeywords().stream(), FunctionAnalyzer.listNames().stream()).toList();
+  }
+
+  /** Returns the keywords in upper case. */
+  public static List<String> listKeywords() {
+    return IntStream.rangeClosed(1, SqlParser.VOCABULARY.getMaxTokenType())
+        .mapToObj(SqlParser.VOCABULARY::getLiteralName)
+        .filter(literal -> literal != null && literal.matches("'[a-z]+'"))
+        .map(literal -> Ascii.toUpperCase(Syntax.unquote(literal)))
+        .toList();
   }
 }

@@ -3,7 +3,6 @@ package io.docfed.server.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.mediator.query.ResultColumn;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.OutdatedMediatorException;
@@ -93,7 +92,7 @@ final class BackendWriter {
   }
 
   /** Writes RowDescription, or NoData for a statement without a result. */
-  void writeRowDescription(@Nullable List<ResultColumn> columns, boolean[] formats) {
+  void writeRowDescription(@Nullable List<Column> columns, boolean[] formats) {
     if (columns == null) {
       writeEmpty('n');
       return;
@@ -101,10 +100,10 @@ final class BackendWriter {
     boolean[] binary = FrontendMessage.expandFormats(formats, columns.size());
     begin('T').addShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
-      ResultColumn column = columns.get(i);
-      PostgresType type = PostgresType.of(column.type());
+      Column column = columns.get(i);
+      PostgresType type = column.type();
       addString(column.name()).addInt(0).addShort(0).addInt(type.oid()).addShort(type.length());
-      addInt(PostgresType.getModifier(column.type())).addShort(binary[i] ? 1 : 0);
+      addInt(column.modifier()).addShort(binary[i] ? 1 : 0);
     }
     end();
   }

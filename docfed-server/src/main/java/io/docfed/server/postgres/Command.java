@@ -13,16 +13,28 @@ sealed interface Command {
 
   record Empty() implements Command {}
 
+  /** A command that has nothing to do here, such as UNLISTEN. */
+  record NoOperation(String tag) implements Command {}
+
   /** Sets a parameter. A null value resets it, and a null name resets all. */
   record Assign(String tag, @Nullable String name, @Nullable String value, boolean local)
       implements Command {}
 
   record Show(String name) implements Command {}
 
-  /** BEGIN, or SET TRANSACTION if it opens none. A null isolation level keeps the current one. */
-  record Begin(boolean opensTransaction, @Nullable String isolationLevel) implements Command {}
+  /** A null isolation level keeps the current one. */
+  record Begin(String tag, @Nullable String isolationLevel) implements Command {}
+
+  /** SET TRANSACTION SNAPSHOT. */
+  record ImportSnapshot(long snapshot) implements Command {}
 
   record End(boolean commit) implements Command {}
+
+  record Savepoint(String name) implements Command {}
+
+  record ReleaseSavepoint(String name) implements Command {}
+
+  record RollbackToSavepoint(String name) implements Command {}
 
   record Declare(String cursorName, String sql) implements Command {}
 
@@ -33,6 +45,12 @@ sealed interface Command {
 
   /** Closes a cursor, or all if the name is null. */
   record Close(@Nullable String cursorName) implements Command {}
+
+  /** COPY TO STDOUT. */
+  record Copy(CopyOptions options, String sql) implements Command {}
+
+  /** A {@link Copy} whose query has been analyzed. */
+  record CopyOut(CopyOptions options, PreparedStatement query) implements Command {}
 
   /** Removes a prepared statement, or all if the name is null. */
   record Deallocate(@Nullable String statementName) implements Command {}

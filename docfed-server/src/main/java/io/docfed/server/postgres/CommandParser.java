@@ -1,163 +1,264 @@
 package io.docfed.server.postgres;
 
+import com.google.common.primitives.Longs;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.planner.sql.Lexeme;
+import io.docfed.planner.sql.SqlScript;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a script into statements, and recognizes those that control the session. */
+/** Parses the statements that control a session. Every other statement is a query. */
 final class CommandParser {
-  private static final String NAME = "(\"[^\"]++\"|[\\w.$]++)";
-  private static final Pattern LEADING_COMMENT = compile("\\s*+(?:--[^\\n]*+|/\\*.*?\\*/)");
-  private static final Pattern ISOLATION_LEVEL =
-      compile("isolation\\s+level\\s+(read\\s+(?:un)?committed|repeatable\\s+read|serializable)");
+  private static final List<String> ISOLATION_LEVELS =
+      List.of("read committed", "read uncommitted", "repeatable read", "serializable");
 
-  private record Rule(Pattern pattern, Function<Matcher, Command> factory) {
-    Rule(String pattern, Function<Matcher, Command> factory) {
-      this(compile(pattern.replace(" ", "\\s++")), factory);
-    }
+  private final TokenReader tokens;
+
+  private CommandParser(String statement) {
+    tokens = new TokenReader(statement);
   }
 
-  private static final List<Rule> RULES =
-      List.of(
-          new Rule(
-              "(?:begin|start transaction)\\b(.*)",
-              match -> new Command.Begin(true, findIsolationLevel(match))),
-          new Rule(
-              "set transaction (.*)", match -> new Command.Begin(false, findIsolationLevel(match))),
-          new Rule(
-              "set session characteristics as transaction (.*)",
-              match ->
-                  findIsolationLevel(match) == null
-                      ? new Command.Assign("SET", "default_transaction_read_only", "on", false)
-                      : new Command.Assign(
-                          "SET",
-                          SessionSettings.DEFAULT_ISOLATION,
-                          findIsolationLevel(match),
-                          false)),
-          new Rule("(?:commit|end)(?: work| transaction)?", _ -> new Command.End(true)),
-          new Rule("(?:rollback|abort)(?: work| transaction)?", _ -> new Command.End(false)),
-          new Rule("set (?:session |(local) )?(time zone) (.+)", CommandParser::createAssignment),
-          new Rule(
-              "set (?:session |(local) )?" + NAME + "(?:\\s*+=\\s*+| to )(.+)",
-              CommandParser::createAssignment),
-          new Rule(
-              "reset " + NAME,
-              match -> new Command.Assign("RESET", parseNameOrAll(match.group(1)), null, false)),
-          new Rule(
-              "show transaction isolation level",
-              _ -> new Command.Show(Session.TRANSACTION_ISOLATION)),
-          new Rule(
-              "show (time zone|[\\w.]++)",
-              match -> new Command.Show(parseSettingName(match.group(1)))),
-          new Rule(
-              "declare "
-                  + NAME
-                  + "(?: insensitive)?(?: no scroll)? cursor(?: without hold)? for (.+)",
-              match -> new Command.Declare(parseName(match.group(1)), match.group(2))),
-          new Rule(
-              "fetch (?:next |forward )?(?:(all|[1-9]\\d{0,17}) )?(?:from |in )?" + NAME,
-              match -> new Command.Fetch(parseName(match.group(2)), parseRowCount(match.group(1)))),
-          new Rule("close " + NAME, match -> new Command.Close(parseNameOrAll(match.group(1)))),
-          new Rule(
-              "deallocate (?:prepare )?" + NAME,
-              match -> new Command.Deallocate(parseNameOrAll(match.group(1)))),
-          new Rule("discard all", _ -> new Command.DiscardAll()));
-
-  private CommandParser() {}
-
-  private static Pattern compile(String regex) {
-    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-  }
-
-  /** Returns the statements between semicolons that are outside quotes and comments. */
+  /** Returns at least one statement. Each keeps its leading comments, for the audit log. */
   static List<String> splitStatements(String script) {
-    List<String> statements = new ArrayList<>();
-    int start = 0;
-    int position = 0;
-    while (position < script.length()) {
-      char next = script.charAt(position++);
-      if (next == '\'' || next == '"') {
-        position = skipPast(script, String.valueOf(next), position);
-      } else if (next == '-' && script.startsWith("-", position)) {
-        position = skipPast(script, "\n", position);
-      } else if (next == '/' && script.startsWith("*", position)) {
-        position = skipPast(script, "*/", position + 1);
-      } else if (next == ';') {
-        statements.add(script.substring(start, position - 1));
-        start = position;
-      }
-    }
-    statements.add(script.substring(start));
-    statements.removeIf(statement -> stripLeadingComments(statement).isEmpty());
-    return statements;
+    List<String> statements =
+        script.indexOf(';') < 0
+            ? List.of(script)
+            : SqlScript.split(script, true).listAllStatements();
+    return statements.isEmpty() ? List.of("") : statements;
   }
 
-  private static int skipPast(String text, String terminator, int position) {
-    int index = text.indexOf(terminator, position);
-    return index < 0 ? text.length() : index + terminator.length();
-  }
-
-  private static String stripLeadingComments(String statement) {
-    Matcher comment = LEADING_COMMENT.matcher(statement);
-    while (comment.lookingAt()) {
-      comment.region(comment.end(), statement.length());
-    }
-    return statement.substring(comment.regionStart()).strip();
-  }
-
-  /** Classifies one statement. Whatever does not control the session is a query. */
   static Command parse(String statement) {
-    String text = stripLeadingComments(statement);
-    if (text.isEmpty()) {
-      return new Command.Empty();
+    CommandParser parser = new CommandParser(statement);
+    Command command = parser.parseCommand();
+    if (command == null) {
+      return new Command.Query(statement);
     }
-    if (!text.regionMatches(true, 0, "select", 0, "select".length())) {
-      for (Rule rule : RULES) {
-        Matcher match = rule.pattern().matcher(text);
-        if (match.matches()) {
-          return rule.factory().apply(match);
-        }
+    if (!parser.tokens.isAtEnd()) {
+      throw parser.tokens.createSyntaxError();
+    }
+    return command;
+  }
+
+  private @Nullable Command parseCommand() {
+    if (tokens.peek().kind() != Lexeme.Kind.WORD) {
+      return tokens.isAtEnd() ? new Command.Empty() : null;
+    }
+    return switch (tokens.read().value()) {
+      case "begin" -> {
+        tokens.acceptAny("work", "transaction");
+        yield new Command.Begin("BEGIN", parseTransactionModes());
+      }
+      case "start" -> {
+        tokens.expect("transaction");
+        yield new Command.Begin("START TRANSACTION", parseTransactionModes());
+      }
+      case "commit", "end" -> parseEnd(true);
+      case "rollback", "abort" -> parseEnd(false);
+      case "savepoint" -> new Command.Savepoint(tokens.readName());
+      case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+      case "set" -> parseSet();
+      case "reset" ->
+          new Command.Assign(
+              "RESET", tokens.accept("all") ? null : parseSettingName(), null, false);
+      case "show" ->
+          tokens.accept("all")
+              ? new Command.Query(
+                  "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)")
+              : new Command.Show(parseSettingName());
+      case "declare" -> parseDeclare();
+      case "fetch" -> parseFetch();
+      case "close" -> new Command.Close(parseNameOrAll());
+      case "copy" -> parseCopy();
+      case "deallocate" -> {
+        tokens.accept("prepare");
+        yield new Command.Deallocate(parseNameOrAll());
+      }
+      case "discard" -> parseDiscard();
+      case "unlisten" -> {
+        tokens.read();
+        yield new Command.NoOperation("UNLISTEN");
+      }
+      default -> null;
+    };
+  }
+
+  /** Returns the isolation level, if any. The other modes change nothing for a reader. */
+  private @Nullable String parseTransactionModes() {
+    String isolationLevel = null;
+    while (!tokens.isAtEnd()) {
+      if (tokens.accept("isolation", "level")) {
+        isolationLevel =
+            ISOLATION_LEVELS.stream()
+                .filter(level -> tokens.accept(level.split(" ", -1)))
+                .findFirst()
+                .orElseThrow(tokens::createSyntaxError);
+      } else if (!tokens.accept("read", "only") && !tokens.accept("read", "write")) {
+        tokens.accept("not");
+        tokens.expect("deferrable");
+      }
+      tokens.accept(",");
+    }
+    return isolationLevel;
+  }
+
+  private Command parseEnd(boolean commit) {
+    tokens.acceptAny("work", "transaction");
+    if (!commit && tokens.accept("to")) {
+      return new Command.RollbackToSavepoint(parseSavepointName());
+    }
+    if (tokens.accept("and", "chain")) {
+      throw PostgresException.createUnsupported("AND CHAIN");
+    }
+    tokens.accept("and", "no", "chain");
+    return new Command.End(commit);
+  }
+
+  private String parseSavepointName() {
+    return tokens.accept("savepoint") && tokens.isAtEnd() ? "savepoint" : tokens.readName();
+  }
+
+  private Command parseSet() {
+    if (tokens.accept("session", "characteristics", "as", "transaction")) {
+      return parseIsolationAssignment(SessionSettings.DEFAULT_ISOLATION, false);
+    }
+    boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("transaction", "snapshot")) {
+      String text = tokens.readValue(Lexeme.Kind.STRING);
+      Long snapshot = Longs.tryParse(text);
+      if (snapshot == null || snapshot < 0) {
+        throw new PostgresException(
+            PostgresException.INVALID_PARAMETER_VALUE,
+            "invalid snapshot identifier "
+                + SqlValues.quote(text)
+                + "; expected a snapshot number");
+      }
+      return new Command.ImportSnapshot(snapshot);
+    } else if (tokens.accept("transaction")) {
+      return parseIsolationAssignment(SessionSettings.TRANSACTION_ISOLATION, true);
+    }
+    String name;
+    if (tokens.accept("time", "zone")) {
+      name = SessionSettings.TIME_ZONE;
+      if (tokens.accept("local")) {
+        return new Command.Assign("SET", name, null, local);
+      }
+    } else if (tokens.accept("names")) {
+      name = "client_encoding";
+    } else if (tokens.accept("schema")) {
+      name = "search_path";
+    } else {
+      name = parseSettingName();
+      if (!tokens.acceptAny("to", "=")) {
+        throw tokens.createSyntaxError();
       }
     }
-    return new Command.Query(statement);
+    return new Command.Assign("SET", name, parseSettingValue(), local);
   }
 
-  private static Command createAssignment(Matcher match) {
-    String value = match.group(3);
-    return new Command.Assign(
-        "SET",
-        parseSettingName(match.group(2)),
-        value.equalsIgnoreCase("default") ? null : value.replaceAll("^'|'$", "").replace("''", "'"),
-        match.group(1) != null);
-  }
-
-  private static @Nullable String findIsolationLevel(Matcher statement) {
-    Matcher level = ISOLATION_LEVEL.matcher(statement.group(1));
-    return level.find() ? level.group(1).toLowerCase(Locale.ROOT).replaceAll("\\s+", " ") : null;
-  }
-
-  private static long parseRowCount(@Nullable String text) {
-    if (text == null) {
-      return 1;
+  private Command parseIsolationAssignment(String name, boolean local) {
+    if (tokens.isAtEnd()) {
+      throw tokens.createSyntaxError();
     }
-    return text.equalsIgnoreCase("all") ? Long.MAX_VALUE : Long.parseLong(text);
+    String isolationLevel = parseTransactionModes();
+    return isolationLevel == null
+        ? new Command.NoOperation("SET")
+        : new Command.Assign("SET", name, isolationLevel, local);
   }
 
-  private static String parseSettingName(String text) {
-    return parseName(text).replaceAll("\\s", "");
+  private String parseSettingName() {
+    if (tokens.accept("time", "zone")) {
+      return SessionSettings.TIME_ZONE;
+    }
+    return tokens.accept("transaction", "isolation", "level")
+        ? SessionSettings.TRANSACTION_ISOLATION
+        : String.join(".", tokens.readNames("."));
   }
 
-  private static @Nullable String parseNameOrAll(String text) {
-    return text.equalsIgnoreCase("all") ? null : parseName(text);
+  private @Nullable String parseSettingValue() {
+    if (tokens.accept("default")) {
+      return null;
+    }
+    List<String> values = new ArrayList<>();
+    do {
+      values.add(tokens.readOptionValue());
+    } while (tokens.accept(","));
+    return String.join(", ", values);
   }
 
-  private static String parseName(String text) {
-    return text.startsWith("\"")
-        ? text.substring(1, text.length() - 1)
-        : text.toLowerCase(Locale.ROOT);
+  private Command parseDeclare() {
+    String name = tokens.readName();
+    while (!tokens.accept("cursor")) {
+      if (tokens.acceptAny("binary", "scroll")) {
+        throw PostgresException.createUnsupported("BINARY and SCROLL cursors");
+      } else if (!tokens.acceptAny("insensitive", "asensitive")) {
+        tokens.expect("no", "scroll");
+      }
+    }
+    if (tokens.accept("with", "hold")) {
+      throw PostgresException.createUnsupported("WITH HOLD cursors");
+    }
+    tokens.accept("without", "hold");
+    tokens.expect("for");
+    return new Command.Declare(name, tokens.readNestedText());
+  }
+
+  private Command parseFetch() {
+    if (tokens.acceptAny("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+      throw PostgresException.createUnsupported("FETCH in a direction other than forward");
+    }
+    Long rowCount = 1L;
+    if (!tokens.accept("next")) {
+      tokens.accept("forward");
+      if (tokens.accept("all")) {
+        rowCount = Long.MAX_VALUE;
+      } else if (tokens.peek().kind() == Lexeme.Kind.NUMBER) {
+        rowCount = Longs.tryParse(tokens.read().value());
+      }
+    }
+    if (rowCount == null || rowCount == 0) {
+      throw PostgresException.createUnsupported("a FETCH count that is not a positive BIGINT");
+    }
+    tokens.acceptAny("from", "in");
+    return new Command.Fetch(tokens.readName(), rowCount);
+  }
+
+  private Command parseCopy() {
+    String sql;
+    if (tokens.accept("(")) {
+      sql = tokens.readNestedText();
+      tokens.expect(")");
+    } else {
+      String table = quoteNames(tokens.readNames("."), ".");
+      String columns = "*";
+      if (tokens.accept("(")) {
+        columns = quoteNames(tokens.readNames(","), ", ");
+        tokens.expect(")");
+      }
+      sql = "SELECT " + columns + " FROM " + table;
+    }
+    if (!tokens.accept("to", "stdout")) {
+      throw PostgresException.createUnsupported("COPY other than TO STDOUT");
+    }
+    return new Command.Copy(CopyOptions.parse(tokens), sql);
+  }
+
+  private static String quoteNames(List<String> names, String separator) {
+    return names.stream()
+        .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+        .collect(Collectors.joining(separator));
+  }
+
+  private Command parseDiscard() {
+    if (tokens.acceptAny("plans", "sequences", "temp", "temporary")) {
+      return new Command.NoOperation("DISCARD");
+    }
+    tokens.expect("all");
+    return new Command.DiscardAll();
+  }
+
+  private @Nullable String parseNameOrAll() {
+    return tokens.accept("all") ? null : tokens.readName();
   }
 }

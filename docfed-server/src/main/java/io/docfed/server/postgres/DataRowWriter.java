@@ -2,7 +2,6 @@ package io.docfed.server.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.query.QueryResult;
-import io.docfed.mediator.query.ResultColumn;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
@@ -13,26 +12,32 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the rows of one result as DataRow messages, in bounded memory.
+ * Writes the rows of one result as DataRow messages or in COPY's binary format, in bounded memory.
  *
  * <p>A message starts with its length. A row too large to buffer is therefore produced twice, at
  * the same snapshot: once to measure it, and once to stream it.
  */
-final class DataRowWriter {
+final class DataRowWriter implements RowWriter {
   static final int MAX_BUFFERED_ROW_BYTES = 512 << 10;
 
   /** PostgreSQL's own limit, and so the most that clients accept. */
   private static final long MAX_ROW_BYTES = (1 << 30) - 1;
 
   private static final int JSONB_VERSION = 1;
-  private static final int NULL_LENGTH = -1;
+  private static final byte[] NO_PREFIX = {};
 
   private final BackendWriter writer;
   private final Runnable chunkSender;
+  private final ValueEncoder encoder;
   private final PostgresType[] types;
   private final boolean[] binary;
   private final long[] lengths;
   private final JsonSink sink = new RowSink();
+  private char messageType = 'D';
+
+  /** The bytes before the next row in its message. */
+  private byte[] prefix = NO_PREFIX;
+
   private boolean streaming;
   private int rowStart;
 
@@ -41,21 +46,34 @@ final class DataRowWriter {
 
   /** The chunk sender sends and clears the writer's buffer. */
   DataRowWriter(
-      BackendWriter writer, List<ResultColumn> columns, boolean[] formats, Runnable chunkSender) {
+      BackendWriter writer,
+      List<Column> columns,
+      boolean[] formats,
+      ValueEncoder encoder,
+      Runnable chunkSender) {
     this.writer = writer;
+    this.encoder = encoder;
     this.chunkSender = chunkSender;
-    types =
-        columns.stream().map(column -> PostgresType.of(column.type())).toArray(PostgresType[]::new);
+    types = columns.stream().map(Column::type).toArray(PostgresType[]::new);
     binary = FrontendMessage.expandFormats(formats, types.length);
     lengths = new long[types.length];
   }
 
-  /** Returns whether a failure left part of a message sent, after which no error can follow. */
-  boolean isInsideMessage() {
+  /** Writes CopyData messages instead. Clients expect the file's header in the first row's. */
+  @CanIgnoreReturnValue
+  DataRowWriter useCopyData(byte[] header) {
+    messageType = 'd';
+    prefix = header;
+    return this;
+  }
+
+  @Override
+  public boolean isInsideMessage() {
     return streaming;
   }
 
-  void writeRow(IntFunction<@Nullable Object> values) {
+  @Override
+  public void writeRow(IntFunction<@Nullable Object> values) {
     ByteWriter buffer = writer.buffer();
     rowStart = buffer.size();
     try {
@@ -68,6 +86,7 @@ final class DataRowWriter {
       buffer.setSize(streaming ? 0 : rowStart);
       throw e;
     }
+    prefix = NO_PREFIX;
     if (buffer.size() >= ClientOutput.CHUNK_BYTES) {
       chunkSender.run();
     }
@@ -92,7 +111,9 @@ final class DataRowWriter {
     removedBytes = 0;
     ByteWriter buffer = writer.buffer();
     int messageStart = buffer.size() + 1;
-    writer.addByte('D').addInt((int) knownLength).addShort(types.length);
+    writer.addByte(messageType).addInt((int) knownLength);
+    buffer.writeBytes(prefix);
+    writer.addShort(types.length);
     for (int i = 0; i < types.length; i++) {
       int lengthPosition = buffer.size();
       writer.addInt((int) lengths[i]);
@@ -115,7 +136,7 @@ final class DataRowWriter {
 
   private long writeValue(int index, @Nullable Object value) {
     if (value == null) {
-      return NULL_LENGTH;
+      return ValueEncoder.NULL_LENGTH;
     }
     ByteWriter buffer = writer.buffer();
     long start = removedBytes + buffer.size();
@@ -127,8 +148,8 @@ final class DataRowWriter {
     } else {
       buffer.writeBytes(
           binary[index]
-              ? ValueCodec.encodeBinary(types[index], value)
-              : ValueCodec.encodeText(value));
+              ? encoder.encodeBinary(types[index], value)
+              : encoder.encodeText(types[index], value));
     }
     return removedBytes + buffer.size() - start;
   }

@@ -60,7 +60,7 @@ final class FrontendMessage {
     while (end < body.length && body[end] != 0) {
       end++;
     }
-    String text = ValueCodec.decodeString(readBytes(end - position));
+    String text = ValueDecoder.decodeString(readBytes(end - position));
     readByte();
     return text;
   }

@@ -13,6 +13,12 @@ final class Portal {
   final boolean[] formats;
   final int sizeBytes;
 
+  /** The session's settings when the portal was created, which a later SET does not change. */
+  final SettingValues settings;
+
+  /** The number of portals that the session created before this one. */
+  final long sequenceNumber;
+
   /** The request and result of an engine query that has started and not ended. */
   @Nullable ActiveRequest request;
 
@@ -29,11 +35,19 @@ final class Portal {
       PreparedStatement statement,
       List<@Nullable Object> parameters,
       boolean[] formats,
-      int parameterBytes) {
+      int parameterBytes,
+      SettingValues settings,
+      long sequenceNumber) {
+    this.settings = settings;
+    this.sequenceNumber = sequenceNumber;
     this.statement = statement;
     this.parameters = parameters;
     this.formats = formats;
     sizeBytes = statement.sizeBytes() + parameterBytes;
+  }
+
+  ValueEncoder createEncoder() {
+    return new ValueEncoder(settings.getTimeZone());
   }
 
   /** Ends the query, and returns its request if it was still running. */

@@ -5,16 +5,22 @@ import io.docfed.model.ErrorCode;
 import io.docfed.planner.sql.SqlException;
 
 /** An error with a SQLSTATE that has no counterpart among the engine's error codes. */
-final class PostgresException extends DocfedException {
+public final class PostgresException extends DocfedException {
   static final String PROTOCOL_VIOLATION = "08P01";
   static final String INVALID_PARAMETER_VALUE = "22023";
   static final String INVALID_BINARY_REPRESENTATION = "22P03";
+  static final String ACTIVE_TRANSACTION = "25001";
+  static final String NO_ACTIVE_TRANSACTION = "25P01";
   static final String IN_FAILED_TRANSACTION = "25P02";
   static final String UNKNOWN_STATEMENT = "26000";
   static final String INVALID_AUTHORIZATION = "28000";
   static final String UNKNOWN_PORTAL = "34000";
+  static final String UNKNOWN_SAVEPOINT = "3B001";
   static final String UNKNOWN_DATABASE = "3D000";
-  static final String UNDEFINED_OBJECT = "42704";
+  public static final String SYNTAX_ERROR = "42601";
+  public static final String UNDEFINED_COLUMN = "42703";
+  public static final String UNDEFINED_TABLE = "42P01";
+  public static final String UNDEFINED_OBJECT = "42704";
   static final String DUPLICATE_PORTAL = "42P03";
   static final String DUPLICATE_STATEMENT = "42P05";
   static final String ADMIN_SHUTDOWN = "57P01";
@@ -22,9 +28,13 @@ final class PostgresException extends DocfedException {
 
   private final String sqlState;
 
-  PostgresException(String sqlState, String message) {
+  public PostgresException(String sqlState, String message) {
     super(ErrorCode.INVALID_REQUEST, message);
     this.sqlState = sqlState;
+  }
+
+  static DocfedException createUnsupported(String construct) {
+    return new DocfedException(ErrorCode.UNSUPPORTED_QUERY, "not supported: " + construct);
   }
 
   static String getSqlState(DocfedException failure) {
@@ -32,7 +42,7 @@ final class PostgresException extends DocfedException {
       return specific.sqlState;
     }
     return switch (failure.code()) {
-      case INVALID_QUERY -> failure instanceof SqlException ? "42601" : "22000";
+      case INVALID_QUERY -> failure instanceof SqlException ? SYNTAX_ERROR : "22000";
       case UNSUPPORTED_QUERY -> "0A000";
       case INVALID_REQUEST -> INVALID_PARAMETER_VALUE;
       case UNAUTHENTICATED -> "28P01";

@@ -1,9 +1,9 @@
 package io.docfed.server.postgres;
 
-import io.docfed.mediator.query.ResultColumn;
 import io.docfed.model.schema.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +19,16 @@ record PreparedStatement(
     int sizeBytes,
     List<PostgresType> wireTypes,
     List<@Nullable DataType> declaredTypes,
-    @Nullable List<ResultColumn> columns) {
+    @Nullable List<Column> columns) {
+
+  /** Returns a statement without a result, such as DECLARE, that takes this one's parameters. */
+  PreparedStatement wrap(Function<PreparedStatement, Command> factory, int addedBytes) {
+    return new PreparedStatement(
+        factory.apply(this), sizeBytes + addedBytes, wireTypes, List.of(), null);
+  }
 
   /** Reads the values of a Bind message. */
-  List<@Nullable Object> readParameters(FrontendMessage bind) {
+  List<@Nullable Object> readParameters(FrontendMessage bind, ValueDecoder decoder) {
     boolean[] formats = bind.readFormats();
     int count = bind.readUnsignedShort();
     checkParameterCount(count);
@@ -33,9 +39,9 @@ record PreparedStatement(
       if (length == -1) {
         values.add(null);
       } else if (binary[i]) {
-        values.add(ValueCodec.decodeBinary(wireTypes.get(i), bind.readBytes(length)));
+        values.add(ValueDecoder.decodeBinary(wireTypes.get(i), bind.readBytes(length)));
       } else {
-        values.add(ValueCodec.decodeText(wireTypes.get(i), bind.readBytes(length)));
+        values.add(decoder.decodeText(wireTypes.get(i), bind.readBytes(length)));
       }
     }
     return values;

@@ -2,6 +2,7 @@ package io.docfed.server.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryResult;
@@ -14,6 +15,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.postgres.catalog.CatalogQuery;
+import io.docfed.server.postgres.catalog.SessionState;
 import io.docfed.server.postgres.catalog.SystemCatalog;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
@@ -22,21 +24,21 @@ import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares and runs the queries of one session, on the engine or on the system catalog. */
 final class QueryRunner {
   private static final int STATEMENT_OVERHEAD_BYTES = 256;
+  private static final int PARSE_TREE_BYTES_PER_CHARACTER = 30;
   private static final Set<Integer> UNSPECIFIED_OIDS = Set.of(0, 705);
 
   private final PostgresProtocol protocol;
   private final Channel channel;
   private final Client client;
   private final BackendWriter writer;
-  private final SessionSettings settings;
   private final Transaction transaction;
+  private final SessionState session;
   private final Supplier<@Nullable String> token;
   private volatile @Nullable ActiveRequest runningRequest;
 
@@ -45,15 +47,15 @@ final class QueryRunner {
       Channel channel,
       Client client,
       BackendWriter writer,
-      SessionSettings settings,
       Transaction transaction,
+      SessionState session,
       Supplier<@Nullable String> token) {
     this.token = token;
     this.protocol = protocol;
     this.channel = channel;
     this.client = client;
     this.writer = writer;
-    this.settings = settings;
+    this.session = session;
     this.transaction = transaction;
   }
 
@@ -68,9 +70,8 @@ final class QueryRunner {
   /** Analyzes a query. One that the engine rejects may still be a query of the system catalog. */
   PreparedStatement prepare(String sql, List<Integer> typeOids, Principal user) {
     List<@Nullable PostgresType> declared = new ArrayList<>();
-    List<@Nullable DataType> declaredTypes = new ArrayList<>();
     for (int oid : typeOids) {
-      PostgresType type = PostgresType.findByOid(oid);
+      PostgresType type = UNSPECIFIED_OIDS.contains(oid) ? null : PostgresType.findByOid(oid);
       if (type == null && !UNSPECIFIED_OIDS.contains(oid)) {
         throw new DocfedException(
             ErrorCode.UNSUPPORTED_QUERY,
@@ -78,37 +79,72 @@ final class QueryRunner {
                 .formatted(declared.size() + 1, oid));
       }
       declared.add(type);
-      declaredTypes.add(type == null ? null : type.dataType());
     }
-    Command command = new Command.Query(sql);
     StatementDescription description;
     try {
-      description = protocol.queries.describe(sql, declaredTypes, user);
+      description =
+          protocol.queries.describe(sql, convertDeclaredTypes(declared, declared.size()), user);
     } catch (DocfedException e) {
-      CatalogQuery query = CatalogQuery.parseIfCatalog(sql);
-      if (query == null) {
-        throw auditRejection(sql, user, e);
-      }
-      command = new Command.Catalog(sql, query);
-      description = runOnCatalog(sql, user, query::describe);
+      return prepareOnCatalog(sql, declared, user, e);
     }
+    List<PostgresType> wireTypes =
+        chooseWireTypes(declared, Lists.transform(description.parameterTypes(), PostgresType::of));
+    return new PreparedStatement(
+        new Command.Query(sql),
+        STATEMENT_OVERHEAD_BYTES + sql.length(),
+        wireTypes,
+        convertDeclaredTypes(declared, wireTypes.size()),
+        Column.convertAll(description.columns()));
+  }
+
+  private PreparedStatement prepareOnCatalog(
+      String sql,
+      List<@Nullable PostgresType> declared,
+      Principal user,
+      DocfedException engineFailure) {
+    CatalogQuery query;
+    try {
+      query = CatalogQuery.prepareIfCatalog(sql, declared, createCatalog(user));
+    } catch (DocfedException e) {
+      throw auditRejection(sql, user, e);
+    }
+    if (query == null) {
+      throw auditRejection(sql, user, engineFailure);
+    }
+    return new PreparedStatement(
+        new Command.Catalog(sql, query),
+        STATEMENT_OVERHEAD_BYTES + sql.length() * PARSE_TREE_BYTES_PER_CHARACTER,
+        chooseWireTypes(declared, query.parameterTypes()),
+        List.of(),
+        query.columns());
+  }
+
+  private SystemCatalog createCatalog(Principal user) {
+    return new SystemCatalog(protocol.schema, user, session);
+  }
+
+  /** Returns {@code count} types. The engine infers those that are null, as for every array. */
+  private static List<@Nullable DataType> convertDeclaredTypes(
+      List<@Nullable PostgresType> declared, int count) {
+    List<@Nullable DataType> types = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      PostgresType type = i < declared.size() ? declared.get(i) : null;
+      // The decoded value is in UTC, as are the fields that it is compared with.
+      type = type == PostgresType.TIMESTAMPTZ ? PostgresType.TIMESTAMP : type;
+      types.add(type == null || type.isArray() ? null : type.dataType());
+    }
+    return types;
+  }
+
+  private static List<PostgresType> chooseWireTypes(
+      List<@Nullable PostgresType> declared, List<PostgresType> inferred) {
     List<PostgresType> wireTypes = new ArrayList<>();
-    List<DataType> inferred = description.parameterTypes();
     for (int i = 0; i < Math.max(inferred.size(), declared.size()); i++) {
       PostgresType type = i < declared.size() ? declared.get(i) : null;
       wireTypes.add(
-          type != null
-              ? type
-              : PostgresType.of(i < inferred.size() ? inferred.get(i) : DataType.VARCHAR));
+          type != null ? type : i < inferred.size() ? inferred.get(i) : PostgresType.VARCHAR);
     }
-    while (declaredTypes.size() < wireTypes.size()) {
-      declaredTypes.add(null);
-    }
-    // A catalog query keeps its parse tree.
-    int sizeBytes =
-        STATEMENT_OVERHEAD_BYTES + sql.length() * (command instanceof Command.Catalog ? 50 : 1);
-    return new PreparedStatement(
-        command, sizeBytes, wireTypes, declaredTypes, description.columns());
+    return wireTypes;
   }
 
   private DocfedException auditRejection(String sql, Principal user, DocfedException failure) {
@@ -120,51 +156,75 @@ final class QueryRunner {
   }
 
   /** Catalog queries take their turn like any other, since a client chooses what they cost. */
-  private <T> T runOnCatalog(String sql, Principal user, Function<SystemCatalog, T> work) {
+  private List<List<@Nullable Object>> runOnCatalog(
+      Portal portal, Command.Catalog command, Principal user) {
     ActiveRequest request = protocol.tracker.begin(Operation.CATALOG, user, client);
-    request.describe(sql, List.of());
+    request.describe(command.sql(), List.of());
+    runningRequest = request;
     try {
-      request.start(settings.getTimeoutMillis());
-      return work.apply(new SystemCatalog(protocol.schema, user, settings::getValue));
+      Deadline deadline = request.start(portal.settings.getTimeoutMillis()).deadline();
+      return command.query().execute(createCatalog(user), portal.parameters, deadline);
     } catch (RuntimeException e) {
       throw request.recordFailure(e);
     } finally {
+      runningRequest = null;
       request.finish();
     }
   }
 
   /** Sends up to maxRows rows of the portal, and returns how many. */
   long sendRows(Portal portal, long maxRows, boolean[] formats, Principal user) {
+    List<Column> columns = requireNonNull(portal.statement.columns());
+    return sendRows(
+        portal,
+        maxRows,
+        chunkSender ->
+            new DataRowWriter(writer, columns, formats, portal.createEncoder(), chunkSender),
+        user);
+  }
+
+  private long sendRows(Portal portal, long maxRows, RowWriter.Factory rowWriters, Principal user) {
     long countBefore = portal.sentRowCount;
     if (portal.exhausted) {
       return 0;
     } else if (portal.statement.command() instanceof Command.Catalog command) {
-      sendCatalogRows(portal, command, maxRows, formats, user);
+      sendCatalogRows(portal, command, maxRows, rowWriters, user);
     } else {
-      sendEngineRows(portal, maxRows, formats, user);
+      sendEngineRows(portal, maxRows, rowWriters, user);
     }
     return portal.sentRowCount - countBefore;
   }
 
+  /** Sends all rows of the portal as the output of COPY, and returns how many. */
+  long copyRows(Portal portal, CopyOptions options, Principal user) {
+    CopyOutput output =
+        new CopyOutput(
+            writer, requireNonNull(portal.statement.columns()), options, portal.createEncoder());
+    output.writeStart();
+    long rowCount = sendRows(portal, Long.MAX_VALUE, output, user);
+    output.writeEnd(rowCount);
+    return rowCount;
+  }
+
   private void sendCatalogRows(
-      Portal portal, Command.Catalog command, long maxRows, boolean[] formats, Principal user) {
-    List<ResultColumn> columns = requireNonNull(portal.statement.columns());
+      Portal portal,
+      Command.Catalog command,
+      long maxRows,
+      RowWriter.Factory rowWriters,
+      Principal user) {
     if (portal.catalogRows == null) {
-      portal.catalogRows =
-          runOnCatalog(
-              command.sql(),
-              user,
-              catalog -> command.query().execute(catalog, portal.parameters, columns));
+      portal.catalogRows = runOnCatalog(portal, command, user);
     }
     List<List<@Nullable Object>> rows = portal.catalogRows;
-    DataRowWriter rowWriter = new DataRowWriter(writer, columns, formats, () -> {});
+    RowWriter rowWriter = rowWriters.create(() -> {});
     for (long i = 0; i < maxRows && portal.sentRowCount < rows.size(); i++) {
       rowWriter.writeRow(rows.get((int) portal.sentRowCount++)::get);
     }
     portal.exhausted = portal.sentRowCount == rows.size();
   }
 
-  private void sendEngineRows(Portal portal, long maxRows, boolean[] formats, Principal user) {
+  private void sendEngineRows(
+      Portal portal, long maxRows, RowWriter.Factory rowWriters, Principal user) {
     if (portal.request == null) {
       portal.request = protocol.tracker.begin(Operation.QUERY, user, client);
       portal.request.setToken(token.get());
@@ -180,7 +240,7 @@ final class QueryRunner {
         throw new DocfedException(
             ErrorCode.FORBIDDEN, "the user's role or policy changed while the cursor was open");
       }
-      request.runInScope(() -> streamResult(portal, request, maxRows, formats));
+      request.runInScope(() -> streamResult(portal, request, maxRows, rowWriters));
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       DocfedException failure = request.recordFailure(e);
       if (request.findAuditFailure() != null) {
@@ -194,17 +254,15 @@ final class QueryRunner {
     }
   }
 
-  private void streamResult(Portal portal, ActiveRequest request, long maxRows, boolean[] formats) {
+  private void streamResult(
+      Portal portal, ActiveRequest request, long maxRows, RowWriter.Factory rowWriters) {
     QueryResult result = portal.result != null ? portal.result : startQuery(portal, request);
     Deadline deadline = requireNonNull(request.findContext()).deadline();
     deadline.check();
     request.ticket().resume(deadline);
     ClientOutput output = new ClientOutput(channel);
-    DataRowWriter rowWriter =
-        new DataRowWriter(
-            writer,
-            result.getColumns(),
-            formats,
+    RowWriter rowWriter =
+        rowWriters.create(
             () -> {
               request.awaitAudit();
               output.writeChunk(writer.buffer(), request.ticket(), deadline, List::of);
@@ -229,18 +287,21 @@ final class QueryRunner {
   private QueryResult startQuery(Portal portal, ActiveRequest request) {
     PreparedStatement statement = portal.statement;
     String sql = ((Command.Query) statement.command()).sql();
+    SettingValues settings = portal.settings;
     request.describe(sql, portal.parameters);
     QueryRequest query =
         new QueryRequest(
-            sql,
-            portal.parameters,
-            statement.declaredTypes(),
-            QueryRequest.UNPAGED,
-            settings.allowsPartial(),
-            settings.getMaxCollectionSize(),
-            false,
-            true,
-            transaction.findSnapshot());
+                sql,
+                portal.parameters,
+                statement.declaredTypes(),
+                QueryRequest.UNPAGED,
+                settings.isEnabled(SessionSettings.ALLOW_PARTIAL),
+                settings.getMaxCollectionSize(),
+                false,
+                settings.isEnabled(SessionSettings.USE_VIEWS),
+                transaction.findSnapshot(settings))
+            .withTimeZone(settings.getTimeZone())
+            .withCurrentTime(transaction.getStartTime());
     QueryResult result =
         protocol.queries.execute(
             query, request.principal(), request.start(settings.getTimeoutMillis()));
@@ -250,7 +311,7 @@ final class QueryRunner {
       writer.writeWarning(
           "max_collection_size limits each collection to " + query.maxCollectionSize() + " items");
     }
-    if (!result.getColumns().equals(statement.columns())) {
+    if (!Column.convertAll(result.getColumns()).equals(statement.columns())) {
       throw new DocfedException(
           ErrorCode.UNSUPPORTED_QUERY, "cached plan must not change result type");
     }

@@ -3,12 +3,11 @@ package io.docfed.server.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.access.Principal;
-import io.docfed.mediator.query.ResultColumn;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
-import io.docfed.model.schema.DataType;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.request.Client;
 import io.netty.channel.Channel;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol state of one connection. One thread at a time calls it, and may block in it. */
 final class Session {
-  static final String TRANSACTION_ISOLATION = "transaction_isolation";
   static final int MAX_STATEMENTS = 2048;
   static final int MAX_PORTALS = 32;
   private static final boolean[] TEXT_FORMAT = {};
@@ -48,6 +46,7 @@ final class Session {
           PostgresException.DUPLICATE_PORTAL,
           Portal::close);
   private @Nullable String token;
+  private long createdPortalCount;
   private boolean skippingUntilSync;
   private volatile boolean terminated;
 
@@ -59,7 +58,15 @@ final class Session {
     login = new Login(protocol, writer);
     settings = new SessionSettings(writer::writeParameterStatus);
     transaction = new Transaction(settings);
-    runner = new QueryRunner(protocol, channel, client, writer, settings, transaction, () -> token);
+    runner =
+        new QueryRunner(
+            protocol,
+            channel,
+            client,
+            writer,
+            transaction,
+            new CatalogSession(settings, transaction),
+            () -> token);
     cancellationKey = protocol.registerCanceller(runner::cancel);
   }
 
@@ -156,15 +163,26 @@ final class Session {
   }
 
   private void finishCycle() {
-    if (!transaction.isOpen()) {
-      portals.remove(null);
+    if (!transaction.isInBlock()) {
+      if (transaction.hasUnusedLocalAssignment()) {
+        writer.writeWarning(
+            "SET LOCAL and SET TRANSACTION have no effect after their transaction; send BEGIN first");
+      }
+      endTransaction(true);
     }
     writer.begin('Z').addByte(transaction.getStatus()).end();
-    if (protocol.tracker.isDraining() && !transaction.isOpen()) {
+    if (protocol.tracker.isDraining() && !transaction.isInBlock()) {
       terminate(
           new PostgresException(
               PostgresException.ADMIN_SHUTDOWN, "the mediator is shutting down; reconnect"));
     }
+  }
+
+  /** Returns whether the transaction committed. */
+  @CanIgnoreReturnValue
+  private boolean endTransaction(boolean commit) {
+    portals.remove(null);
+    return transaction.end(commit);
   }
 
   /** Authenticates again for every statement, so that revocation also ends open sessions. */
@@ -173,12 +191,11 @@ final class Session {
   }
 
   private void runScript(String script) {
-    List<String> texts = CommandParser.splitStatements(script);
-    for (String text : texts.isEmpty() ? List.of("") : texts) {
+    for (String text : CommandParser.splitStatements(script)) {
       PreparedStatement statement = prepare(text, List.of());
       statement.checkParameterCount(0);
-      Portal portal = new Portal(statement, List.of(), TEXT_FORMAT, 0);
-      List<ResultColumn> columns = findColumns(statement);
+      Portal portal = createPortal(statement, List.of(), TEXT_FORMAT, 0);
+      List<Column> columns = findColumns(statement);
       if (columns != null) {
         writer.writeRowDescription(columns, TEXT_FORMAT);
       }
@@ -192,27 +209,35 @@ final class Session {
     transaction.checkUsable(command);
     return switch (command) {
       case Command.Query query -> runner.prepare(query.sql(), typeOids, getUser());
-      case Command.Declare declare -> {
-        PreparedStatement query = runner.prepare(declare.sql(), typeOids, getUser());
-        yield new PreparedStatement(
-            new Command.OpenCursor(declare.cursorName(), query),
-            query.sizeBytes() + text.length(),
-            query.wireTypes(),
-            List.of(),
-            null);
-      }
+      case Command.Declare(String name, String sql) ->
+          runner
+              .prepare(sql, typeOids, getUser())
+              .wrap(query -> new Command.OpenCursor(name, query), text.length());
+      case Command.Copy(CopyOptions options, String sql) ->
+          runner
+              .prepare(sql, typeOids, getUser())
+              .wrap(query -> new Command.CopyOut(options, query), text.length());
       case Command.Show show ->
           new PreparedStatement(
               command,
               text.length(),
               List.of(),
               List.of(),
-              List.of(new ResultColumn(show.name(), DataType.VARCHAR)));
+              List.of(new Column(SessionSettings.resolveName(show.name()), PostgresType.TEXT)));
       default -> new PreparedStatement(command, text.length(), List.of(), List.of(), null);
     };
   }
 
-  private @Nullable List<ResultColumn> findColumns(PreparedStatement statement) {
+  private Portal createPortal(
+      PreparedStatement statement,
+      List<@Nullable Object> parameters,
+      boolean[] formats,
+      int parameterBytes) {
+    return new Portal(
+        statement, parameters, formats, parameterBytes, settings.getValues(), createdPortalCount++);
+  }
+
+  private @Nullable List<Column> findColumns(PreparedStatement statement) {
     return statement.command() instanceof Command.Fetch fetch
         ? portals.get(fetch.cursorName()).statement.columns()
         : statement.columns();
@@ -227,9 +252,10 @@ final class Session {
     }
     if (texts.size() > 1) {
       throw new PostgresException(
-          "42601", "cannot insert multiple commands into a prepared statement");
+          PostgresException.SYNTAX_ERROR,
+          "cannot insert multiple commands into a prepared statement");
     }
-    PreparedStatement statement = prepare(texts.isEmpty() ? "" : texts.getFirst(), typeOids);
+    PreparedStatement statement = prepare(texts.getFirst(), typeOids);
     statements.add(name, statement, statement.sizeBytes());
     writer.writeEmpty('1');
   }
@@ -237,8 +263,9 @@ final class Session {
   private void handleBind(FrontendMessage message) {
     String name = message.readString();
     PreparedStatement statement = statements.get(message.readString());
-    List<@Nullable Object> parameters = statement.readParameters(message);
-    Portal portal = new Portal(statement, parameters, message.readFormats(), message.size());
+    List<@Nullable Object> parameters =
+        statement.readParameters(message, new ValueDecoder(settings.getValues().getTimeZone()));
+    Portal portal = createPortal(statement, parameters, message.readFormats(), message.size());
     portals.add(name, portal, portal.sizeBytes);
     writer.writeEmpty('2');
   }
@@ -280,6 +307,7 @@ final class Session {
   private void execute(Portal portal, long maxRows) {
     Command command = portal.statement.command();
     transaction.checkUsable(command);
+    transaction.recordSettingsUse();
     if (command instanceof Command.Empty) {
       writer.writeEmpty('I');
     } else if (command instanceof Command.Query || command instanceof Command.Catalog) {
@@ -297,39 +325,56 @@ final class Session {
   /** Returns the command tag. */
   private String executeUtility(Command command, Portal portal) {
     switch (command) {
+      case Command.NoOperation(String tag) -> {
+        return tag;
+      }
       case Command.Assign assignment -> {
-        transaction.assign(assignment);
+        if (assignment.name() == null) {
+          settings.resetAll();
+        } else {
+          transaction.assign(assignment.name(), assignment.value(), assignment.local());
+        }
         return assignment.tag();
       }
       case Command.Show(String name) -> {
-        String value =
-            name.equals(TRANSACTION_ISOLATION)
-                ? transaction.getIsolationLevel()
-                : settings.getValue(name);
-        writer
-            .begin('D')
-            .addShort(1)
-            .addInt(value.getBytes(UTF_8).length)
-            .buffer()
-            .writeBytes(value.getBytes(UTF_8));
+        byte[] value = settings.getValue(name).getBytes(UTF_8);
+        writer.begin('D').addShort(1).addInt(value.length).buffer().writeBytes(value);
         writer.end();
         return "SHOW";
       }
       case Command.Begin begin -> {
-        transaction.begin(begin);
-        return begin.opensTransaction() ? "BEGIN" : "SET";
+        transaction.beginBlock(begin.isolationLevel());
+        return begin.tag();
+      }
+      case Command.ImportSnapshot(long snapshot) -> {
+        transaction.importSnapshot(snapshot);
+        return "SET";
       }
       case Command.End(boolean commit) -> {
-        portals.remove(null);
-        return transaction.end(commit);
+        return endTransaction(commit) ? "COMMIT" : "ROLLBACK";
+      }
+      case Command.Savepoint(String name) -> {
+        transaction.addSavepoint(name, createdPortalCount);
+        return "SAVEPOINT";
+      }
+      case Command.ReleaseSavepoint(String name) -> {
+        transaction.releaseSavepoint(name);
+        return "RELEASE";
+      }
+      case Command.RollbackToSavepoint(String name) -> {
+        long keptPortalCount = transaction.rollBackToSavepoint(name);
+        portals.removeIf(open -> open.sequenceNumber >= keptPortalCount);
+        return "ROLLBACK";
       }
       case Command.OpenCursor(String name, PreparedStatement query) -> {
-        if (!transaction.isOpen()) {
-          throw new PostgresException(
-              "25P01", "DECLARE CURSOR can only be used in transaction blocks");
-        }
-        portals.add(name, new Portal(query, portal.parameters, TEXT_FORMAT, 0), portal.sizeBytes);
+        transaction.requireBlock("DECLARE CURSOR");
+        portals.add(name, createPortal(query, portal.parameters, TEXT_FORMAT, 0), portal.sizeBytes);
         return "DECLARE CURSOR";
+      }
+      case Command.CopyOut(CopyOptions options, PreparedStatement query) -> {
+        return "COPY "
+            + runner.copyRows(
+                createPortal(query, portal.parameters, TEXT_FORMAT, 0), options, getUser());
       }
       case Command.Fetch(String name, long rowCount) -> {
         Portal cursor = portals.get(name);

@@ -1,106 +1,205 @@
 package io.docfed.server.postgres;
 
-import static java.util.Objects.requireNonNullElse;
-
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
+import com.google.common.base.Ascii;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValues;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's transaction block. All statements only read, so a block decides just two things: how
- * long portals live, and whether its statements share a snapshot.
+ * A session's current transaction. Outside a block it is implicit, and ends with the Query message
+ * or at Sync. All statements only read, so a transaction decides how long portals and settings
+ * last, and whether its statements share a snapshot.
  */
 final class Transaction {
+  private static final int MAX_SAVEPOINT_COUNT = 10_000;
+  private static final int MAX_NAME_LENGTH = 63;
+
+  private record Savepoint(String name, SettingValues settings, long portalCount) {}
+
   private final SessionSettings settings;
-  private boolean open;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private SettingValues settingsAtStart;
+  private boolean inBlock;
   private boolean failed;
-  private String isolationLevel = "";
+  private boolean hasRunQuery;
   private @Nullable Long snapshot;
-  private Map<String, String> settingsAtBegin = Map.of();
-  private final Map<String, String> valuesBeforeSetLocal = new HashMap<>();
+  private @Nullable Instant startTime;
+
+  /** Whether the last statement changed a setting for this transaction only. */
+  private boolean endsWithLocalAssignment;
 
   Transaction(SessionSettings settings) {
     this.settings = settings;
+    settingsAtStart = settings.getValues();
   }
 
-  boolean isOpen() {
-    return open;
+  boolean isInBlock() {
+    return inBlock;
+  }
+
+  /** Returns whether ending the implicit transaction now would make its last SET pointless. */
+  boolean hasUnusedLocalAssignment() {
+    return endsWithLocalAssignment;
   }
 
   /** Returns the status byte of ReadyForQuery. */
   char getStatus() {
-    if (!open) {
+    if (!inBlock) {
       return 'I';
     }
     return failed ? 'E' : 'T';
   }
 
-  String getIsolationLevel() {
-    return open
-        ? isolationLevel
-        : settings.getValue(SessionSettings.DEFAULT_ISOLATION).toLowerCase(Locale.ROOT);
+  /** Turns the implicit transaction into a block. A null level keeps the current one. */
+  void beginBlock(@Nullable String isolationLevel) {
+    assign(
+        SessionSettings.TRANSACTION_ISOLATION,
+        isolationLevel != null ? isolationLevel : settings.getValues().getIsolationLevel(),
+        true);
+    inBlock = true;
+    startTime = getStartTime();
   }
 
-  void begin(Command.Begin command) {
-    if (!open && command.opensTransaction()) {
-      isolationLevel = getIsolationLevel();
-      settingsAtBegin = settings.copyValues();
-      open = true;
+  /** Returns the value of now(): the time of BEGIN, or of an implicit transaction's first query. */
+  Instant getStartTime() {
+    if (startTime == null) {
+      startTime = Instant.now();
     }
-    isolationLevel = requireNonNullElse(command.isolationLevel(), isolationLevel);
+    return startTime;
   }
 
-  /** Ends the block and returns the command tag. */
-  String end(boolean commit) {
+  /** Ends the transaction, starts an implicit one, and returns whether the former committed. */
+  boolean end(boolean commit) {
     boolean commits = commit && !failed;
-    if (open && commits) {
-      valuesBeforeSetLocal.forEach(settings::setValue);
-    } else if (open) {
-      settings.restore(settingsAtBegin);
-    }
-    valuesBeforeSetLocal.clear();
-    open = false;
+    settings.restore((commits ? settings.getValues() : settingsAtStart).dropLocalValues());
+    settingsAtStart = settings.getValues();
+    savepoints.clear();
+    inBlock = false;
     failed = false;
+    hasRunQuery = false;
+    endsWithLocalAssignment = false;
     snapshot = null;
-    return commits ? "COMMIT" : "ROLLBACK";
+    startTime = null;
+    return commits;
   }
 
-  void assign(Command.Assign command) {
-    String name = command.name();
-    if (name == null) {
-      settings.resetAll();
-    } else if (!command.local()) {
-      settings.setValue(name, command.value());
-      valuesBeforeSetLocal.remove(name);
-    } else if (open) {
-      valuesBeforeSetLocal.putIfAbsent(name, settings.getValue(name));
-      settings.setValue(name, command.value());
+  /** Sets a parameter, or resets it if the value is null. */
+  void assign(String name, @Nullable String value, boolean local) {
+    boolean setsIsolation = Ascii.equalsIgnoreCase(name, SessionSettings.TRANSACTION_ISOLATION);
+    if (setsIsolation
+        && hasRunQuery
+        && !settings.getValues().getIsolationLevel().equalsIgnoreCase(value)) {
+      throw createTooLateError("SET TRANSACTION ISOLATION LEVEL");
+    }
+    settings.setValue(name, value, local || setsIsolation);
+    endsWithLocalAssignment = local || setsIsolation;
+  }
+
+  void importSnapshot(long number) {
+    if (hasRunQuery) {
+      throw createTooLateError("SET TRANSACTION SNAPSHOT");
+    }
+    if (!sharesSnapshot()) {
+      throw PostgresException.createUnsupported(
+          "SET TRANSACTION SNAPSHOT at an isolation level below REPEATABLE READ");
+    }
+    assign(SessionSettings.SNAPSHOT, Long.toString(number), true);
+    snapshot = number;
+    hasRunQuery = true;
+  }
+
+  /** The session has created {@code portalCount} portals so far. */
+  void addSavepoint(String name, long portalCount) {
+    requireBlock("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a transaction holds at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+    }
+    savepoints.add(new Savepoint(truncateName(name), settings.getValues(), portalCount));
+  }
+
+  void releaseSavepoint(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+  }
+
+  /** Returns the number of portals that the session had created at the savepoint. */
+  long rollBackToSavepoint(String name) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+    settings.restore(savepoints.getLast().settings());
+    failed = false;
+    return savepoints.getLast().portalCount();
+  }
+
+  void requireBlock(String command) {
+    if (!inBlock) {
+      throw new PostgresException(
+          PostgresException.NO_ACTIVE_TRANSACTION,
+          command + " can only be used in transaction blocks");
     }
   }
 
   void recordFailure() {
-    failed = open;
+    failed = true;
   }
 
   void checkUsable(Command command) {
-    if (failed && !(command instanceof Command.End)) {
+    if (failed
+        && !(command instanceof Command.End
+            || command instanceof Command.RollbackToSavepoint
+            || command instanceof Command.Empty)) {
       throw new PostgresException(
           PostgresException.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
   }
 
-  /** Returns the snapshot that the next statement reads, or null for the latest. */
-  @Nullable Long findSnapshot() {
-    Long chosen = settings.findSnapshot();
+  /** Records that a statement could observe the local settings. */
+  void recordSettingsUse() {
+    endsWithLocalAssignment = false;
+  }
+
+  /** Returns the snapshot that a statement with these settings reads, or null for the latest. */
+  @Nullable Long findSnapshot(SettingValues values) {
+    Long chosen = values.findSnapshot();
     return chosen != null ? chosen : snapshot;
   }
 
   /** Keeps the first statement's snapshot at REPEATABLE READ and SERIALIZABLE. */
   void recordSnapshot(long number) {
-    if (open && snapshot == null && !isolationLevel.startsWith("read")) {
+    hasRunQuery = true;
+    if (snapshot == null && sharesSnapshot()) {
       snapshot = number;
     }
+  }
+
+  private boolean sharesSnapshot() {
+    return !settings.getValues().getIsolationLevel().startsWith("read");
+  }
+
+  private int getSavepointIndex(String name) {
+    for (int i = savepoints.size() - 1; i >= 0; i--) {
+      if (savepoints.get(i).name().equals(truncateName(name))) {
+        return i;
+      }
+    }
+    throw new PostgresException(
+        PostgresException.UNKNOWN_SAVEPOINT,
+        "savepoint " + SqlValues.quote(name) + " does not exist");
+  }
+
+  private static String truncateName(String name) {
+    return Ascii.truncate(name, MAX_NAME_LENGTH, "");
+  }
+
+  private static PostgresException createTooLateError(String command) {
+    return new PostgresException(
+        PostgresException.ACTIVE_TRANSACTION, command + " must be called before any query");
   }
 }

@@ -1,26 +1,21 @@
 package io.docfed.server.postgres.catalog;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
-import io.docfed.mediator.query.ResultColumn;
-import io.docfed.mediator.query.StatementDescription;
+import com.google.common.base.Ascii;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
-import io.docfed.model.schema.DataType;
-import io.docfed.server.postgres.catalog.grammar.CatalogSqlLexer;
-import io.docfed.server.postgres.catalog.grammar.CatalogSqlParser;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
+import io.docfed.planner.sql.GrammarTokens;
+import io.docfed.server.postgres.Column;
+import io.docfed.server.postgres.PostgresType;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser.QueryContext;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.BailErrorStrategy;
-import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
@@ -28,124 +23,148 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed query of the system catalog. It never reads documents. */
 public final class CatalogQuery {
-  private static final int MAX_LENGTH = 8192;
-  private static final int MAX_NESTING_DEPTH = 16;
-  private static final Pattern SYSTEM_NAME =
-      Pattern.compile("(?i)\"?(pg_\\w+|information_schema)\"?");
+  private static final int MAX_LENGTH = 65_536;
+  private static final int MAX_NESTING_DEPTH = 32;
+  private static final int MAX_COLUMN_COUNT = 1664;
 
-  private final CatalogSqlParser.QueryContext query;
-  private final int parameterCount;
+  /** Words of constructs outside the grammar, none of which may be read as an alias. */
+  private static final Set<String> RESERVED_WORDS =
+      Set.of(
+          "except",
+          "fetch",
+          "full",
+          "intersect",
+          "into",
+          "isnull",
+          "natural",
+          "notnull",
+          "using",
+          "window");
 
-  private CatalogQuery(CatalogSqlParser.QueryContext query, int parameterCount) {
+  private static final GrammarTokens TOKENS =
+      new GrammarTokens(CatalogParser.VOCABULARY, RESERVED_WORDS);
+
+  private final QueryContext query;
+  private final List<@Nullable PostgresType> declaredTypes;
+  private final List<PostgresType> parameterTypes;
+  private final List<Column> columns;
+
+  private CatalogQuery(
+      QueryContext query,
+      List<@Nullable PostgresType> declaredTypes,
+      List<PostgresType> parameterTypes,
+      List<Column> columns) {
     this.query = query;
-    this.parameterCount = parameterCount;
+    this.declaredTypes = declaredTypes;
+    this.parameterTypes = parameterTypes;
+    this.columns = columns;
   }
 
-  /** Returns null unless the statement is a SELECT that reads a system table or no table at all. */
-  public static @Nullable CatalogQuery parseIfCatalog(String sql) {
+  /**
+   * Returns null unless the statement uses a table, function or type that only the catalog has. So
+   * the engine's refusal of any other statement stands.
+   *
+   * @param declaredTypes null for each parameter whose type the client left open
+   */
+  public static @Nullable CatalogQuery prepareIfCatalog(
+      String sql, List<@Nullable PostgresType> declaredTypes, SystemCatalog catalog) {
     if (sql.length() > MAX_LENGTH) {
       return null;
     }
-    CommonTokenStream stream =
-        new CommonTokenStream(new CatalogSqlLexer(CharStreams.fromString(sql)));
-    stream.fill();
-    List<Token> tokens = stream.getTokens();
-    boolean readsTable = false;
-    boolean readsSystemTable = false;
-    int parameterCount = 0;
-    int depth = 0;
-    for (Token token : tokens) {
-      if (token.getType() == CatalogSqlLexer.FROM) {
-        readsTable = true;
-        readsSystemTable |=
-            SYSTEM_NAME.matcher(tokens.get(token.getTokenIndex() + 1).getText()).matches();
-      } else if (token.getType() == CatalogSqlLexer.PARAMETER) {
-        parameterCount = Math.max(parameterCount, Integer.parseInt(token.getText().substring(1)));
+    List<Token> tokens = TOKENS.tokenize(sql);
+    Compilation compilation = new Compilation(catalog, declaredTypes, List.of(), null);
+    try {
+      QueryContext query = parseQuery(tokens);
+      List<Column> columns =
+          limitRecursion(() -> new QueryCompiler(compilation, null).compileQuery(query)).columns();
+      if (columns.size() > MAX_COLUMN_COUNT) {
+        throw Compilation.createUnsupported(
+            "a result of more than " + MAX_COLUMN_COUNT + " columns");
       }
-      depth += getDepthChange(token);
-      if (depth > MAX_NESTING_DEPTH) {
-        return null;
+      return compilation.usesSystemObject
+          ? new CatalogQuery(
+              query,
+              declaredTypes,
+              compilation.listParameterTypes(),
+              columns.stream()
+                  .map(column -> new Column(column.name(), Casts.getWireType(column.type())))
+                  .toList())
+          : null;
+    } catch (DocfedException e) {
+      if (tokens.stream().anyMatch(CatalogQuery::namesSystemTable)) {
+        throw e;
       }
-    }
-    if (tokens.getFirst().getType() != CatalogSqlLexer.SELECT
-        || (readsTable && !readsSystemTable)) {
       return null;
     }
-    CatalogSqlParser parser = new CatalogSqlParser(stream);
+  }
+
+  public List<PostgresType> parameterTypes() {
+    return parameterTypes;
+  }
+
+  public List<Column> columns() {
+    return columns;
+  }
+
+  /** Returns the rows, whose values have the types of {@link #columns}. */
+  public List<List<@Nullable Object>> execute(
+      SystemCatalog catalog, List<@Nullable Object> parameters, Deadline deadline) {
+    Compilation compilation = new Compilation(catalog, declaredTypes, parameters, deadline);
+    return limitRecursion(
+        () -> {
+          Relation result = new QueryCompiler(compilation, null).compileQuery(query);
+          return result.rows().get().stream()
+              .map(row -> compilation.casts.convertRow(row, result.columns(), columns))
+              .toList();
+        });
+  }
+
+  private static QueryContext parseQuery(List<Token> tokens) {
+    int depth = 0;
+    for (Token token : tokens) {
+      depth += getDepthChange(token);
+      if (depth > MAX_NESTING_DEPTH) {
+        throw Compilation.createUnsupported("nesting more than " + MAX_NESTING_DEPTH + " deep");
+      }
+    }
+    CatalogParser parser = new CatalogParser(new CommonTokenStream(new ListTokenSource(tokens)));
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());
     parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
     try {
-      return new CatalogQuery(parser.statement().query(), parameterCount);
-    } catch (ParseCancellationException | StackOverflowError e) {
-      if (readsSystemTable) {
-        throw createUnsupported(
-            "the syntax near " + SqlValues.quote(parser.getCurrentToken().getText()));
-      }
-      return null;
+      return limitRecursion(() -> parser.statement().query());
+    } catch (ParseCancellationException e) {
+      Token token =
+          e.getCause() instanceof RecognitionException cause
+              ? cause.getOffendingToken()
+              : parser.getCurrentToken();
+      throw Compilation.createUnsupported("the syntax near " + SqlValues.quote(token.getText()));
     }
   }
 
   private static int getDepthChange(Token token) {
-    return switch (token.getText().toLowerCase(Locale.ROOT)) {
+    return switch (Ascii.toLowerCase(token.getText())) {
       case "(", "[", "case" -> 1;
       case ")", "]", "end" -> -1;
       default -> 0;
     };
   }
 
-  static DocfedException createUnsupported(String construct) {
-    return new DocfedException(
-        ErrorCode.UNSUPPORTED_QUERY,
-        construct + " is not supported in a query of the system catalog");
-  }
-
-  /** Types each column by the values that it has with null parameters: text if it has none. */
-  public StatementDescription describe(SystemCatalog catalog) {
-    Table result = evaluate(catalog, Collections.nCopies(parameterCount, null));
-    List<ResultColumn> columns = new ArrayList<>();
-    for (int i = 0; i < result.columns().size(); i++) {
-      Set<DataType> types = new HashSet<>();
-      for (List<@Nullable Object> row : result.rows()) {
-        switch (row.get(i)) {
-          case null -> {}
-          case Boolean _ -> types.add(DataType.BOOLEAN);
-          case Long _ -> types.add(DataType.BIGINT);
-          default -> types.add(DataType.VARCHAR);
-        }
-      }
-      columns.add(
-          new ResultColumn(
-              result.columns().get(i),
-              types.size() == 1 ? Iterables.getOnlyElement(types) : DataType.VARCHAR));
+  private static boolean namesSystemTable(Token token) {
+    if (token.getType() != CatalogParser.IDENTIFIER
+        && token.getType() != CatalogParser.QUOTED_IDENTIFIER) {
+      return false;
     }
-    return new StatementDescription(Collections.nCopies(parameterCount, DataType.VARCHAR), columns);
+    String name = GrammarTokens.getContent(token);
+    return name.equals(SystemTable.INFORMATION_SCHEMA) || SystemTable.find(List.of(name)) != null;
   }
 
-  /** Returns the rows, with values of the types that {@link #describe} gave. */
-  public List<List<@Nullable Object>> execute(
-      SystemCatalog catalog, List<@Nullable Object> parameters, List<ResultColumn> columns) {
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (List<@Nullable Object> row : evaluate(catalog, parameters).rows()) {
-      List<@Nullable Object> converted = new ArrayList<>();
-      for (int i = 0; i < columns.size(); i++) {
-        Object value = row.get(i);
-        converted.add(
-            value == null
-                ? null
-                : SqlValues.cast(
-                    CatalogValues.format(value), requireNonNull(columns.get(i).type())));
-      }
-      rows.add(converted);
-    }
-    return rows;
-  }
-
-  private Table evaluate(SystemCatalog catalog, List<@Nullable Object> parameters) {
+  /** A long chain of operators nests without parentheses. */
+  private static <T> T limitRecursion(Supplier<T> work) {
     try {
-      return new QueryEvaluator(catalog, parameters).evaluateQuery(query, null);
+      return work.get();
     } catch (StackOverflowError e) {
-      throw createUnsupported("nesting this deep");
+      throw Compilation.createUnsupported("nesting this deep");
     }
   }
 }

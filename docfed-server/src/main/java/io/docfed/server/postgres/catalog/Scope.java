@@ -1,29 +1,62 @@
 package io.docfed.server.postgres.catalog;
 
+import io.docfed.model.expression.SqlValues;
+import io.docfed.server.postgres.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The current row of one table in FROM, linked to those before it and to the outer query's. */
-record Scope(
-    @Nullable Scope parent, String alias, Table table, @Nullable List<@Nullable Object> row) {
-  /** Returns a value of the row, which is null for the unmatched side of a left join. */
-  @Nullable Object getValue(int columnIndex) {
-    return row == null || columnIndex < 0 ? null : row.get(columnIndex);
+/** The names that one level of a query defines, linked to those of the enclosing level. */
+final class Scope {
+  final List<Binding> bindings = new ArrayList<>();
+  final Map<String, Supplier<Relation>> commonTables = new HashMap<>();
+  private final @Nullable Scope parent;
+
+  /** A column of a table in FROM. */
+  record Slot(Binding binding, int index) {
+    Column getColumn() {
+      return binding.columns.get(index);
+    }
   }
 
-  /** Returns the innermost scope that has the column, or null. */
-  static @Nullable Scope findOwner(
-      @Nullable Scope innermost, @Nullable String qualifier, String column) {
-    Scope standIn = null;
-    for (Scope scope = innermost; scope != null; scope = scope.parent) {
-      if (qualifier == null || qualifier.equals(scope.alias)) {
-        if (scope.table.columns().contains(column)) {
-          return scope;
-        } else if (scope.table.hasEveryColumn()) {
-          standIn = scope;
-        }
-      }
+  Scope(@Nullable Scope parent) {
+    this.parent = parent;
+  }
+
+  /** Lists the columns of this level's table with the alias, or of all its tables if it is null. */
+  List<Slot> listSlots(@Nullable String alias) {
+    return bindings.stream()
+        .filter(binding -> alias == null || alias.equals(binding.alias))
+        .flatMap(
+            binding ->
+                IntStream.range(0, binding.columns.size())
+                    .mapToObj(index -> new Slot(binding, index)))
+        .toList();
+  }
+
+  /** Returns the column of the innermost level that has it, or null. */
+  @Nullable Slot findSlot(@Nullable String alias, String name, Compilation compilation) {
+    List<Slot> slots = listSlots(alias);
+    compilation.charge(bindings.size() + slots.size());
+    List<Slot> matches =
+        slots.stream().filter(slot -> slot.getColumn().name().equals(name)).toList();
+    if (matches.size() > 1) {
+      throw Compilation.createInvalid("the column " + SqlValues.quote(name) + " is ambiguous");
+    } else if (matches.isEmpty() && parent != null && (alias == null || slots.isEmpty())) {
+      return parent.findSlot(alias, name, compilation);
     }
-    return standIn;
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  @Nullable Relation findCommonTable(String name) {
+    Supplier<Relation> table = commonTables.get(name);
+    if (table != null) {
+      return table.get();
+    }
+    return parent == null ? null : parent.findCommonTable(name);
   }
 }

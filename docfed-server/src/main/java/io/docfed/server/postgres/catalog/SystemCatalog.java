@@ -1,244 +1,396 @@
 package io.docfed.server.postgres.catalog;
 
+import static io.docfed.server.postgres.PostgresType.BOOL;
+import static io.docfed.server.postgres.PostgresType.INT2;
+import static io.docfed.server.postgres.PostgresType.INT4;
+import static io.docfed.server.postgres.PostgresType.INT8;
+import static io.docfed.server.postgres.PostgresType.NAME;
+import static io.docfed.server.postgres.PostgresType.OID;
+import static io.docfed.server.postgres.PostgresType.REGCLASS;
+import static io.docfed.server.postgres.PostgresType.REGNAMESPACE;
+import static io.docfed.server.postgres.PostgresType.REGTYPE;
+import static io.docfed.server.postgres.PostgresType.TEXT;
+import static io.docfed.server.postgres.PostgresType.UNKNOWN;
+import static io.docfed.server.postgres.PostgresType.VOID;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableBiMap;
 import io.docfed.mediator.access.Principal;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.planner.sql.DocumentAccess;
+import io.docfed.server.postgres.PostgresException;
 import io.docfed.server.postgres.PostgresProtocol;
 import io.docfed.server.postgres.PostgresType;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The system tables and functions, as one user sees them: hidden fields are not listed. */
+/** The rows of the system tables, as one user sees them: hidden fields are not listed. */
 public final class SystemCatalog {
-  private static final String OWNER = "docfed";
-  private static final String SCHEMA = "public";
+  static final String OWNER = "docfed";
+  static final String SCHEMA = "public";
+  private static final String DATABASE = PostgresProtocol.DATABASE_NAME;
   private static final int OWNER_OID = 10;
-  private static final int CATALOG_SCHEMA_OID = 11;
-  private static final int SCHEMA_OID = 2200;
+  private static final int TABLESPACE_OID = 1663;
+  private static final int UTF8_ENCODING = 6;
   private static final int FIRST_TABLE_OID = 16_384;
+  private static final ImmutableBiMap<String, Long> SCHEMA_OIDS =
+      ImmutableBiMap.of(SystemTable.PG_CATALOG, 11L, SCHEMA, 2200L);
 
-  private final Principal user;
-  private final UnaryOperator<String> settings;
-  private final Table classes =
-      Table.create(
-          "oid relname relnamespace relkind relowner relam relpersistence relreplident relchecks reltablespace reloftype reltoastrelid reltuples relhasindex relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition reloptions relacl relpartbound");
-  private final Table attributes =
-      Table.create(
-          "attrelid attname attnum atttypid atttypmod attlen attnotnull attisdropped atthasdef attidentity attgenerated attcompression attcollation attstorage attstattarget attacl");
-  private final Table tableList = Table.create("table_catalog table_schema table_name table_type");
-  private final Table columnList =
-      Table.create(
-          "table_catalog table_schema table_name column_name ordinal_position is_nullable data_type udt_name numeric_precision numeric_scale column_default character_maximum_length");
-  private final Table pgTables = Table.create("schemaname tablename tableowner tablespace");
+  /** A table of documents or items. */
+  private record Table(long oid, String name, List<Attribute> attributes) {}
 
-  /** The settings function returns the value of a run-time parameter. */
-  public SystemCatalog(Schema schema, Principal user, UnaryOperator<String> settings) {
-    this.user = user;
-    this.settings = settings;
-    DocumentAccess access = user.policy().compile(schema);
-    schema.fragments().stream()
-        .filter(access::isVisible)
-        .forEach(fragment -> addTable(access, fragment));
+  /** The type of a collection is null. */
+  private record Attribute(int number, String name, @Nullable DataType dataType, boolean nullable) {
+    PostgresType getType() {
+      return PostgresType.of(dataType);
+    }
   }
 
-  private record Attribute(String name, @Nullable DataType type, boolean nullable) {}
+  final Principal user;
+  final SessionState session;
+  private final Supplier<List<Table>> tables;
+  private final Map<Long, List<List<@Nullable Object>>> rowsByTableOid = new HashMap<>();
 
-  private void addTable(DocumentAccess access, Fragment fragment) {
+  public SystemCatalog(Schema schema, Principal user, SessionState session) {
+    this.user = user;
+    this.session = session;
+    tables =
+        Suppliers.memoize(
+            () -> {
+              DocumentAccess access = user.policy().compile(schema);
+              return schema.fragments().stream()
+                  .filter(access::isVisible)
+                  .map(fragment -> createTable(access, fragment))
+                  .toList();
+            });
+  }
+
+  private static Table createTable(DocumentAccess access, Fragment fragment) {
     Schema schema = access.schema();
     List<Attribute> columns = new ArrayList<>();
-    columns.add(new Attribute(schema.identityName(), schema.identityType(), false));
+    columns.add(new Attribute(1, schema.identityName(), schema.identityType(), false));
     fragment.declaredFields().stream()
         .filter(access::isVisible)
-        .forEach(field -> columns.add(new Attribute(field.name(), field.type(), field.nullable())));
+        .forEach(
+            field ->
+                columns.add(
+                    new Attribute(
+                        columns.size() + 1, field.name(), field.type(), field.nullable())));
     if (fragment.isHeader()) {
       access
           .getVisibleCollections()
-          .forEach(collection -> columns.add(new Attribute(collection.name(), null, true)));
-      columns.add(new Attribute(Schema.VERSION_FIELD.name(), Schema.VERSION_FIELD.type(), true));
+          .forEach(
+              collection ->
+                  columns.add(new Attribute(columns.size() + 1, collection.name(), null, true)));
+      columns.add(
+          new Attribute(
+              columns.size() + 1, Schema.VERSION_FIELD.name(), Schema.VERSION_FIELD.type(), true));
     }
-    int oid = FIRST_TABLE_OID + fragment.index();
-    String name = fragment.name();
-    classes.addRow(
-        oid,
-        name,
-        SCHEMA_OID,
-        "r",
-        OWNER_OID,
-        0,
-        "p",
-        "d",
-        0,
-        0,
-        0,
-        0,
-        -1,
-        false,
-        false,
-        false,
-        false,
-        false,
-        false,
-        false);
-    tableList.addRow(PostgresProtocol.DATABASE_NAME, SCHEMA, name, "BASE TABLE");
-    pgTables.addRow(SCHEMA, name, OWNER);
-    for (int i = 0; i < columns.size(); i++) {
-      Attribute column = columns.get(i);
-      DataType dataType = column.type();
-      PostgresType type = PostgresType.of(dataType);
-      attributes.addRow(
-          oid,
-          column.name(),
-          i + 1,
-          type.oid(),
-          PostgresType.getModifier(dataType),
-          type.length(),
-          !column.nullable(),
-          false,
-          false,
-          "",
-          "",
-          "",
-          0,
-          "p",
-          -1);
-      DataType decimal = type == PostgresType.NUMERIC ? dataType : null;
-      columnList.addRow(
-          PostgresProtocol.DATABASE_NAME,
-          SCHEMA,
-          name,
-          column.name(),
-          i + 1,
-          column.nullable() ? "YES" : "NO",
-          type.format(-1),
-          type.typeName(),
-          decimal == null ? null : decimal.precision(),
-          decimal == null ? null : decimal.scale());
-    }
+    return new Table(FIRST_TABLE_OID + (long) fragment.index(), fragment.name(), columns);
   }
 
-  /** Returns a table. A system table without counterpart here, such as pg_trigger, is empty. */
-  Table getTable(@Nullable String schemaName, String name) {
-    if ("information_schema".equals(schemaName)) {
-      return switch (name) {
-        case "tables" -> tableList;
-        case "columns" -> columnList;
-        case "schemata" ->
-            Table.create("catalog_name schema_name schema_owner")
-                .addRow(PostgresProtocol.DATABASE_NAME, SCHEMA, OWNER);
-        default -> Table.ABSENT;
-      };
-    }
-    if (!name.startsWith("pg_")) {
-      throw CatalogQuery.createUnsupported("joining the table " + name);
-    }
-    return switch (name) {
-      case "pg_class" -> classes;
-      case "pg_attribute" -> attributes;
-      case "pg_tables" -> pgTables;
-      case "pg_type" -> listTypes();
+  List<List<@Nullable Object>> getRows(SystemTable table) {
+    return rowsByTableOid.computeIfAbsent(
+        table.oid(), _ -> listValues(table.name()).map(table::createRow).toList());
+  }
+
+  /** A system table without counterpart here, such as pg_trigger, is empty. */
+  private Stream<Map<String, Object>> listValues(String tableName) {
+    return switch (tableName) {
+      case "pg_class" -> tables.get().stream().map(SystemCatalog::describeClass);
+      case "pg_attribute" -> mapAttributes(SystemCatalog::describeAttribute);
+      case "pg_type" -> Arrays.stream(PostgresType.values()).map(SystemCatalog::describeType);
+      case "pg_tables" ->
+          tables.get().stream()
+              .map(
+                  table ->
+                      Map.of("schemaname", SCHEMA, "tablename", table.name(), "tableowner", OWNER));
       case "pg_namespace" ->
-          Table.create("oid nspname nspowner nspacl")
-              .addRow(CATALOG_SCHEMA_OID, "pg_catalog", OWNER_OID)
-              .addRow(SCHEMA_OID, SCHEMA, OWNER_OID);
+          SCHEMA_OIDS.entrySet().stream()
+              .map(
+                  entry ->
+                      Map.of(
+                          "oid",
+                          entry.getValue(),
+                          "nspname",
+                          entry.getKey(),
+                          "nspowner",
+                          OWNER_OID));
       case "pg_database" ->
-          Table.create(
-                  "oid datname datdba encoding datcollate datctype datlocprovider datallowconn datistemplate daticulocale datacl")
-              .addRow(1, PostgresProtocol.DATABASE_NAME, OWNER_OID, 6, "C", "C", "c", true, false);
+          Stream.of(
+              Map.of(
+                  "oid",
+                  1,
+                  "datname",
+                  DATABASE,
+                  "datdba",
+                  OWNER_OID,
+                  "encoding",
+                  UTF8_ENCODING,
+                  "datcollate",
+                  "C",
+                  "datctype",
+                  "C",
+                  "datlocprovider",
+                  "c",
+                  "datallowconn",
+                  true,
+                  "datconnlimit",
+                  -1,
+                  "dattablespace",
+                  TABLESPACE_OID));
+      case "pg_tablespace" ->
+          Stream.of(Map.of("oid", TABLESPACE_OID, "spcname", "pg_default", "spcowner", OWNER_OID));
       case "pg_settings" ->
-          Table.create("name setting")
-              .addRow("max_index_keys", "32")
-              .addRow(
-                  "default_transaction_isolation", settings.apply("default_transaction_isolation"));
-      default -> Table.ABSENT;
+          session.listSettingNames().stream()
+              .map(name -> Map.of("name", name, "setting", session.getSetting(name)));
+      case "schemata" ->
+          Stream.of(Map.of("catalog_name", DATABASE, "schema_name", SCHEMA, "schema_owner", OWNER));
+      case "tables" ->
+          tables.get().stream()
+              .map(
+                  table ->
+                      Map.of(
+                          "table_catalog",
+                          DATABASE,
+                          "table_schema",
+                          SCHEMA,
+                          "table_name",
+                          table.name(),
+                          "table_type",
+                          "BASE TABLE",
+                          "is_insertable_into",
+                          "NO",
+                          "is_typed",
+                          "NO"));
+      case "columns" -> mapAttributes(SystemCatalog::describeColumn);
+      case "character_sets" ->
+          Stream.of(
+              Map.of(
+                  "character_set_name",
+                  "UTF8",
+                  "character_repertoire",
+                  "UCS",
+                  "form_of_use",
+                  "UTF8"));
+      default -> Stream.of();
     };
   }
 
-  private static Table listTypes() {
-    Table types =
-        Table.create(
-            "oid typname typlen typnamespace typtype typnotnull typtypmod typbasetype typcollation typrelid typelem typarray typdelim typinput typdefault");
-    for (PostgresType type : PostgresType.values()) {
-      types.addRow(
-          type.oid(),
-          type.typeName(),
-          type.length(),
-          CATALOG_SCHEMA_OID,
-          "b",
-          false,
-          -1,
-          0,
-          0,
-          0,
-          0,
-          0,
-          ",",
-          type.typeName() + "in");
-    }
-    return types;
+  private Stream<Map<String, Object>> mapAttributes(
+      BiFunction<Table, Attribute, Map<String, Object>> mapper) {
+    return tables.get().stream()
+        .flatMap(
+            table -> table.attributes().stream().map(attribute -> mapper.apply(table, attribute)));
   }
 
-  /** Converts between the name and the OID of a table, as a cast to regclass does. */
-  @Nullable Object resolveTable(Object nameOrOid) {
-    String name = nameOrOid.toString().replaceFirst("^" + SCHEMA + "\\.", "");
-    for (List<@Nullable Object> row : classes.rows()) {
-      if (name.equals(row.get(1))) {
-        return row.getFirst();
-      } else if (name.equals(String.valueOf(row.getFirst()))) {
-        return row.get(1);
-      }
-    }
-    return null;
+  private static Map<String, Object> describeClass(Table table) {
+    return Map.of(
+        "oid",
+        table.oid(),
+        "relname",
+        table.name(),
+        "relnamespace",
+        requireNonNull(SCHEMA_OIDS.get(SCHEMA)),
+        "relkind",
+        "r",
+        "relowner",
+        OWNER_OID,
+        "relpersistence",
+        "p",
+        "relreplident",
+        "d",
+        "reltuples",
+        -1,
+        "relispopulated",
+        true,
+        "relnatts",
+        table.attributes().size());
   }
 
-  @Nullable Object callFunction(String name, List<@Nullable Object> arguments) {
-    Object first = arguments.isEmpty() ? null : arguments.getFirst();
-    Object last = arguments.isEmpty() ? null : arguments.getLast();
-    return switch (name) {
-      case "version" -> "PostgreSQL " + PostgresProtocol.SERVER_VERSION + " (docfed)";
-      case "current_database", "current_catalog" -> PostgresProtocol.DATABASE_NAME;
-      case "current_schema" -> SCHEMA;
-      case "current_schemas" ->
-          Boolean.TRUE.equals(first) ? List.of("pg_catalog", SCHEMA) : List.of(SCHEMA);
-      case "current_user", "session_user" -> user.name();
-      case "current_setting" -> settings.apply(String.valueOf(first));
-      case "pg_get_userbyid" -> OWNER;
-      case "pg_encoding_to_char" -> "UTF8";
-      case "pg_table_is_visible", "pg_type_is_visible" -> true;
-      case "pg_relation_is_publishable", "pg_is_in_recovery" -> false;
-      case "pg_get_expr",
-          "obj_description",
-          "col_description",
-          "shobj_description",
-          "pg_table_size",
-          "pg_size_pretty" ->
-          null;
-      case "to_regclass" -> first == null ? null : resolveTable(first);
-      case "format_type" -> {
-        PostgresType type = first instanceof Long oid ? PostgresType.findByOid(oid) : null;
-        yield type == null ? null : type.format(last instanceof Long modifier ? modifier : -1);
-      }
-      case "coalesce" -> arguments.stream().filter(Objects::nonNull).findFirst().orElse(null);
-      case "nullif" -> Objects.equals(first, last) ? null : first;
-      case "quote_ident" -> first;
-      case "lower" -> first == null ? null : first.toString().toLowerCase(Locale.ROOT);
-      case "upper" -> first == null ? null : first.toString().toUpperCase(Locale.ROOT);
-      case "length" -> first == null ? null : (Object) (long) first.toString().length();
-      case "array_upper" -> first instanceof List<?> list ? (Object) (long) list.size() : null;
-      case "array_to_string" ->
-          first instanceof List<?> list && list.isEmpty()
-              ? ""
-              : first == null ? null : throwUnsupported(name);
-      default -> throwUnsupported(name);
+  private static Map<String, Object> describeAttribute(Table table, Attribute attribute) {
+    return Map.of(
+        "attrelid",
+        table.oid(),
+        "attname",
+        attribute.name(),
+        "attnum",
+        attribute.number(),
+        "atttypid",
+        attribute.getType().oid(),
+        "atttypmod",
+        PostgresType.getModifier(attribute.dataType()),
+        "attlen",
+        attribute.getType().length(),
+        "attnotnull",
+        !attribute.nullable(),
+        "attislocal",
+        true,
+        "attstorage",
+        "p",
+        "attstattarget",
+        -1);
+  }
+
+  private static Map<String, Object> describeColumn(Table table, Attribute attribute) {
+    PostgresType type = attribute.getType();
+    Map<String, Object> values =
+        new HashMap<>(
+            Map.of(
+                "table_catalog",
+                DATABASE,
+                "table_schema",
+                SCHEMA,
+                "table_name",
+                table.name(),
+                "column_name",
+                attribute.name(),
+                "ordinal_position",
+                attribute.number(),
+                "is_nullable",
+                attribute.nullable() ? "YES" : "NO",
+                "data_type",
+                type.format(-1),
+                "udt_catalog",
+                DATABASE,
+                "udt_schema",
+                SystemTable.PG_CATALOG,
+                "udt_name",
+                type.typeName()));
+    values.putAll(Map.of("is_identity", "NO", "is_generated", "NEVER", "is_updatable", "NO"));
+    DataType dataType = attribute.dataType();
+    if (dataType != null && dataType.isNumeric()) {
+      boolean isDecimal = type == PostgresType.NUMERIC;
+      values.put("numeric_precision", isDecimal ? dataType.precision() : type.length() * Byte.SIZE);
+      values.put("numeric_precision_radix", isDecimal ? 10 : 2);
+      values.put("numeric_scale", dataType.scale());
+    } else if (type == PostgresType.DATE || type == PostgresType.TIMESTAMP) {
+      values.put("datetime_precision", type == PostgresType.DATE ? 0 : 6);
+    }
+    return values;
+  }
+
+  private static Map<String, Object> describeType(PostgresType type) {
+    PostgresType arrayType = type.findArrayType();
+    String functionPrefix = type.isArray() ? "array_" : type.typeName();
+    Map<String, Object> values =
+        new HashMap<>(
+            Map.of(
+                "oid",
+                type.oid(),
+                "typname",
+                type.typeName(),
+                "typnamespace",
+                requireNonNull(SCHEMA_OIDS.get(SystemTable.PG_CATALOG)),
+                "typowner",
+                OWNER_OID,
+                "typlen",
+                type.length(),
+                "typtype",
+                type == VOID || type == UNKNOWN ? "p" : "b",
+                "typcategory",
+                getCategory(type),
+                "typtypmod",
+                -1,
+                "typisdefined",
+                true,
+                "typdelim",
+                ","));
+    values.put("typelem", type.isArray() ? type.getScalarType().oid() : 0);
+    values.put("typarray", arrayType == null ? 0 : arrayType.oid());
+    values.put("typinput", functionPrefix + "in");
+    values.put("typreceive", functionPrefix + "recv");
+    return values;
+  }
+
+  private static String getCategory(PostgresType type) {
+    return switch (type) {
+      case BOOL -> "B";
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      case INT2, INT4, INT8, OID, FLOAT4, FLOAT8, NUMERIC -> "N";
+      case NAME, TEXT, VARCHAR, BPCHAR -> "S";
+      default -> type.isArray() ? "A" : type.isObjectReference() ? "N" : "U";
     };
   }
 
-  private static Object throwUnsupported(String functionName) {
-    throw CatalogQuery.createUnsupported("the function " + functionName);
+  /**
+   * Returns the OID that a cast of the text to regclass, regtype or regnamespace gives, or null.
+   */
+  @Nullable Long findObject(PostgresType referenceType, String text) {
+    if (referenceType != REGTYPE) {
+      return findObject(referenceType, Names.parsePath(text));
+    }
+    PostgresType type =
+        PostgresType.findByName(
+            Ascii.toLowerCase(text.strip()).replace("\"", "").replaceFirst("^pg_catalog\\.", ""));
+    return type == null ? null : (Long) (long) type.oid();
+  }
+
+  /** Returns the OID of a table or schema, or null. */
+  @Nullable Long findObject(PostgresType referenceType, List<String> path) {
+    if (referenceType == REGNAMESPACE) {
+      return SCHEMA_OIDS.get(String.join(".", path));
+    }
+    SystemTable systemTable = SystemTable.find(path);
+    if (systemTable != null) {
+      return systemTable.oid();
+    }
+    return tables.get().stream()
+        .filter(table -> table.name().equals(path.getLast()))
+        .filter(_ -> path.size() == 1 || SCHEMA.equals(Names.findQualifier(path)))
+        .map(Table::oid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  long resolveObject(PostgresType referenceType, String text) {
+    Long oid = findObject(referenceType, text);
+    if (oid == null) {
+      throw new PostgresException(
+          referenceType == REGCLASS
+              ? PostgresException.UNDEFINED_TABLE
+              : PostgresException.UNDEFINED_OBJECT,
+          "the " + referenceType.typeName() + " " + SqlValues.quote(text) + " does not exist");
+    }
+    return oid;
+  }
+
+  /** Returns the name of the object with the OID, or null. */
+  @Nullable String findObjectName(PostgresType referenceType, long oid) {
+    if (referenceType == REGTYPE) {
+      PostgresType type = PostgresType.findByOid(oid);
+      return type == null ? null : type.format(-1);
+    } else if (referenceType == REGNAMESPACE) {
+      return SCHEMA_OIDS.inverse().get(oid);
+    } else if (oid < FIRST_TABLE_OID) {
+      SystemTable table = SystemTable.findByOid(oid);
+      return table == null ? null : table.name();
+    }
+    return tables.get().stream()
+        .filter(table -> table.oid() == oid)
+        .map(table -> Names.quoteIfNeeded(table.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the text form of a regclass, regtype or regnamespace. */
+  String formatObject(PostgresType referenceType, long oid) {
+    return oid == 0
+        ? "-"
+        : Objects.requireNonNullElse(findObjectName(referenceType, oid), Long.toString(oid));
   }
 }

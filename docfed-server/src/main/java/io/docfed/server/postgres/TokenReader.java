@@ -1,0 +1,136 @@
+package io.docfed.server.postgres;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.planner.sql.Lexeme;
+import io.docfed.planner.sql.Tokenizer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the tokens of one session command in order. An unexpected token is a syntax error. */
+final class TokenReader {
+  private final String text;
+  private final Tokenizer tokenizer;
+  private final List<Lexeme> lookahead = new ArrayList<>();
+  private int position;
+
+  TokenReader(String text) {
+    this.text = text;
+    tokenizer = new Tokenizer(text);
+  }
+
+  Lexeme peek() {
+    return peek(0);
+  }
+
+  private Lexeme peek(int offset) {
+    while (lookahead.size() <= offset) {
+      lookahead.add(tokenizer.readNext());
+    }
+    return lookahead.get(offset);
+  }
+
+  @CanIgnoreReturnValue
+  Lexeme read() {
+    Lexeme token = peek();
+    if (token.kind() == Lexeme.Kind.INVALID || isAtEnd()) {
+      throw createSyntaxError();
+    }
+    position = token.end();
+    return lookahead.removeFirst();
+  }
+
+  boolean isAtEnd() {
+    return peek().kind() == Lexeme.Kind.END;
+  }
+
+  /** Reads the sequence of keywords or symbols if all of it follows, and returns whether it did. */
+  @CanIgnoreReturnValue
+  boolean accept(String... sequence) {
+    for (int i = 0; i < sequence.length; i++) {
+      if (!peek(i).matches(sequence[i])) {
+        return false;
+      }
+    }
+    for (int i = 0; i < sequence.length; i++) {
+      read();
+    }
+    return true;
+  }
+
+  /** Reads one of the keywords or symbols if it follows, and returns whether it did. */
+  @CanIgnoreReturnValue
+  boolean acceptAny(String... alternatives) {
+    for (String alternative : alternatives) {
+      if (accept(alternative)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void expect(String... sequence) {
+    if (!accept(sequence)) {
+      throw createSyntaxError();
+    }
+  }
+
+  /** Returns the value of the next token, which must be of one of the kinds. */
+  String readValue(Lexeme.Kind... kinds) {
+    if (!List.of(kinds).contains(peek().kind())) {
+      throw createSyntaxError();
+    }
+    return read().value();
+  }
+
+  String readName() {
+    return readValue(Lexeme.Kind.WORD, Lexeme.Kind.QUOTED_IDENTIFIER);
+  }
+
+  /** Reads names that the separator joins. */
+  List<String> readNames(String separator) {
+    List<String> names = new ArrayList<>();
+    do {
+      names.add(readName());
+    } while (accept(separator));
+    return names;
+  }
+
+  /** Reads the value of an option: a name, a string or a signed number. */
+  String readOptionValue() {
+    if (accept("-")) {
+      return "-" + readValue(Lexeme.Kind.NUMBER);
+    }
+    return accept("+")
+        ? readValue(Lexeme.Kind.NUMBER)
+        : readValue(
+            Lexeme.Kind.WORD,
+            Lexeme.Kind.QUOTED_IDENTIFIER,
+            Lexeme.Kind.STRING,
+            Lexeme.Kind.NUMBER);
+  }
+
+  /** Returns the text up to the end, or up to a closing parenthesis that it does not open. */
+  String readNestedText() {
+    int start = position;
+    int depth = 0;
+    while (!isAtEnd() && (depth > 0 || !peek().matches(")"))) {
+      Lexeme token = read();
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+    }
+    return text.substring(start, position).strip();
+  }
+
+  PostgresException createSyntaxError() {
+    Lexeme token = peek();
+    return new PostgresException(
+        PostgresException.SYNTAX_ERROR,
+        switch (token.kind()) {
+          case INVALID -> token.value();
+          case END -> "syntax error at end of input";
+          default ->
+              "syntax error at or near "
+                  + SqlValues.quote(text.substring(token.start(), token.end()));
+        });
+  }
+}
