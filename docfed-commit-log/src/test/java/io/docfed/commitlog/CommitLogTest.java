@@ -17,6 +17,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.value.Row;
 import java.time.Duration;
@@ -68,6 +69,48 @@ class CommitLogTest {
       position = page.position();
     }
     assertThat(numbers).isEqualTo(expected);
+  }
+
+  @Test
+  void rangeFollowerGetsOnlyTheCommitsAndImportsOfItsIds() {
+    List<Long> expected = new ArrayList<>();
+    for (int i = 1; i <= 5000; i++) {
+      long number = commitUpdate(log, "a" + i, i % 2500 == 1 ? 7 : 100 + i, "east");
+      if (i % 2500 == 1) {
+        expected.add(number);
+      }
+    }
+    IdRange range = IdRange.below(DocumentId.of(100));
+    var _ =
+        log.commitImport(
+            "above", 5000, Map.of(), IdRange.atLeast(DocumentId.of(100)), _ -> false, NO_DEADLINE);
+    expected.add(log.commitImport("anywhere", 5001, Map.of(), _ -> false, NO_DEADLINE));
+
+    List<Long> numbers = new ArrayList<>();
+    for (LogPosition position = LogPosition.START; position.number() < 5002; ) {
+      CommitPage page = log.readRangeCommits(range, position, NO_DEADLINE);
+      page.commits().forEach(commit -> numbers.add(commit.number()));
+      position = page.position();
+    }
+    assertThat(numbers).isEqualTo(expected);
+  }
+
+  @Test
+  void snapshotNamesTheLastCommitOfAnIdRangeOrALaterOne() {
+    IdRange range = IdRange.below(DocumentId.of(100));
+    commitUpdate(log, "first", 7, "east");
+    commitUpdate(log, "other", 100, "east");
+    long second = commitUpdate(log, "second", 8, "east");
+    commitUpdate(log, "another", 101, "east");
+    assertThat(log.readSnapshot(NO_DEADLINE).getLastCommit(range)).isEqualTo(second);
+    assertThat(log.resolveSnapshot(2, NO_DEADLINE).getLastCommit(range)).isEqualTo(1);
+
+    for (int i = 0; i < 3000; i++) {
+      commitUpdate(log, "a" + i, 100, "east");
+    }
+
+    assertThat(log.readSnapshot(NO_DEADLINE).getLastCommit(range)).isBetween(second, 2000L);
+    assertThat(log.resolveSnapshot(second, NO_DEADLINE).getLastCommit(range)).isEqualTo(second);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -112,6 +113,14 @@ public interface Store extends AutoCloseable {
    * importId.
    */
   BulkLoad beginLoad(String importId);
+
+  /**
+   * Fills a new directory, on the same file system, with files that open as this store after its
+   * last write. Large files are shared, not copied. Only a durable embedded store supports this.
+   */
+  default void linkFiles(Path target) {
+    throw new UnsupportedOperationException("the store has no files of its own");
+  }
 
   /** Deletes the staged documents of an import that was not attached. */
   void discardImport(String importId);

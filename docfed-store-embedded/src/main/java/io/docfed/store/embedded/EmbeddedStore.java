@@ -1,6 +1,7 @@
 package io.docfed.store.embedded;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Sets;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
@@ -186,6 +187,26 @@ final class EmbeddedStore implements Store {
   @Override
   public BulkLoad beginLoad(String importId) {
     return new SegmentLoad(importId, directory, staging, manifest);
+  }
+
+  @Override
+  public void linkFiles(Path target) {
+    checkFiles();
+    // A segment is deleted only after a transition has replaced it.
+    holder.runLocked(
+        () -> {
+          try {
+            Path segments = Files.createDirectories(target.resolve("segments"));
+            manifest.linkFiles(target.resolve("manifest"));
+            for (String name :
+                Sets.union(
+                    manifest.readSegments().keySet(), manifest.readStagedSegments().keySet())) {
+              Files.createLink(segments.resolve(name), directory.path().resolve(name));
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override

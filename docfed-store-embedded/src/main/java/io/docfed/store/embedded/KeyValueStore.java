@@ -1,5 +1,6 @@
 package io.docfed.store.embedded;
 
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ interface KeyValueStore extends AutoCloseable {
   void write(Map<String, byte @Nullable []> entries);
 
   void sync();
+
+  /** Creates a directory with the current entries, for a store that has files. */
+  default void linkFiles(Path target) {
+    throw new UnsupportedOperationException("the records are not in files");
+  }
 
   /** Visits the entries whose key has the prefix, in key order. */
   void scan(String keyPrefix, BiConsumer<String, byte[]> consumer);

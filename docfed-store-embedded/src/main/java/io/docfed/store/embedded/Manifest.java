@@ -98,6 +98,10 @@ final class Manifest implements AutoCloseable {
     return new Batch();
   }
 
+  void linkFiles(Path target) {
+    records.linkFiles(target);
+  }
+
   void sync() {
     records.sync();
   }

@@ -78,6 +78,16 @@ final class RocksKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public void linkFiles(Path target) {
+    run(
+        () -> {
+          try (var checkpoint = org.rocksdb.Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(target.toString());
+          }
+        });
+  }
+
+  @Override
   public void sync() {
     run(database::syncWal);
   }

@@ -278,7 +278,8 @@ final class StateHolder implements AutoCloseable {
     return validator.runRead(() -> views.stream().map(view -> view.shadow(ids)).toList());
   }
 
-  private void runLocked(Runnable transition) {
+  /** Runs an action while the state cannot change. */
+  void runLocked(Runnable transition) {
     lock.lock();
     try {
       if (closed) {

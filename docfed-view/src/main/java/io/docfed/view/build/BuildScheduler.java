@@ -1,27 +1,28 @@
 package io.docfed.view.build;
 
-import io.docfed.commitlog.LogHead;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.IdRange;
-import io.docfed.source.client.SourceClient;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.SliceDescriptor;
 import io.docfed.view.storage.StoredView;
-import io.docfed.view.storage.ViewFingerprints;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,46 +30,74 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds whatever the views lack of this process's id range, in parallel: filtered views first,
- * because they are small, and the newest ids first. Thread-safe.
+ * because they are small, and the newest ids first. Replicas share the work: each first builds
+ * every nth slice, and then copies the others' files. Thread-safe.
  */
 public final class BuildScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BuildScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final long MIN_FREE_DISK_BYTES = 512L << 20;
 
-  private record Task(StoredView view, ReadPlan plan, IdRange range) {}
+  /** How long a slice is left to the replica that should build it, before that is asked. */
+  private static final Duration PEER_DELAY = Duration.ofSeconds(1);
+
+  private record Task(
+      StoredView view, ReadPlan plan, IdDistribution distribution, IdRange range, Deadline delay) {
+    Task withRange(IdRange newRange) {
+      return new Task(view, plan, distribution, newRange, delay);
+    }
+
+    Task postpone() {
+      return new Task(view, plan, distribution, range, Deadline.after(PEER_DELAY));
+    }
+
+    /** Returns whether at least half of the documents in {@code other} are this task's. */
+    boolean hasMostOf(IdRange other) {
+      return IdRanges.overlap(range, other)
+          && 2 * distribution.estimateFraction(range.intersect(other))
+              >= distribution.estimateFraction(other);
+    }
+  }
 
   private final ViewEnvironment environment;
   private final List<StoredView> views;
-  private final ViewFingerprints fingerprints;
+  private final SliceFactory factory;
+  private final Replicas replicas;
+  private final SliceTransfer transfer;
   private final BuildSettings settings;
-  private final BuildThrottle throttle;
-  private final Consumer<Slice> catchUp;
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("view-build-", 0).factory());
-  private final Deque<Task> queue = new ArrayDeque<>();
-  private final Map<Task, Deadline> running = new HashMap<>();
+  private final List<Task> queue = new ArrayList<>();
+  private final Map<Deadline, Task> running = new HashMap<>();
+
+  /** The running tasks that read from the sources. */
+  private final Set<Deadline> building = new HashSet<>();
+
   private final Map<StoredView, BuildProblem> problems = new ConcurrentHashMap<>();
   private final Map<StoredView, Deadline> retryTimes = new HashMap<>();
+
+  /** A peer's slice is copied only once, in case it is damaged. */
+  private final Set<String> copiedSliceNames = new HashSet<>();
+
+  private IdRange assignedRange = IdRange.ALL;
   private boolean isClosed;
 
-  /** {@code catchUp} replays the log for a built slice, and follows for it from then on. */
   public BuildScheduler(
       ViewEnvironment environment,
       List<StoredView> views,
-      ViewFingerprints fingerprints,
-      BuildSettings settings,
-      BuildThrottle throttle,
-      Consumer<Slice> catchUp) {
+      SliceFactory factory,
+      Replicas replicas,
+      BuildSettings settings) {
     this.environment = environment;
     this.views =
         views.stream()
             .sorted(Comparator.comparing(view -> view.getDefinition().filter() == null))
             .toList();
-    this.fingerprints = fingerprints;
+    this.factory = factory;
+    this.replicas = replicas;
+    transfer = new SliceTransfer(replicas.peers());
     this.settings = settings;
-    this.throttle = throttle;
-    this.catchUp = catchUp;
   }
 
   /** Returns why the view's build does not advance, or null. */
@@ -87,11 +116,20 @@ public final class BuildScheduler implements AutoCloseable {
         .toList();
   }
 
+  synchronized List<IdRange> listRunningRanges(StoredView view, long fingerprint) {
+    return building.stream()
+        .map(deadline -> requireNonNull(running.get(deadline)))
+        .filter(task -> task.view().equals(view) && factory.getFingerprint(view) == fingerprint)
+        .map(Task::range)
+        .toList();
+  }
+
   /** Cancels the builds outside the range. */
   public synchronized void restrictTo(IdRange range) {
+    assignedRange = range;
     queue.removeIf(task -> !IdRanges.contains(range, task.range()));
     running.forEach(
-        (task, deadline) -> {
+        (deadline, task) -> {
           if (!IdRanges.overlap(range, task.range())) {
             deadline.cancel();
           }
@@ -110,13 +148,14 @@ public final class BuildScheduler implements AutoCloseable {
       int sliceSize =
           settings.chooseSliceSize(documentCount * distribution.estimateFraction(range));
       synchronized (this) {
+        int sliceNumber = views.indexOf(view);
         for (IdRange gap : listGaps(view, range).reversed()) {
           long sliceCount =
               Math.round(documentCount * distribution.estimateFraction(gap) / sliceSize);
-          distribution
-              .splitRange(gap, sliceCount)
-              .reversed()
-              .forEach(part -> queue.add(new Task(view, plan, part)));
+          for (IdRange part : distribution.splitRange(gap, sliceCount).reversed()) {
+            Task task = new Task(view, plan, distribution, part, Deadline.afterMillis(0));
+            queue.add(replicas.owns(sliceNumber++) ? task : task.postpone());
+          }
         }
         startTasks();
       }
@@ -149,7 +188,7 @@ public final class BuildScheduler implements AutoCloseable {
         range,
         Stream.concat(
                 view.listSlices().stream().map(Slice::getRange),
-                Stream.concat(queue.stream(), running.keySet().stream())
+                Stream.concat(queue.stream(), running.values().stream())
                     .filter(task -> task.view().equals(view))
                     .map(Task::range))
             .toList());
@@ -179,12 +218,18 @@ public final class BuildScheduler implements AutoCloseable {
     return true;
   }
 
-  private synchronized void startTasks() {
-    while (!isClosed && running.size() < settings.threadCount() && !queue.isEmpty()) {
-      Task task = queue.remove();
+  /** Starts the waiting builds that are due, while there are free threads. */
+  public synchronized void startTasks() {
+    for (Iterator<Task> tasks = queue.iterator();
+        !isClosed && running.size() < settings.threadCount() && tasks.hasNext(); ) {
+      Task task = tasks.next();
+      if (!task.delay().isExpired()) {
+        continue;
+      }
+      tasks.remove();
       if (checkSpace(task.view())) {
         Deadline deadline = Deadline.unlimited();
-        running.put(task, deadline);
+        running.put(deadline, task);
         problems.computeIfPresent(task.view(), (_, problem) -> problem.isLimit() ? null : problem);
         threads.execute(() -> runTask(task, deadline));
       }
@@ -193,7 +238,7 @@ public final class BuildScheduler implements AutoCloseable {
 
   private void runTask(Task task, Deadline deadline) {
     try {
-      buildSlice(task, deadline);
+      obtainSlice(task, deadline);
       problems.remove(task.view());
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (!deadline.isCancelled()) {
@@ -202,28 +247,65 @@ public final class BuildScheduler implements AutoCloseable {
     } finally {
       deadline.cancel();
       synchronized (this) {
-        running.remove(task);
+        running.remove(deadline);
+        building.remove(deadline);
         startTasks();
       }
     }
   }
 
-  private void buildSlice(Task task, Deadline deadline) throws IOException, InterruptedException {
-    LogHead head = environment.log().readHead(deadline);
-    long fingerprint = fingerprints.getFingerprint(task.view().getDefinition().name());
-    Slice slice = task.view().createSlice(new SliceDescriptor(task.range(), fingerprint));
-    try {
-      SourceCalls calls =
-          new SourceCalls(
-              environment.sources(),
-              new SourceClient.CallOptions(head.snapshot(), deadline, true, 0));
-      new SliceBuilder(task.plan(), calls, settings, throttle).buildSlice(slice, head.position());
-      catchUp.accept(slice);
-      task.view().addSlice(slice);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      slice.discard("its build failed");
-      throw e;
+  /** Copies the slice if a peer has it, postpones it if one is building it, and else builds it. */
+  private void obtainSlice(Task task, Deadline deadline) throws IOException, InterruptedException {
+    long fingerprint = factory.getFingerprint(task.view());
+    List<SliceTransfer.Offer> offers =
+        transfer.listOffers(task.view().getDefinition().name(), fingerprint);
+    for (SliceTransfer.Offer offer : offers) {
+      IdRange range = claimCopy(task, offer, deadline);
+      if (range != null) {
+        factory.copySlice(task.view(), offer, new SliceDescriptor(range, fingerprint), deadline);
+        return;
+      }
     }
+    synchronized (this) {
+      if (offers.stream()
+          .anyMatch(
+              offer ->
+                  offer.sliceName() == null
+                      && task.withRange(offer.range()).hasMostOf(task.range()))) {
+        queue.add(task.postpone());
+        return;
+      }
+      building.add(deadline);
+    }
+    factory.buildSlice(task.view(), task.plan(), task.range(), deadline);
+  }
+
+  /**
+   * Makes the task cover what this process lacks of the offered slice, and returns that range.
+   * Returns null if the copy would mostly hold other documents.
+   */
+  private synchronized @Nullable IdRange claimCopy(
+      Task task, SliceTransfer.Offer offer, Deadline deadline) {
+    if (offer.sliceName() == null || !IdRanges.overlap(task.range(), offer.range())) {
+      return null;
+    }
+    List<IdRange> taken =
+        new ArrayList<>(Lists.transform(task.view().listSlices(), Slice::getRange));
+    running.values().stream()
+        .filter(other -> other.view().equals(task.view()) && !other.equals(task))
+        .forEach(other -> taken.add(other.range()));
+    for (IdRange free : IdRanges.subtract(assignedRange.intersect(offer.range()), taken)) {
+      Task copy = task.withRange(free);
+      if (IdRanges.overlap(free, task.range())
+          && copy.hasMostOf(offer.range())
+          && copiedSliceNames.add(offer.sliceName())) {
+        queue.removeIf(
+            other -> other.view().equals(task.view()) && IdRanges.overlap(other.range(), free));
+        running.put(deadline, copy);
+        return free;
+      }
+    }
+    return null;
   }
 
   /** Cancels the builds, and waits for their threads. */
@@ -231,7 +313,7 @@ public final class BuildScheduler implements AutoCloseable {
   public void close() {
     synchronized (this) {
       isClosed = true;
-      running.values().forEach(Deadline::cancel);
+      running.keySet().forEach(Deadline::cancel);
     }
     threads.close();
   }

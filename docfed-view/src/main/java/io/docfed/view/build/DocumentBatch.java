@@ -9,7 +9,6 @@ import io.docfed.model.catalog.StoredAggregate;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
@@ -210,30 +209,20 @@ public final class DocumentBatch implements Iterable<Document> {
 
   private @Nullable Document decodeDocument(
       DocumentId id, @Nullable Part firstPart, List<StoredAggregate.Value> aggregates) {
-    @Nullable Object[] header = new Object[view.schema().header().fields().size()];
     List<List<Row>> rows =
         new ArrayList<>(Collections.nCopies(view.schema().fragments().size(), List.of()));
-    int requiredCount = 0;
+
     for (Part part = firstPart; part != null; part = part.next()) {
       List<RowProjection> projections = part.rows().read().projections();
       for (int block = 0; block < projections.size(); block++) {
-        RowProjection projection = projections.get(block);
-        List<Row> blockRows = readBlock(id, part, block);
-        int fragmentIndex = projection.fragment().index();
-        if (fragmentIndex != Schema.HEADER_INDEX) {
-          rows.set(fragmentIndex, StreamedRows.merge(rows.get(fragmentIndex), blockRows));
-        } else if (!blockRows.isEmpty()) {
-          Row row = blockRows.iterator().next();
-          projection.fields().forEach(field -> header[field.index()] = row.get(field));
-          for (Field field : plan.requiredHeaderFields()) {
-            requiredCount += projection.fields().contains(field) ? 1 : 0;
-          }
-        }
+        int fragmentIndex = projections.get(block).fragment().index();
+        rows.set(
+            fragmentIndex, StreamedRows.merge(rows.get(fragmentIndex), readBlock(id, part, block)));
       }
     }
-    rows.set(Schema.HEADER_INDEX, List.of(new Row(header)));
     Atom filter = view.filter();
-    if (requiredCount < plan.requiredHeaderFields().size()
+    // Without a header, the document does not exist or lies in an excluded partition.
+    if (rows.getFirst().isEmpty()
         || (filter != null
             && !Iterables.any(rows.get(filter.fragment().index()), filter::matches))) {
       return null;
@@ -248,7 +237,9 @@ public final class DocumentBatch implements Iterable<Document> {
         rows.set(summed.index(), List.of());
       }
     }
-    rows.set(Schema.HEADER_INDEX, List.of(view.createStoredHeader(new Row(header), aggregates)));
+    rows.set(
+        Schema.HEADER_INDEX,
+        List.of(view.createStoredHeader(rows.getFirst().getFirst(), aggregates)));
     return new Document(id, rows);
   }
 

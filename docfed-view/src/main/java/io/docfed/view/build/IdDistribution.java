@@ -1,5 +1,7 @@
 package io.docfed.view.build;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
@@ -10,6 +12,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,10 @@ public final class IdDistribution {
 
   private final double documentCount;
 
-  private IdDistribution(IdList points, double documentCount) {
+  private final boolean isComplete;
+
+  private IdDistribution(IdList points, double documentCount, boolean isComplete) {
+    this.isComplete = isComplete;
     this.points = points;
     this.documentCount = documentCount;
   }
@@ -41,9 +47,24 @@ public final class IdDistribution {
             .flatMap(source -> federation.getShards(source).stream())
             .toList();
     int sampleSize = federation.schema().identityType().isText() ? SAMPLE_SIZE : 1;
+    List<Optional<StatisticsResult>> samples =
+        calls.mapConcurrently(shards, shard -> trySample(calls, shard, sampleSize));
     return of(
-        calls.mapConcurrently(
-            shards, shard -> calls.call(shard, new Subquery.Statistics(sampleSize))));
+        samples.stream().flatMap(Optional::stream).toList(),
+        samples.stream().allMatch(Optional::isPresent));
+  }
+
+  /** Slices can be copied from a peer while a source is down, so planning does not need it. */
+  private static Optional<StatisticsResult> trySample(
+      SourceCalls calls, Shard shard, int sampleSize) {
+    try {
+      return Optional.of(calls.call(shard, new Subquery.Statistics(sampleSize)));
+    } catch (DocfedException e) {
+      if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Returns about how many documents the plan's drivers list. */
@@ -52,18 +73,23 @@ public final class IdDistribution {
         .mapConcurrently(
             plan.drivers(),
             driver ->
-                SourceStatistics.of(
-                            driver.shard().source(),
-                            calls.call(driver.shard(), new Subquery.Statistics(SAMPLE_SIZE)))
-                        .estimateDocumentCount(driver.atoms())
-                    / driver.shard().source().shardCount())
+                trySample(calls, driver.shard(), SAMPLE_SIZE)
+                    .map(
+                        sample -> {
+                          SourceStatistics statistics =
+                              SourceStatistics.of(driver.shard().source(), sample);
+                          return sample.documentCount()
+                              * statistics.estimateDocumentCount(driver.atoms())
+                              / Math.max(1, statistics.documentCount());
+                        })
+                    .orElse(0.0))
         .stream()
         .mapToDouble(Double::doubleValue)
         .sum();
   }
 
   /** A shard's numeric ids are taken as uniform between its smallest and its largest. */
-  static IdDistribution of(List<StatisticsResult> shards) {
+  static IdDistribution of(List<StatisticsResult> shards, boolean isComplete) {
     double documentCount = shards.stream().mapToDouble(StatisticsResult::documentCount).sum();
     IdList.Builder points = new IdList.Builder(POINT_COUNT);
     double documentsPerPoint = Math.max(1, documentCount / POINT_COUNT);
@@ -90,7 +116,12 @@ public final class IdDistribution {
         }
       }
     }
-    return new IdDistribution(points.build(), documentCount);
+    return new IdDistribution(points.build(), documentCount, isComplete);
+  }
+
+  /** Returns whether every source answered. */
+  public boolean isComplete() {
+    return isComplete;
   }
 
   public double getDocumentCount() {

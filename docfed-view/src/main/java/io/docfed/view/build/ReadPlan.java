@@ -16,7 +16,6 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.view.storage.ViewFingerprints;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,16 +31,13 @@ import org.jspecify.annotations.Nullable;
  * @param drivers the shards that list the candidate ids
  * @param listsAllDocuments whether the drivers list every document, so that the ids are dense
  * @param rowAggregates the indexes of the aggregates that are computed from fetched rows
- * @param requiredHeaderFields a document lies in an excluded partition, or does not exist, unless a
- *     header row with each of these fields is found
  */
 public record ReadPlan(
     MaterializedView view,
     List<Driver> drivers,
     boolean listsAllDocuments,
     List<ShardRead> reads,
-    List<Integer> rowAggregates,
-    List<Field> requiredHeaderFields) {
+    List<Integer> rowAggregates) {
 
   /** Larger collections are streamed, one document at a time. */
   private static final int MAX_ROWS_PER_BLOCK = 4096;
@@ -95,15 +91,7 @@ public record ReadPlan(
         drivers != null ? drivers : listRootDrivers(federation, view),
         drivers == null,
         reads,
-        rowAggregates,
-        federation.groups().stream()
-            .filter(
-                group ->
-                    group.isRoot()
-                        || (group.fragment().isHeader()
-                            && !Collections.disjoint(group.sources(), view.excludedPartitions())))
-            .flatMap(group -> group.fields().stream().filter(view::holds).limit(1))
-            .toList());
+        rowAggregates);
   }
 
   /** A source counts items, not values, so it cannot give the count of a nullable field's sum. */
@@ -137,10 +125,7 @@ public record ReadPlan(
     if (filter == null) {
       return null;
     }
-    ViewGroup group =
-        filter.filters().isEmpty()
-            ? federation.getGroup(filter.fragment())
-            : federation.getGroup(filter.filters().getFirst().field());
+    ViewGroup group = federation.getGroup(filter.fragment());
     return listDrivers(
         federation,
         view,

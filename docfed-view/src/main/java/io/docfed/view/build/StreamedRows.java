@@ -59,8 +59,8 @@ final class StreamedRows extends AbstractList<Row> {
 
   /** Returns the items of two partitions of a collection. */
   static List<Row> merge(List<Row> left, List<Row> right) {
-    return left.isEmpty()
-        ? right
+    return left.isEmpty() || right.isEmpty()
+        ? (left.isEmpty() ? right : left)
         : new StreamedRows(
             Iterables.mergeSorted(
                 List.of(left, right), Comparator.comparing(Row::key, Values::compare)),

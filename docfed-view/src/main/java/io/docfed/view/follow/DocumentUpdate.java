@@ -1,5 +1,7 @@
 package io.docfed.view.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.LogPosition;
@@ -9,15 +11,12 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoredAggregate;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.value.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +33,10 @@ final class DocumentUpdate {
   private final MaterializedView view;
   private final Commit.Amendment commit;
 
-  private final Map<Field, @Nullable Object> headerValues = new HashMap<>();
   private final Map<ItemKey, RowChange> itemChanges = new LinkedHashMap<>();
   private final List<StoredAggregate.Value> aggregateDeltas;
-  private boolean hasRootHeader;
-  private boolean entersExcludedPartition;
+  private @Nullable Row header;
+
   private boolean leavesExcludedPartition;
   private boolean addsFilterMatch;
   private boolean removesFilterMatch;
@@ -64,40 +62,25 @@ final class DocumentUpdate {
     for (RowChange change : changes) {
       Fragment fragment = view.schema().getFragment(change.fragmentIndex());
       if (isExcluded) {
-        entersExcludedPartition |= fragment.isHeader() && change.after() != null;
         leavesExcludedPartition |= fragment.isHeader() && change.after() == null;
-        continue;
-      }
-      List<Field> sourceFields = source.getView(fragment).fields();
-      boolean matchesAfter = mayMatchFilter(fragment, sourceFields, change.after());
-      addsFilterMatch |= matchesAfter;
-      removesFilterMatch |=
-          !matchesAfter && mayMatchFilter(fragment, sourceFields, change.before());
-      if (fragment.isHeader()) {
-        addHeaderChange(sourceFields, change.after());
-      } else {
+      } else if (!fragment.isHeader()) {
+        testFilter(change);
         addItemChange(fragment, change);
+      } else if (source.getView(fragment).fields().contains(Schema.VERSION_FIELD)) {
+        testFilter(change);
+        // A row that moves is deleted at one source and inserted at another, in either order.
+        header = change.after() != null ? change.after() : header;
       }
     }
   }
 
-  /** A source may hold only a part of the header, and the other filters may then hold too. */
-  private boolean mayMatchFilter(Fragment fragment, List<Field> sourceFields, @Nullable Row row) {
+  private void testFilter(RowChange change) {
     Atom filter = view.filter();
-    return row != null
-        && filter != null
-        && filter.fragment().index() == fragment.index()
-        && filter.filters().stream()
-            .allMatch(test -> !sourceFields.contains(test.field()) || test.matchesRow(row));
-  }
-
-  /** A row that moves is deleted at one source and inserted at another, in either order. */
-  private void addHeaderChange(List<Field> sourceFields, @Nullable Row after) {
-    hasRootHeader |= after != null && sourceFields.contains(Schema.VERSION_FIELD);
-    for (Field field : sourceFields) {
-      if (after != null || !headerValues.containsKey(field)) {
-        headerValues.put(field, after == null ? null : after.get(field));
-      }
+    if (filter != null && filter.fragment().index() == change.fragmentIndex()) {
+      boolean matchesAfter = change.after() != null && filter.matches(change.after());
+      addsFilterMatch |= matchesAfter;
+      removesFilterMatch |=
+          !matchesAfter && change.before() != null && filter.matches(change.before());
     }
   }
 
@@ -133,9 +116,12 @@ final class DocumentUpdate {
     return commit.info().kind() == AmendmentInfo.Kind.CREATE;
   }
 
-  /** Returns whether the document was dropped, or lies in a partition that may not be copied. */
+  /**
+   * Returns whether the document was dropped, or lies in a partition that may not be copied. Any
+   * other amendment changes the {@code _version} in its header.
+   */
   boolean isOutsideView() {
-    return entersExcludedPartition || !hasRootHeader;
+    return header == null;
   }
 
   /** Returns whether a document that did not belong in the view may do so now. */
@@ -149,22 +135,22 @@ final class DocumentUpdate {
 
   /** Returns the changes to the stored rows, the header's last. A new document has no header. */
   List<RowChange> listChanges(@Nullable Row storedHeader) {
-    @Nullable Object[] header = new Object[view.schema().header().fields().size()];
+
     List<StoredAggregate.Value> aggregates = new ArrayList<>(aggregateDeltas);
     if (storedHeader != null) {
-      Arrays.setAll(header, storedHeader::get);
+
       List<StoredAggregate.Value> stored = view.readAggregates(storedHeader);
       for (int i = 0; i < aggregates.size(); i++) {
         aggregates.set(i, aggregates.get(i).add(stored.get(i)));
       }
     }
-    headerValues.forEach((field, value) -> header[field.index()] = value);
+
     List<RowChange> changes = new ArrayList<>(itemChanges.values());
     changes.add(
         new RowChange(
             Schema.HEADER_INDEX,
             storedHeader,
-            view.createStoredHeader(new Row(header), aggregates)));
+            view.createStoredHeader(requireNonNull(header), aggregates)));
     return changes;
   }
 }

@@ -11,6 +11,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.view.ViewDirectory;
 import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.Replicas;
 import io.docfed.view.build.ViewEnvironment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -70,7 +71,11 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
     host =
         new ViewHost(
             environment,
-            new ViewHost.Assignment(localViews, 0, 1),
+            new ViewHost.Assignment(
+                localViews,
+                0,
+                1,
+                Replicas.connect(topology, topology.getNode(nodeName), transport)),
             directory,
             settings.withMaxByteCount(maxByteCount));
     peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();

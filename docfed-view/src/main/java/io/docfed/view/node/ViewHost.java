@@ -21,6 +21,9 @@ import io.docfed.view.build.BuildScheduler;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.BuildThrottle;
 import io.docfed.view.build.IdDistribution;
+import io.docfed.view.build.Replicas;
+import io.docfed.view.build.SliceFactory;
+import io.docfed.view.build.SliceTransfer;
 import io.docfed.view.build.SourceCalls;
 import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.follow.GapFiller;
@@ -56,7 +59,8 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private static final Duration MEASUREMENT_INTERVAL = Duration.ofMinutes(1);
 
   /** The views to store, and this process's part of them. */
-  public record Assignment(List<MaterializedView> views, int shardIndex, int shardCount) {}
+  public record Assignment(
+      List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas) {}
 
   private final ViewEnvironment environment;
   private final Assignment assignment;
@@ -98,10 +102,10 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         new BuildScheduler(
             environment,
             List.copyOf(views.values()),
-            fingerprints,
-            settings,
-            throttle,
-            follower::catchUpAndAddSlice);
+            new SliceFactory(
+                environment, fingerprints, settings, throttle, follower::catchUpAndAddSlice),
+            assignment.replicas(),
+            settings);
     if (!views.isEmpty()) {
       startThread("view-maintenance", this::maintainViews);
     }
@@ -188,6 +192,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
   public void addRoutes(Routes routes) {
     routes.addBlocking(ViewHostStatus.METHOD, _ -> Codecs.encode(getStatus()::write));
+    SliceTransfer.addRoutes(routes, views, scheduler);
   }
 
   private void maintainViews() {
@@ -200,6 +205,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
           applyMetadata();
           nextMetadataRead = Deadline.after(METADATA_INTERVAL);
         }
+        scheduler.startTasks();
         planBuilds();
       } catch (RuntimeException e) {
         views.values().forEach(view -> scheduler.recordFailure(view, e));

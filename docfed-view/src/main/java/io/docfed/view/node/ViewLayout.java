@@ -87,7 +87,9 @@ public record ViewLayout(List<DocumentId> boundaries) {
   private boolean improves(Map<String, byte[]> metadata, IdDistribution distribution) {
     ViewLayout stored = findStored(metadata, getShardCount());
     return stored == null
-        || stored.computeImbalance(distribution) > MIN_IMPROVEMENT * computeImbalance(distribution);
+        || (distribution.isComplete()
+            && stored.computeImbalance(distribution)
+                > MIN_IMPROVEMENT * computeImbalance(distribution));
   }
 
   /** Returns the largest ratio of a shard's documents to its share. */

@@ -11,6 +11,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.Replicas;
 import io.docfed.view.build.ViewEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +52,8 @@ public final class ViewNode implements AutoCloseable {
               new ViewHost.Assignment(
                   ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
                   node.shardIndex(),
-                  ViewLayout.countShards(topology)),
+                  ViewLayout.countShards(topology),
+                  Replicas.connect(topology, node, transport)),
               directory.resolve("views"),
               settings);
       resources.register(host::close);

@@ -119,6 +119,24 @@ public final class Slice implements AutoCloseable {
     measureContent();
   }
 
+  /** Makes a copy of the store in a new directory, which shares its large files. */
+  public boolean tryLinkFiles(Path target) {
+    if (!tryRetain()) {
+      return false;
+    }
+    try {
+      store.linkFiles(target);
+      return true;
+    } finally {
+      release();
+    }
+  }
+
+  /** Returns a name that no other slice in the cluster has. */
+  public String getName() {
+    return String.valueOf(directory.getFileName());
+  }
+
   public MaterializedView getView() {
     return view;
   }

@@ -65,7 +65,18 @@ public final class StoredView implements AutoCloseable {
 
   /** Returns a new, empty slice, which is not read until it is {@linkplain #addSlice added}. */
   public Slice createSlice(SliceDescriptor descriptor) {
-    return new Slice(definition, directory.resolve(UUID.randomUUID().toString()), descriptor);
+    return new Slice(definition, createSlicePath(), descriptor);
+  }
+
+  /** Returns an unused path. Unless it becomes a slice, the next start deletes it. */
+  public Path createSlicePath() {
+    return directory.resolve(UUID.randomUUID().toString());
+  }
+
+  /** Opens the files of a peer's slice, like {@link #createSlice}. */
+  public Slice openCopy(Path path, SliceDescriptor descriptor) throws IOException {
+    descriptor.save(path);
+    return Slice.open(definition, path);
   }
 
   /** Takes ownership of the slice. */

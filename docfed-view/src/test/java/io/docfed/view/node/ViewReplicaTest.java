@@ -1,0 +1,131 @@
+package io.docfed.view.node;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.id.DocumentId;
+import io.docfed.rpc.Credentials;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import io.docfed.view.build.Replicas;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ViewReplicaTest extends ViewFixture {
+  @Test
+  void shardsAgreeOnALayoutAfterAnImportAndFollowOnlyTheirIds() throws IOException {
+    startSources(Orders.CONFIG);
+    List<ViewHost> hosts = new ArrayList<>();
+    for (int shard = 0; shard < 3; shard++) {
+      hosts.add(
+          startHost(
+              "shard" + shard,
+              new ViewHost.Assignment(
+                  sources.federation.materializedViews(), shard, 3, Replicas.NONE),
+              SETTINGS));
+    }
+    waitUntil(() -> hosts.stream().allMatch(host -> isBuilt(host, 0)));
+
+    importOrders(LongStream.range(0, 600));
+
+    waitUntil(
+        () ->
+            hosts.stream()
+                .allMatch(
+                    host ->
+                        isBuilt(host, 1)
+                            && host.getStatus().views().getFirst().documentCount() > 0));
+    ViewLayout layout = requireNonNull(hosts.getFirst().getStatus().layout());
+    assertThat((long) layout.boundaries().getFirst().storedValue()).isBetween(480L, 520L);
+    assertThat((long) layout.boundaries().getLast().storedValue()).isBetween(280L, 320L);
+    for (int step = 0; step < 30; step++) {
+      DocumentId id = DocumentId.of(random.nextInt(540, 600));
+      sources.amendDocument(id, Orders.createRandomOrder(id, random));
+      for (int shard = 0; shard < 3; shard++) {
+        assertThat(hosts.get(shard).getStatus().layout()).isEqualTo(layout);
+        checkRead(hosts.get(shard), "all", sources.readSnapshot(), layout.getRange(shard));
+      }
+      assertThat(
+              checkRead(hosts.getLast(), "all", sources.readSnapshot(), layout.getRange(2))
+                  .isComplete())
+          .isTrue();
+    }
+  }
+
+  @Test
+  void emptiedReplicaCopiesItsPeersFilesWhileTheSourcesAreDown() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 300));
+    Topology topology = createTopology();
+    ViewHost first = startReplica(topology, 0);
+    waitUntilComplete(first);
+    for (long index = 0; index < 20; index++) {
+      DocumentId id = DocumentId.of(index * 15);
+      sources.amendDocument(id, Orders.createRandomOrder(id, random));
+    }
+    waitUntilComplete(first);
+    sources.isRefused = _ -> true;
+
+    ViewHost second = startReplica(topology, 1);
+
+    waitUntilComplete(second);
+    assertThat(checkRead(second, "all", 1).isComplete()).isTrue();
+    sources.amendDocument(DocumentId.of(1), null);
+    waitUntilComplete(second);
+  }
+
+  @Test
+  void replicasReadEachDocumentFromTheSourcesAboutOnce() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 600));
+    try (ViewHost alone = startHost()) {
+      waitUntilComplete(alone);
+    }
+    long singleCount = sources.fetchedIdCount.getAndSet(0);
+    Topology topology = createTopology();
+
+    List.of(startReplica(topology, 0), startReplica(topology, 1)).forEach(this::waitUntilComplete);
+
+    assertThat(sources.fetchedIdCount.get()).isLessThan(singleCount * 3 / 2);
+  }
+
+  private static boolean isBuilt(ViewHost host, long snapshot) {
+    return host.getStatus().views().stream()
+        .allMatch(view -> view.state() == ViewStatus.State.READY && view.position() >= snapshot);
+  }
+
+  private static Topology createTopology() throws IOException {
+    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Topology(
+          Stream.of(first.getLocalPort(), second.getLocalPort())
+              .map(
+                  port ->
+                      new Topology.Node(
+                          "view" + port, Topology.Role.VIEW, null, 0, "127.0.0.1", port))
+              .toList());
+    }
+  }
+
+  private ViewHost startReplica(Topology topology, int index) throws IOException {
+    Topology.Node node = topology.nodes().get(index);
+    Transport transport = register(new Transport(Credentials.ofSecret("s".repeat(64)), 1));
+    Replicas replicas = Replicas.connect(topology, node, transport);
+    ViewHost host =
+        startHost(
+            node.name(),
+            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 1, replicas),
+            SETTINGS);
+    Routes routes = new Routes();
+    host.addRoutes(routes);
+    register(transport.listen(node, routes));
+    return host;
+  }
+}
