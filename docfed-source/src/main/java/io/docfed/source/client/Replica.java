@@ -86,10 +86,10 @@ final class Replica {
   }
 
   /**
-   * During slow start, sends a copy of a subquery that another replica answers, and discards the
+   * During slow start, sends a copy of a call that another replica answers, and discards the
    * result. This warms the node and measures its latency while no query waits for it.
    */
-  void mirrorSubquery(byte[] request, long queryId, long shardLatencyNanos) {
+  void mirrorCall(ReplicatedCall.Request request, long shardLatencyNanos) {
     if (!slowStart.isActive() || !isBelievedReady() || !mirrorPermits.tryAcquire()) {
       return;
     }
@@ -112,10 +112,7 @@ final class Replica {
         };
     peer.send(
         Lane.INTERACTIVE,
-        SourceMethods.SUBQUERY,
-        request,
-        Deadline.after(MIRROR_TIMEOUT),
-        queryId,
+        request.method(), request.payload(), Deadline.after(MIRROR_TIMEOUT), request.queryId(),
         listener);
   }
 }

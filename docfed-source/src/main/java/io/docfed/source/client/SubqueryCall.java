@@ -1,161 +1,31 @@
 package io.docfed.source.client;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.rpc.ClientCall;
-import io.docfed.rpc.Lane;
-import io.docfed.rpc.ResponseListener;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
-import io.netty.util.Timeout;
-import io.netty.util.Timer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-
-/**
- * One subquery to one shard. It moves to another replica when one cannot answer, and is sent to a
- * second one as well when the first is slow. All replicas give the same answer at a snapshot.
- */
-final class SubqueryCall<R> extends CompletableFuture<SourceClient.Response<R>> {
+/** One subquery to one shard of a source. */
+final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
   private final ReplicaSet replicaSet;
   private final Subquery<R> subquery;
-  private final SourceClient.CallOptions options;
-  private final byte[] request;
-  private final List<Attempt> activeAttempts = new ArrayList<>(2);
-  private long triedMask;
-  private @Nullable Timeout hedgeTimeout;
 
   SubqueryCall(ReplicaSet replicaSet, Subquery<R> subquery, SourceClient.CallOptions options) {
+    super(
+        replicaSet,
+        new Request(
+            SourceMethods.SUBQUERY,
+            SubqueryCodec.encodeRequest(options.snapshot(), replicaSet.shard, options.bulk(), subquery),
+            options.bulk(),
+            options.deadline(),
+            options.queryId()));
     this.replicaSet = replicaSet;
     this.subquery = subquery;
-    this.options = options;
-    request =
-        SubqueryCodec.encodeRequest(options.snapshot(), replicaSet.shard, options.bulk(), subquery);
-  }
-
-  void start(Timer timer) {
-    if (isReplicated()) {
-      Timeout timeout =
-          timer.newTimeout(_ -> hedge(), replicaSet.getHedgeDelayNanos(), TimeUnit.NANOSECONDS);
-      synchronized (this) {
-        hedgeTimeout = timeout;
-      }
-    }
-    tryNextReplica();
-    if (isReplicated()) {
-      replicaSet.mirrorSubquery(getTriedMask(), request, options.queryId());
-    }
-  }
-
-  /** Returns whether the call is interactive, and has several replicas to go to. */
-  private boolean isReplicated() {
-    return replicaSet.replicas.size() >= 2 && !options.bulk();
-  }
-
-  private synchronized long getTriedMask() {
-    return triedMask;
-  }
-
-  private void hedge() {
-    if (!isDone() && replicaSet.tryAcquireHedge()) {
-      tryNextReplica();
-    }
-  }
-
-  /** Returns false if every replica has been tried. */
-  @CanIgnoreReturnValue
-  private boolean tryNextReplica() {
-    Attempt attempt;
-    synchronized (this) {
-      int index = replicaSet.chooseReplica(triedMask);
-      if (index < 0 || isDone()) {
-        return false;
-      }
-      triedMask |= 1L << index;
-      attempt = new Attempt(replicaSet.replicas.get(index));
-      activeAttempts.add(attempt);
-    }
-    attempt.send();
-    return true;
   }
 
   @Override
-  public boolean cancel(boolean mayInterruptIfRunning) {
-    boolean cancelled = super.cancel(mayInterruptIfRunning);
-    cancelAttempts(null);
-    return cancelled;
-  }
-
-  private synchronized void cancelAttempts(@Nullable Attempt winner) {
-    if (hedgeTimeout != null) {
-      hedgeTimeout.cancel();
-    }
-    while (!activeAttempts.isEmpty()) {
-      Attempt attempt = activeAttempts.getLast();
-      attempt.end();
-      if (winner != null && attempt.startNanos - winner.startNanos < 0) {
-        attempt.replica.avoid();
-      }
-      ClientCall call = attempt.call;
-      if (call != null && attempt != winner) {
-        call.cancel();
-      }
-    }
-  }
-
-  /** Returns whether another replica could succeed where one failed with {@code code}. */
-  private static boolean isReplicaSpecific(ErrorCode code) {
-    return switch (code) {
-      case SOURCE_UNREACHABLE, SNAPSHOT_EXPIRED, OVERLOADED, INTERNAL -> true;
-      default -> false;
-    };
-  }
-
-  private final class Attempt implements ResponseListener {
-    final Replica replica;
-    final long startNanos = System.nanoTime();
-    volatile @Nullable ClientCall call;
-
-    Attempt(Replica replica) {
-      this.replica = replica;
-      replica.activeCallCount.incrementAndGet();
-    }
-
-    void send() {
-      Lane lane = options.bulk() ? Lane.BULK : Lane.INTERACTIVE;
-      ClientCall sent =
-          replica.peer.send(
-              lane, SourceMethods.SUBQUERY, request, options.deadline(), options.queryId(), this);
-      call = sent;
-      if (isDone()) {
-        sent.cancel();
-      }
-    }
-
-    void end() {
-      synchronized (SubqueryCall.this) {
-        if (activeAttempts.remove(this)) {
-          replica.activeCallCount.decrementAndGet();
-        }
-      }
-    }
-
-    @Override
-    public void onResponse(byte[] payload) {
-      long latencyNanos = System.nanoTime() - startNanos;
-      replica.recordResponse(latencyNanos, replicaSet.getMeanLatencyNanos());
-      if (isReplicated()) {
-        replicaSet.recordLatency(latencyNanos);
-      }
-      try {
+  SourceClient.Response<R> decodeResponse(byte[] payload, long latencyNanos) {
         ByteReader input = new ByteReader(payload);
         R result = SubqueryCodec.readResult(subquery, input);
         long serviceNanos = SubqueryCodec.readServiceNanos(input);
@@ -167,30 +37,6 @@ final class SubqueryCall<R> extends CompletableFuture<SourceClient.Response<R>> 
               serviceNanos,
               latencyNanos);
         }
-        complete(new SourceClient.Response<>(result, payload.length, serviceNanos));
-      } catch (RuntimeException malformed) {
-        String message = "node " + replica.peer.getNode().name() + " sent a malformed result";
-        completeExceptionally(new DocfedException(ErrorCode.INTERNAL, message, malformed));
-      }
-      cancelAttempts(this);
-    }
-
-    @Override
-    public void onFailure(DocfedException failure) {
-      if (isReplicaSpecific(failure.code())) {
-        if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
-          replica.recordRefusal();
-        }
-        tryNextReplica();
-        synchronized (SubqueryCall.this) {
-          end();
-          if (!activeAttempts.isEmpty()) {
-            return;
-          }
-        }
-      }
-      completeExceptionally(replicaSet.toShardFailure(failure));
-      cancelAttempts(null);
-    }
+        return new SourceClient.Response<>(result, payload.length, serviceNanos);
   }
 }

@@ -1,0 +1,122 @@
+package io.docfed.source.client;
+
+import io.docfed.model.Deadline;
+import io.docfed.rpc.Peer;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Nodes that give the same answers, and the policy for choosing among them and for hedging. */
+public class ReplicaGroup {
+  /** A mask of replicas is a long. */
+  static final int MAX_REPLICA_COUNT = Long.SIZE;
+
+  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int HEDGE_DELAY_FACTOR = 5;
+
+  /** One call in this many may be hedged, so that hedging cannot deepen an overload. */
+  private static final int CALLS_PER_HEDGE = 20;
+
+  private static final int MAX_HEDGE_CREDIT = 200 * CALLS_PER_HEDGE;
+
+  /** Its thread starts with the first call that may be hedged. */
+  static final Timer HEDGE_TIMER =
+      new HashedWheelTimer(new DefaultThreadFactory("hedge-timer", true), 4, TimeUnit.MILLISECONDS);
+
+  final List<Replica> replicas;
+  private final int firstIndex;
+  private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
+  private volatile long meanLatencyNanos;
+
+  /** The caller closes the peers. */
+  public ReplicaGroup(List<Peer> peers) {
+    checkArgument(
+        !peers.isEmpty() && peers.size() <= MAX_REPLICA_COUNT,
+        "a shard has %s nodes, but needs 1..%s",
+        peers.size(),
+        MAX_REPLICA_COUNT);
+    replicas = peers.stream().map(Replica::new).toList();
+    firstIndex = ThreadLocalRandom.current().nextInt(replicas.size());
+  }
+
+  /** Sends a read-only call without blocking. Cancelling the future cancels it at the nodes. */
+  public CompletableFuture<byte[]> send(
+      int method, byte[] request, boolean bulk, Deadline deadline, long queryId) {
+    ReplicatedCall<byte[]> call =
+        new ReplicatedCall<>(this, new ReplicatedCall.Request(method, request, bulk, deadline, queryId)) {
+          @Override
+          byte[] decodeResponse(byte[] payload, long latencyNanos) {
+            return payload;
+          }
+        };
+    call.start(HEDGE_TIMER);
+    return call;
+  }
+
+  /** Returns the error for the caller when the replicas' failure is final. */
+  DocfedException toShardFailure(DocfedException failure) {
+    return failure;
+  }
+
+  /** Returns the index of the best replica whose bit is not in {@code triedMask}, or -1. */
+  int chooseReplica(long triedMask) {
+    int bestIndex = -1;
+    long bestRank = Long.MAX_VALUE;
+    for (int i = 0; i < replicas.size(); i++) {
+      int index = (firstIndex + i) % replicas.size();
+      if ((triedMask & (1L << index)) == 0) {
+        long rank = replicas.size() == 1 ? 0 : replicas.get(index).getRank();
+        if (rank < bestRank) {
+          bestIndex = index;
+          bestRank = rank;
+        }
+      }
+    }
+    return bestIndex;
+  }
+
+  /** Copies a call to the replicas in slow start whose bit is not in {@code triedMask}. */
+  void mirrorCall(long triedMask, ReplicatedCall.Request request) {
+    for (int index = 0; index < replicas.size(); index++) {
+      if ((triedMask & (1L << index)) == 0) {
+        replicas.get(index).mirrorCall(request, meanLatencyNanos);
+      }
+    }
+  }
+
+  long getMeanLatencyNanos() {
+    return meanLatencyNanos;
+  }
+
+  long getHedgeDelayNanos() {
+    return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_DELAY_FACTOR * meanLatencyNanos);
+  }
+
+  /** Records an answered interactive call. A lost update only costs a sample. */
+  void recordLatency(long latencyNanos) {
+    long mean = meanLatencyNanos;
+    meanLatencyNanos = mean + (latencyNanos - mean) / 64;
+    if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
+      hedgeCredit.incrementAndGet();
+    }
+  }
+
+  boolean tryAcquireHedge() {
+    return hedgeCredit.getAndUpdate(
+            credit -> credit < CALLS_PER_HEDGE ? credit : credit - CALLS_PER_HEDGE)
+        >= CALLS_PER_HEDGE;
+  }
+
+}

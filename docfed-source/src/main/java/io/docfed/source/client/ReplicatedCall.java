@@ -1,0 +1,186 @@
+package io.docfed.source.client;
+
+import io.docfed.model.Deadline;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.rpc.ClientCall;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.ResponseListener;
+import io.docfed.source.wire.SourceMethods;
+import io.docfed.source.wire.SubqueryCodec;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call to one shard. It moves to another replica when one cannot answer, and is sent to a
+ * second one as well when the first is slow. All replicas give the same answer at a snapshot.
+ */
+abstract class ReplicatedCall<T> extends CompletableFuture<T> {
+  private final ReplicaGroup group;
+  private final Request request;
+  private final List<Attempt> activeAttempts = new ArrayList<>(2);
+  private long triedMask;
+  private @Nullable Timeout hedgeTimeout;
+
+  record Request(int method, byte[] payload, boolean bulk, Deadline deadline, long queryId) {}
+
+  ReplicatedCall(ReplicaGroup group, Request request) {
+    this.group = group;
+    this.request = request;
+  }
+
+  /** Runs on an event loop. Throws a RuntimeException if the payload is malformed. */
+  abstract T decodeResponse(byte[] payload, long latencyNanos);
+
+  void start(Timer timer) {
+    if (isReplicated()) {
+      Timeout timeout =
+          timer.newTimeout(_ -> hedge(), group.getHedgeDelayNanos(), TimeUnit.NANOSECONDS);
+      synchronized (this) {
+        hedgeTimeout = timeout;
+      }
+    }
+    tryNextReplica();
+    if (isReplicated()) {
+      group.mirrorCall(getTriedMask(), request);
+    }
+  }
+
+  /** Returns whether the call is interactive, and has several replicas to go to. */
+  private boolean isReplicated() {
+    return group.replicas.size() >= 2 && !request.bulk();
+  }
+
+  private synchronized long getTriedMask() {
+    return triedMask;
+  }
+
+  private void hedge() {
+    if (!isDone() && group.tryAcquireHedge()) {
+      tryNextReplica();
+    }
+  }
+
+  /** Returns false if every replica has been tried. */
+  @CanIgnoreReturnValue
+  private boolean tryNextReplica() {
+    Attempt attempt;
+    synchronized (this) {
+      int index = group.chooseReplica(triedMask);
+      if (index < 0 || isDone()) {
+        return false;
+      }
+      triedMask |= 1L << index;
+      attempt = new Attempt(group.replicas.get(index));
+      activeAttempts.add(attempt);
+    }
+    attempt.send();
+    return true;
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    boolean cancelled = super.cancel(mayInterruptIfRunning);
+    cancelAttempts(null);
+    return cancelled;
+  }
+
+  private synchronized void cancelAttempts(@Nullable Attempt winner) {
+    if (hedgeTimeout != null) {
+      hedgeTimeout.cancel();
+    }
+    while (!activeAttempts.isEmpty()) {
+      Attempt attempt = activeAttempts.getLast();
+      attempt.end();
+      if (winner != null && attempt.startNanos - winner.startNanos < 0) {
+        attempt.replica.avoid();
+      }
+      ClientCall call = attempt.call;
+      if (call != null && attempt != winner) {
+        call.cancel();
+      }
+    }
+  }
+
+  /** Returns whether another replica could succeed where one failed with {@code code}. */
+  private static boolean isReplicaSpecific(ErrorCode code) {
+    return switch (code) {
+      case SOURCE_UNREACHABLE, SNAPSHOT_EXPIRED, OVERLOADED, INTERNAL -> true;
+      default -> false;
+    };
+  }
+
+  private final class Attempt implements ResponseListener {
+    final Replica replica;
+    final long startNanos = System.nanoTime();
+    volatile @Nullable ClientCall call;
+
+    Attempt(Replica replica) {
+      this.replica = replica;
+      replica.activeCallCount.incrementAndGet();
+    }
+
+    void send() {
+      Lane lane = request.bulk() ? Lane.BULK : Lane.INTERACTIVE;
+      ClientCall sent =
+          replica.peer.send(
+              lane, request.method(), request.payload(), request.deadline(), request.queryId(), this);
+      call = sent;
+      if (isDone()) {
+        sent.cancel();
+      }
+    }
+
+    void end() {
+      synchronized (ReplicatedCall.this) {
+        if (activeAttempts.remove(this)) {
+          replica.activeCallCount.decrementAndGet();
+        }
+      }
+    }
+
+    @Override
+    public void onResponse(byte[] payload) {
+      long latencyNanos = System.nanoTime() - startNanos;
+      replica.recordResponse(latencyNanos, group.getMeanLatencyNanos());
+      if (isReplicated()) {
+        group.recordLatency(latencyNanos);
+      }
+      try {
+        complete(decodeResponse(payload, latencyNanos));
+      } catch (RuntimeException malformed) {
+        String message = "node " + replica.peer.getNode().name() + " sent a malformed result";
+        completeExceptionally(new DocfedException(ErrorCode.INTERNAL, message, malformed));
+      }
+      cancelAttempts(this);
+    }
+
+    @Override
+    public void onFailure(DocfedException failure) {
+      if (isReplicaSpecific(failure.code())) {
+        if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
+          replica.recordRefusal();
+        }
+        tryNextReplica();
+        synchronized (ReplicatedCall.this) {
+          end();
+          if (!activeAttempts.isEmpty()) {
+            return;
+          }
+        }
+      }
+      completeExceptionally(group.toShardFailure(failure));
+      cancelAttempts(null);
+    }
+  }
+}
