@@ -11,6 +11,7 @@ import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.mediator.query.SnapshotProvider;
 import io.docfed.mediator.search.FederatedReaderFactory;
+import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Routes;
@@ -34,8 +35,8 @@ public final class Mediator implements AutoCloseable {
 
   private final AmendmentCoordinator amendments;
 
-  /** The two sides of the connection to the sources. */
-  public record Sources(SourceClient reader, ShardWriter writer) {}
+  /** The two sides of the connection to the sources, and the views that answer in their place. */
+  public record Sources(SourceClient reader, ShardWriter writer, ViewAccess views) {}
 
   /**
    * The settings of the services.
@@ -60,7 +61,7 @@ public final class Mediator implements AutoCloseable {
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     SourceClient reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
-    readers = new FederatedReaderFactory(federation, reader);
+    readers = new FederatedReaderFactory(federation, reader, sources.views());
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(
@@ -68,7 +69,7 @@ public final class Mediator implements AutoCloseable {
 
     amendments =
         new AmendmentCoordinator(
-            federation, reader, sources.writer(), commitLog, peers, (_, _) -> null);
+            federation, reader, sources.writer(), commitLog, peers, sources.views()::guessLocation);
   }
 
   public Federation federation() {

@@ -17,6 +17,7 @@ import io.docfed.source.client.RemoteSources;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.node.MediatorViews;
+import io.docfed.view.query.ViewPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,7 +92,8 @@ public final class MediatorNode implements AutoCloseable {
           new Mediator(
               federation,
               commitLog,
-              new Mediator.Sources(sources, sources),
+              new Mediator.Sources(
+                  sources, sources, new ViewPlanner(federation, views.getHost(), views)),
               AmendmentCoordinator.Peers.connect(topology, nodeName, transport),
               new Mediator.Settings(credentials.deriveKey("cursor"), directory.resolve("tmp")));
       resources.register(mediator::close);

@@ -10,6 +10,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
+import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
@@ -149,7 +150,7 @@ final class TestCluster implements AutoCloseable {
         new Mediator(
             federation,
             log,
-            new Mediator.Sources(faults, sources),
+            new Mediator.Sources(faults, sources, ViewAccess.NONE),
             AmendmentCoordinator.Peers.NONE,
             new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp")));
     resources.register(mediator::close);

@@ -90,6 +90,11 @@ public final class SubqueryRunner {
     return options;
   }
 
+  /** Returns the recorder, or null if the query is not traced. */
+  public @Nullable TraceRecorder findTraceRecorder() {
+    return options.trace() ? trace : null;
+  }
+
   public List<SubqueryTrace> getTrace() {
     return trace.listEntries();
   }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** One query's subqueries, for EXPLAIN ANALYZE. After many, those of each source form one entry. */
-final class TraceRecorder {
+public final class TraceRecorder {
   private static final int MAX_LISTED_COUNT = 10_000;
 
   private final List<SubqueryTrace> listed = new ArrayList<>(0);
@@ -17,11 +17,16 @@ final class TraceRecorder {
   private int round;
 
   /** Returns the number of the new round, from 1. */
-  int startRound() {
+  public int startRound() {
     return ++round;
   }
 
-  void add(SubqueryTrace entry) {
+  /** Returns the number of the next round, for a call that runs beside it. */
+  public int getNextRound() {
+    return round + 1;
+  }
+
+  public void add(SubqueryTrace entry) {
     if (listed.size() < MAX_LISTED_COUNT) {
       listed.add(entry);
       return;

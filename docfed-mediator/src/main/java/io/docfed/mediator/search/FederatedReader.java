@@ -178,7 +178,7 @@ final class FederatedReader implements DocumentReader {
 
   @Override
   public List<SubqueryTrace> getTrace() {
-    return views == null ? runner.getTrace() : views.getTrace();
+    return runner.getTrace();
   }
 
   private Condition normalize(Expression filter) {

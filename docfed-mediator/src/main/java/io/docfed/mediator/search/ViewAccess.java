@@ -3,12 +3,10 @@ package io.docfed.mediator.search;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.read.ItemAggregation;
-import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The materialized views that a mediator reads. Thread-safe. */
@@ -28,8 +26,5 @@ public interface ViewAccess {
     /** See {@link FederatedSearch#aggregateItems}. */
     void aggregateItems(
         ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink);
-
-    /** Returns the calls to views and the subqueries of sources, in the order of their rounds. */
-    List<SubqueryTrace> getTrace();
   }
 }

@@ -6,7 +6,6 @@ import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
-import io.docfed.source.wire.SourceMethods;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -112,7 +111,10 @@ final class Replica {
         };
     peer.send(
         Lane.INTERACTIVE,
-        request.method(), request.payload(), Deadline.after(MIRROR_TIMEOUT), request.queryId(),
+        request.method(),
+        request.payload(),
+        Deadline.after(MIRROR_TIMEOUT),
+        request.queryId(),
         listener);
   }
 }

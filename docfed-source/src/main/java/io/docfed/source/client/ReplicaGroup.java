@@ -1,19 +1,15 @@
 package io.docfed.source.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.rpc.Peer;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.CompletableFuture;
-import static com.google.common.base.Preconditions.checkArgument;
-
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Shard;
-import io.docfed.rpc.Topology;
-import io.docfed.rpc.Transport;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,7 +51,8 @@ public class ReplicaGroup {
   public CompletableFuture<byte[]> send(
       int method, byte[] request, boolean bulk, Deadline deadline, long queryId) {
     ReplicatedCall<byte[]> call =
-        new ReplicatedCall<>(this, new ReplicatedCall.Request(method, request, bulk, deadline, queryId)) {
+        new ReplicatedCall<>(
+            this, new ReplicatedCall.Request(method, request, bulk, deadline, queryId)) {
           @Override
           byte[] decodeResponse(byte[] payload, long latencyNanos) {
             return payload;
@@ -118,5 +115,4 @@ public class ReplicaGroup {
             credit -> credit < CALLS_PER_HEDGE ? credit : credit - CALLS_PER_HEDGE)
         >= CALLS_PER_HEDGE;
   }
-
 }

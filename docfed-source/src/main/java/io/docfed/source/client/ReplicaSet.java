@@ -6,6 +6,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.util.List;
+
 /** The replicas of one shard of a source. */
 final class ReplicaSet extends ReplicaGroup {
   final Shard shard;

@@ -1,18 +1,12 @@
 package io.docfed.source.client;
 
-import io.docfed.model.Deadline;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.id.IdList;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.ClientCall;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseListener;
-import io.docfed.source.wire.SourceMethods;
-import io.docfed.source.wire.SubqueryCodec;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import java.util.ArrayList;
@@ -134,7 +128,12 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
       Lane lane = request.bulk() ? Lane.BULK : Lane.INTERACTIVE;
       ClientCall sent =
           replica.peer.send(
-              lane, request.method(), request.payload(), request.deadline(), request.queryId(), this);
+              lane,
+              request.method(),
+              request.payload(),
+              request.deadline(),
+              request.queryId(),
+              this);
       call = sent;
       if (isDone()) {
         sent.cancel();

@@ -6,6 +6,7 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
+
 /** One subquery to one shard of a source. */
 final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
   private final ReplicaSet replicaSet;
@@ -16,7 +17,8 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
         replicaSet,
         new Request(
             SourceMethods.SUBQUERY,
-            SubqueryCodec.encodeRequest(options.snapshot(), replicaSet.shard, options.bulk(), subquery),
+            SubqueryCodec.encodeRequest(
+                options.snapshot(), replicaSet.shard, options.bulk(), subquery),
             options.bulk(),
             options.deadline(),
             options.queryId()));
@@ -26,17 +28,14 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
 
   @Override
   SourceClient.Response<R> decodeResponse(byte[] payload, long latencyNanos) {
-        ByteReader input = new ByteReader(payload);
-        R result = SubqueryCodec.readResult(subquery, input);
-        long serviceNanos = SubqueryCodec.readServiceNanos(input);
-        if (subquery instanceof Subquery.Find find && result instanceof FindResult found) {
-          IdList boundIds = find.selection().ids();
-          replicaSet.costEstimator.addSample(
-              boundIds == null ? 0 : boundIds.size(),
-              found.ids().size(),
-              serviceNanos,
-              latencyNanos);
-        }
-        return new SourceClient.Response<>(result, payload.length, serviceNanos);
+    ByteReader input = new ByteReader(payload);
+    R result = SubqueryCodec.readResult(subquery, input);
+    long serviceNanos = SubqueryCodec.readServiceNanos(input);
+    if (subquery instanceof Subquery.Find find && result instanceof FindResult found) {
+      IdList boundIds = find.selection().ids();
+      replicaSet.costEstimator.addSample(
+          boundIds == null ? 0 : boundIds.size(), found.ids().size(), serviceNanos, latencyNanos);
+    }
+    return new SourceClient.Response<>(result, payload.length, serviceNanos);
   }
 }

@@ -26,6 +26,7 @@ final class RandomLayout {
 
   private final RandomSchema schema;
   private final Draws draws;
+  private final List<Column> rootFields;
   private final Map<String, SourceView> views = new TreeMap<>();
 
   RandomLayout(RandomSchema schema, Draws draws) {
@@ -33,6 +34,7 @@ final class RandomLayout {
     this.draws = draws;
     List<Column> header = schema.header();
     int rootSize = draws.drawChance(50) ? header.size() : draws.drawInt(1, header.size() - 1);
+    rootFields = header.subList(0, rootSize);
     List<String> withRoot = new ArrayList<>();
     List<String> withRest = new ArrayList<>();
     List<String> shared = new ArrayList<>();
@@ -52,8 +54,7 @@ final class RandomLayout {
       }
     }
     for (Selection documents : drawPartition("", header.getFirst(), draws.drawOneOf(1, 2, 3, 4))) {
-      addView(
-          "root", new SourceView(header.subList(0, rootSize), withRoot, documents, Selection.ALL));
+      addView("root", new SourceView(rootFields, withRoot, documents, Selection.ALL));
     }
     List<Column> rest = header.subList(rootSize, header.size());
     boolean canPartitionRest =
@@ -67,6 +68,11 @@ final class RandomLayout {
       addView("rest", new SourceView(rest, withRest, documents, Selection.ALL));
     }
     addView("shared", new SourceView(List.of(), shared, Selection.ALL, Selection.ALL));
+  }
+
+  /** Returns the header fields that are stored with the first. */
+  List<Column> getRootFields() {
+    return rootFields;
   }
 
   List<String> getSourceNames() {

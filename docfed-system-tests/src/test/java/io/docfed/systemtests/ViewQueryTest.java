@@ -1,0 +1,331 @@
+package io.docfed.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.access.Role;
+import io.docfed.mediator.query.QueryRequest;
+import io.docfed.model.DocfedException;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.systemtests.fixture.InMemoryFederation;
+import io.docfed.systemtests.fixture.InMemoryFederation.Page;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.SimulatedViews.ShardState;
+import io.docfed.systemtests.fixture.SimulatedViews.SliceState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What queries ask of views and of sources. Order n is in region n % 4, is placed on day n, has the
+ * code "c" + n % 10, and has n % 3 lines. Every fifth order has a failed check.
+ */
+class ViewQueryTest {
+  private static final int ORDER_COUNT = 400;
+  private static final String FEDERATION =
+      """
+      document: orders
+      identity: {id: BIGINT}
+      fields: {region: VARCHAR, code: VARCHAR, day: INTEGER, total: "DECIMAL(10,2)", remark: VARCHAR}
+      collections:
+        lines: {number: INTEGER, product: VARCHAR, price: "DECIMAL(10,2)"}
+        checks: {number: INTEGER, result: VARCHAR}
+      templates:
+        region: {view: "SELECT id, * FROM orders WHERE region = $1"}
+      sources:
+        r0: {template: region, parameters: [r0]}
+        r1: {template: region, parameters: [r1]}
+        r2: {template: region, parameters: [r2]}
+        r3: {template: region, parameters: [r3]}
+        shop: {view: "SELECT id, lines FROM orders"}
+        lab: {view: "SELECT id, checks FROM orders"}
+      materialized_views:
+        everything:
+          fields: ["*", checks]
+          expressions: {value: sum(lines.price) - count(checks)}
+        failed: {where: "checks.result = 'FAILED'", fields: [code, day]}
+      """;
+  private static final String FAILED =
+      "EXISTS (SELECT 1 FROM d.checks c WHERE c.result = 'FAILED')";
+  private static final String VALUE =
+      "(SELECT sum(price) FROM d.lines) - (SELECT count(*) FROM d.checks)";
+  private static final Principal REGION_USER =
+      new Principal("analyst", Role.ANALYST, new AccessPolicy("region = 'r1'", Set.of("remark")));
+
+  @TempDir private Path directory;
+  private InMemoryFederation federation;
+
+  private void start(String federationText, int remarkLength) throws IOException {
+    List<ObjectNode> orders = new ArrayList<>();
+    for (int id = 1; id <= ORDER_COUNT; id++) {
+      ObjectNode order =
+          Json.createObject()
+              .put("id", id)
+              .put("region", "r" + id % 4)
+              .put("code", "c" + id % 10)
+              .put("day", id)
+              .put("total", id % 7)
+              .put("remark", id + "x".repeat(remarkLength));
+      for (int number = 1; number <= id % 3; number++) {
+        order
+            .withArrayProperty("lines")
+            .addObject()
+            .put("number", number)
+            .put("product", "p" + id % 11)
+            .put("price", id);
+      }
+      if (id % 5 == 0) {
+        order.withArrayProperty("checks").addObject().put("number", 1).put("result", "FAILED");
+      }
+      orders.add(order);
+    }
+    List<DocumentId> boundaries = LongStream.of(100, 200, 300).mapToObj(DocumentId::of).toList();
+    federation = new InMemoryFederation(federationText, orders, boundaries, directory);
+  }
+
+  private void start() throws IOException {
+    start(FEDERATION, 0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    federation.close();
+  }
+
+  private Page execute(String sql, boolean useViews, Principal user) {
+    return federation.execute(
+        InMemoryFederation.createRequest(sql, List.of(), QueryRequest.UNPAGED, false, useViews),
+        user);
+  }
+
+  private Page execute(String sql) {
+    return execute(sql, true, Principal.ADMINISTRATOR);
+  }
+
+  /** Returns the answer through the views, after comparing it with that of the sources. */
+  @CanIgnoreReturnValue
+  private Page executeAndCompare(String sql) {
+    Set<String> stopped = Set.copyOf(federation.stoppedSources);
+    federation.stoppedSources.clear();
+    Page expected = execute(sql, false, Principal.ADMINISTRATOR);
+    federation.stoppedSources.addAll(stopped);
+    Page actual = execute(sql);
+    assertThat(actual.rows()).isNotEmpty().isEqualTo(expected.rows());
+    assertThat(actual.summary().unreachableSources()).isEmpty();
+    return actual;
+  }
+
+  private static List<String> getSourcesContacted(Page page) {
+    return page.summary().stats().sourcesContacted();
+  }
+
+  private String explain(String sql) {
+    return execute("EXPLAIN " + sql).rows().stream()
+        .map(row -> row.get("QUERY PLAN").asText())
+        .collect(Collectors.joining("\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, code FROM orders d WHERE code = 'c5' AND " + FAILED,
+        "SELECT id FROM orders d WHERE code = 'c1' OR NOT "
+            + FAILED
+            + " ORDER BY total DESC LIMIT 7",
+        "SELECT id FROM orders d WHERE day * 2 > total + 700",
+        "SELECT id FROM orders d WHERE " + VALUE + " > 700",
+        "SELECT id FROM orders d WHERE (SELECT count(*) FROM d.checks) + 9 > (SELECT sum(price) FROM d.lines)",
+        "SELECT region, count(*), sum(total), max(code) FROM orders WHERE day < 250 GROUP BY 1 ORDER BY 1",
+        "SELECT count(*) FROM orders d WHERE NOT EXISTS (SELECT 1 FROM d.lines)",
+        "SELECT d.checks FROM orders d WHERE id = 35"
+      })
+  void answersWhileEverySourceIsDown(String sql) throws IOException {
+    start();
+    federation.getViews().setShards(ShardState.REMOTE, ShardState.LOCAL);
+    federation.stoppedSources.addAll(List.of("r0", "r1", "r2", "r3", "shop", "lab"));
+    executeAndCompare(sql);
+  }
+
+  @Test
+  void readsPageInOneSearchCallAndOneFetchRound() throws IOException {
+    start();
+    federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);
+    Page page = executeAndCompare("SELECT * FROM orders d WHERE " + FAILED + " LIMIT 10");
+    assertThat(getSourcesContacted(page)).containsExactly("shop");
+    // The search, then the header, the checks and the lines.
+    assertThat(page.summary().stats().subqueryCount()).isEqualTo(4);
+  }
+
+  @Test
+  void asksNoViewWithoutUseViews() throws IOException {
+    start();
+    federation.getViews().sliceStates = _ -> fail("a view was read");
+    assertThat(
+            execute("SELECT * FROM orders d WHERE " + FAILED, false, Principal.ADMINISTRATOR)
+                .rows())
+        .hasSize(ORDER_COUNT / 5);
+  }
+
+  @Test
+  void asksSourcesOnlyIfUncoveredIdsCanEnterThePage() throws IOException {
+    start();
+    federation.getViews().sliceStates =
+        index -> index < 2 ? SliceState.UNCOVERED : SliceState.COVERED;
+    String sql = "SELECT id FROM orders WHERE code = 'c3' LIMIT ";
+    assertThat(getSourcesContacted(executeAndCompare(sql + 20))).isEmpty();
+    assertThat(getSourcesContacted(executeAndCompare(sql + 21))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM orders d WHERE NOT " + FAILED + " LIMIT 5",
+        "SELECT id FROM orders d WHERE id IN (7, 8, 999) AND NOT " + FAILED + " ORDER BY total",
+        "SELECT count(*) FROM orders d WHERE id IN (7, 8, 999) AND NOT " + FAILED,
+        "SELECT id FROM orders d ORDER BY day DESC LIMIT 3",
+        "SELECT id FROM orders d ORDER BY total LIMIT 60",
+        "SELECT count(*) FROM orders d WHERE NOT " + FAILED,
+        "SELECT region, sum(day) FROM orders d GROUP BY 1 ORDER BY 1"
+      })
+  void mergesUncoveredIdsBeforeLimitsAndCounts(String sql) throws IOException {
+    start();
+    federation.getViews().uncoveredIds = () -> IdList.of(DocumentId.of(7), DocumentId.of(399));
+    federation.getViews().sliceStates =
+        index -> index == 1 ? SliceState.FAILING : SliceState.COVERED;
+    executeAndCompare(sql);
+  }
+
+  @Test
+  void continuesCursorWhileCoverageChanges() throws IOException {
+    start();
+    AtomicInteger readCount = new AtomicInteger();
+    federation.getViews().sliceStates =
+        _ -> readCount.incrementAndGet() % 3 == 0 ? SliceState.UNCOVERED : SliceState.COVERED;
+    String sql = "SELECT id FROM orders d WHERE " + FAILED + " ORDER BY day";
+    assertThat(
+            federation.readAllRows(
+                InMemoryFederation.createRequest(sql, List.of(), 7, false, true),
+                Principal.ADMINISTRATOR))
+        .isEqualTo(execute(sql, false, Principal.ADMINISTRATOR).rows());
+  }
+
+  @Test
+  void treatsDeadViewAsUncoveredAndNeverAsPartial() throws IOException {
+    start();
+    federation.getViews().setShards(ShardState.UNSERVED, ShardState.DEAD);
+    String sql = "SELECT * FROM orders d WHERE " + FAILED;
+    assertThat(getSourcesContacted(executeAndCompare(sql))).contains("lab", "r0");
+    federation.stoppedSources.add("lab");
+    assertThatThrownBy(() -> execute(sql))
+        .isInstanceOfSatisfying(
+            DocfedException.class, e -> assertThat(e.unreachableSources()).containsExactly("lab"));
+  }
+
+  /** The federated search takes its id bounds from the partitions that it reaches. */
+  @Test
+  void keepsDocumentsOfStoppedPartitionInsideRangeBounds() throws IOException {
+    start();
+    federation.stoppedSources.add("r1");
+    String filter =
+        " FROM orders d WHERE day BETWEEN 101 AND 145 AND EXISTS (SELECT 1 FROM d.lines l WHERE l.product = 'p2')";
+    Page page = executeAndCompare("SELECT *" + filter);
+    assertThat(page.rows()).extracting(row -> row.get("id").asInt()).contains(101, 145);
+    assertThat(getSourcesContacted(page)).containsExactly("shop");
+    executeAndCompare("SELECT id" + filter + " ORDER BY total DESC LIMIT 2");
+    executeAndCompare("SELECT region, count(*)" + filter + " GROUP BY 1 ORDER BY 1");
+  }
+
+  @Test
+  void needsStoppedPartitionOnlyForPagesWithItsDocuments() throws IOException {
+    start(FEDERATION.replace("\"*\"", "code, day"), 0);
+    federation.stoppedSources.add("r1");
+    assertThat(getSourcesContacted(executeAndCompare("SELECT * FROM orders WHERE code = 'c2'")))
+        .containsExactly("r0", "r2", "shop");
+    assertThatThrownBy(() -> execute("SELECT * FROM orders WHERE code = 'c3'"))
+        .isInstanceOfSatisfying(
+            DocfedException.class, e -> assertThat(e.unreachableSources()).containsExactly("r1"));
+  }
+
+  @Test
+  void searchesUncopiedPartitionBesideTheView() throws IOException {
+    start(FEDERATION.replace("r3: {", "r3: {allow_copies: false, "), 0);
+    assertThat(
+            getSourcesContacted(executeAndCompare("SELECT count(*) FROM orders WHERE code = 'c3'")))
+        .containsExactly("r3");
+    executeAndCompare("SELECT * FROM orders d WHERE " + FAILED + " ORDER BY total LIMIT 30");
+  }
+
+  @Test
+  void appliesRowFilterBeforeUncoveredIdsAndExpressionErrors() throws IOException {
+    start();
+    // Order 8 is hidden. Its day makes the divisor zero, and the view does not cover order 6.
+    federation.getViews().uncoveredIds = () -> IdList.of(DocumentId.of(6), DocumentId.of(9));
+    String sql = "SELECT * FROM orders WHERE day < 12 AND 10 / (day - 8) <> 0";
+    assertThat(execute(sql, true, REGION_USER).rows())
+        .allMatch(row -> !row.has("remark"))
+        .extracting(row -> row.get("id").asInt())
+        .containsExactly(9, 5, 1);
+    assertThatThrownBy(() -> execute(sql)).hasMessageContaining("division by zero");
+    List<JsonNode> plan = execute("EXPLAIN " + sql, true, REGION_USER).rows();
+    federation.getViews().uncoveredIds = () -> IdList.EMPTY;
+    assertThat(execute("EXPLAIN " + sql, true, REGION_USER).rows()).isEqualTo(plan);
+  }
+
+  @Test
+  void comparesStoredExpressionUnderRowFilter() throws IOException {
+    start();
+    String sql = "SELECT id FROM orders d WHERE " + VALUE + " > 700";
+    List<JsonNode> expected = execute(sql, false, REGION_USER).rows();
+    federation.stoppedSources.add("shop");
+    assertThat(execute(sql, true, REGION_USER).rows()).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void aggregatesLongValuesInSeveralCalls() throws IOException {
+    start(FEDERATION, 20_000);
+    federation.getViews().setShards(ShardState.REMOTE);
+    federation.getViews().uncoveredIds = () -> IdList.of(DocumentId.of(7), DocumentId.of(399));
+    Page page =
+        executeAndCompare("SELECT count(*), min(day) FROM orders GROUP BY remark ORDER BY 2");
+    assertThat(page.rows()).hasSize(ORDER_COUNT);
+  }
+
+  @Test
+  void explainsViewsAndWhatTheyDoNotCover() throws IOException {
+    start();
+    federation.getViews().sliceStates =
+        index -> index < 2 ? SliceState.UNCOVERED : SliceState.COVERED;
+    assertThat(explain("SELECT * FROM orders d WHERE code = 'c5' AND " + FAILED))
+        .containsSubsequence(
+            "fetch: ",
+            "[everything, shop]",
+            "view: ",
+            "[failed]",
+            "uncovered: ids ",
+            "200",
+            "[everything]",
+            "[lab]");
+    assertThat(explain("SELECT id FROM orders d WHERE " + VALUE + " > 7"))
+        .contains("value >= 7.01");
+    assertThat(explain("ANALYZE SELECT * FROM orders WHERE code = 'c5' LIMIT 3"))
+        .contains(
+            "round 1, everything: find code = 'c5'", "round 2, everything: fetch", "round 2, shop");
+  }
+}

@@ -1,0 +1,207 @@
+package io.docfed.view.query;
+
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.PlanStep;
+import io.docfed.mediator.read.Scan;
+import io.docfed.mediator.search.FederatedSearch;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.rewrite.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search of which a view evaluates some conjuncts, and the sources the others. The federated
+ * search decides which side lists the candidates. The view orders and aggregates the matches if it
+ * holds those fields, so that no partition of the header is asked.
+ */
+final class OperandSearch implements PagedSearch {
+  private static final int ID_BATCH_SIZE = 32_768;
+  private static final int WINDOW_GROWTH = 4;
+
+  private final PagedSearch viewSearch;
+  private final ViewChoice choice;
+  private final FederatedSearch sources;
+  private final Federation federation;
+  private final Condition remaining;
+  private final double documentCount;
+  private final double coveredCount;
+  private final FederatedSearch combined;
+  private @Nullable Condition bounds;
+
+  OperandSearch(
+      PagedSearch viewSearch, ViewChoice choice, FederatedSearch sources, Federation federation) {
+    this.viewSearch = viewSearch;
+    this.choice = choice;
+    this.sources = sources;
+    this.federation = federation;
+    remaining = createRemainingCondition(choice, federation);
+    documentCount = estimateMatchCount(Condition.All.TRUE);
+    coveredCount = estimateMatchCount(Condition.all(choice.covered()));
+    combined =
+        sources.withOperand(new ViewOperand(viewSearch, Math.min(1, coveredCount / documentCount)));
+  }
+
+  /** Covered conjuncts stay if they narrow the ids, or rule out partitions that are asked. */
+  private static Condition createRemainingCondition(ViewChoice choice, Federation federation) {
+    boolean asksPartitions =
+        !choice.holdsOutput()
+            || choice.remaining().stream()
+                .flatMap(conjunct -> Conditions.listFields(conjunct, federation.schema()).stream())
+                .flatMap(field -> federation.getGroup(field).sources().stream())
+                .anyMatch(source -> !source.headerSelection().isEmpty());
+    List<Condition> conjuncts = new ArrayList<>(choice.remaining());
+    for (Condition conjunct : choice.covered()) {
+      if (Conditions.testsOnlyId(conjunct)
+          || (asksPartitions
+              && conjunct.getHeaderFilters().stream()
+                  .anyMatch(filter -> federation.partitioningFields().contains(filter.field())))) {
+        conjuncts.add(conjunct);
+      }
+    }
+    return Condition.all(conjuncts);
+  }
+
+  private double estimateMatchCount(Condition condition) {
+    return Math.max(
+        1,
+        new SourceSearch(sources, condition, false)
+            .explain(Condition.All.TRUE, Order.IDENTITY_DESCENDING)
+            .estimatedRowCount());
+  }
+
+  /** Returns the search for the whole condition. The view proves that its matches exist. */
+  private SourceSearch createCombinedSearch() {
+    return new SourceSearch(combined, Conditions.and(remaining, getBounds()), false);
+  }
+
+  /**
+   * A range of a header field may hold only a narrow range of ids, which a source that lists the
+   * candidates cannot know. The view's first and last match bound them exactly.
+   */
+  private Condition getBounds() {
+    if (bounds == null) {
+      Condition covered = Condition.all(choice.covered());
+      bounds = Condition.All.TRUE;
+      if (covered.getHeaderFilters().stream().anyMatch(FieldFilter.Range.class::isInstance)
+          && Conditions.findIds(covered.conjuncts()) == null) {
+        List<Scan.Position> last = findFirstCovered(Order.IDENTITY_DESCENDING);
+        List<Scan.Position> first =
+            last.isEmpty() ? last : findFirstCovered(Order.IDENTITY_ASCENDING);
+        bounds =
+            first.isEmpty()
+                ? new Condition.IdIn(IdList.EMPTY)
+                : new Condition.IdWithin(
+                    IdRange.closed(first.getFirst().id(), last.getFirst().id()));
+      }
+    }
+    return bounds;
+  }
+
+  private List<Scan.Position> findFirstCovered(Order order) {
+    return viewSearch.findPage(Condition.All.TRUE, order, null, 1);
+  }
+
+  @Override
+  public List<Scan.Position> findPage(
+      Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
+    return order.field() == null || !choice.holdsOutput()
+        ? createCombinedSearch().findPage(restriction, order, after, limit)
+        : findPageByField(restriction, order, after, limit);
+  }
+
+  /**
+   * Walks the order in the view and filters each window at the sources, for as long as that is
+   * expected to read fewer ids than listing all matches and ranking them.
+   */
+  private List<Scan.Position> findPageByField(
+      Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
+    double remainingCount = estimateMatchCount(remaining);
+    double rankingCost =
+        remaining.conjuncts().stream().anyMatch(conjunct -> canList(conjunct, federation))
+            ? Math.min(coveredCount, remainingCount)
+            : coveredCount;
+    SourceSearch filter = new SourceSearch(sources, remaining, false);
+    List<Scan.Position> matches = new ArrayList<>();
+    Scan.Position position = after;
+    double windowSize = 1.5 * limit * Math.max(1, documentCount / remainingCount);
+    for (double walkedCount = 0;
+        walkedCount + windowSize <= rankingCost;
+        windowSize *= WINDOW_GROWTH) {
+      int count = (int) Math.min(windowSize, Subquery.MAX_IDS);
+      List<Scan.Position> candidates = viewSearch.findPage(restriction, order, position, count);
+      IdList matchingIds = filter.filter(Positions.collectIds(candidates));
+      candidates.stream()
+          .filter(candidate -> matchingIds.contains(candidate.id()))
+          .limit(limit - matches.size())
+          .forEach(matches::add);
+      if (matches.size() == limit || candidates.size() < count) {
+        return matches;
+      }
+      position = candidates.getLast();
+      walkedCount += count;
+    }
+    matches.addAll(rankMatches(restriction, order, position, limit - matches.size()));
+    return matches;
+  }
+
+  private List<Scan.Position> rankMatches(
+      Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
+    List<Scan.Position> best = new ArrayList<>();
+    forEachIdBatch(
+        restriction,
+        ids -> {
+          List<Scan.Position> previous = List.copyOf(best);
+          best.clear();
+          best.addAll(
+              Positions.merge(
+                  previous, viewSearch.findPage(ids, order, after, limit), order, limit));
+        });
+    return best;
+  }
+
+  /** Returns whether the sources find the conjunct's matches without being given candidates. */
+  private static boolean canList(Condition conjunct, Federation federation) {
+    return switch (conjunct) {
+      case Condition.IdIn _ -> true;
+      case Condition.Match(Atom atom) ->
+          federation.getGroup(atom.fragment()).sources().stream()
+              .allMatch(source -> source.capabilities().isBoundBy(List.of(atom)));
+      case Condition.Any(List<Condition> operands) ->
+          operands.stream().allMatch(operand -> canList(operand, federation));
+      default -> false;
+    };
+  }
+
+  @Override
+  public void aggregate(
+      Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
+    if (choice.holdsOutput()) {
+      forEachIdBatch(restriction, ids -> viewSearch.aggregate(ids, grouping, sink));
+    } else {
+      createCombinedSearch().aggregate(restriction, grouping, sink);
+    }
+  }
+
+  private void forEachIdBatch(Condition restriction, Consumer<Condition> consumer) {
+    createCombinedSearch()
+        .forEachBatch(
+            restriction,
+            ID_BATCH_SIZE,
+            batch -> consumer.accept(new Condition.IdIn(Positions.collectIds(batch))));
+  }
+
+  @Override
+  public PlanStep explain(Condition restriction, Order order) {
+    return new SourceSearch(combined, remaining, false)
+        .explain(restriction, choice.holdsOutput() ? Order.IDENTITY_DESCENDING : order);
+  }
+}

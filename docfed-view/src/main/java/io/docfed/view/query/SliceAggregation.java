@@ -1,0 +1,209 @@
+package io.docfed.view.query;
+
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.model.Deadline;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Output;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.RowCodec;
+import io.docfed.view.PinnedSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the partial aggregates of one call, slice by slice. A call that runs long shares its
+ * remaining slices with the cores that are idle.
+ */
+final class SliceAggregation {
+  private static final int WINDOW_SIZE = 32_768;
+
+  /** Beyond this size of the result, the remaining ranges are left to another call. */
+  private static final int MAX_RESULT_BYTES = 1 << 20;
+
+  /** Bounds one window of values that may be long. */
+  private static final int MAX_FETCH_BYTES = 256 << 10;
+
+  private static final int FETCH_WINDOW_SIZE = 4096;
+
+  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Platform threads, so that the operating system lets light queries preempt them. */
+  private static final ExecutorService HELPERS =
+      new ThreadPoolExecutor(
+          0,
+          Math.max(1, Runtime.getRuntime().availableProcessors() - 1),
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("view-aggregation-", 0).factory());
+
+  private final SliceSearch search;
+  private final HeaderAggregation grouping;
+  private final List<Output> outputs;
+  private final @Nullable RowProjection boundedProjection;
+  private final Deadline deadline;
+  private final SliceVisitor visitor;
+  private final Queue<PinnedSlice> remainingSlices;
+  private final List<Row> rows = new ArrayList<>();
+  private final List<IdRange> pendingRanges = new ArrayList<>();
+  private long resultBytes;
+
+  SliceAggregation(
+      SliceFederation federation,
+      SliceSearch search,
+      HeaderAggregation grouping,
+      List<PinnedSlice> slices,
+      SliceVisitor visitor) {
+    this.search = search;
+    this.grouping = grouping;
+    this.visitor = visitor;
+    deadline = visitor.getContext().deadline();
+    outputs = grouping.listFields().stream().<Output>map(Output.HeaderValue::new).toList();
+    boundedProjection =
+        grouping.listFields().stream().allMatch(federation::hasShortValues)
+            ? null
+            : RowProjection.of(federation.getHeader(), grouping.listFields());
+    remainingSlices = new ConcurrentLinkedQueue<>(slices);
+  }
+
+  ViewOperation.Groups computeGroups() {
+    long startNanos = System.nanoTime();
+    List<CompletableFuture<Void>> helpers = new ArrayList<>();
+    try {
+      for (PinnedSlice slice = remainingSlices.poll();
+          slice != null;
+          slice = remainingSlices.poll()) {
+        if (System.nanoTime() - startNanos > SERIAL_NANOS) {
+          startHelpers(helpers);
+        }
+        aggregateSlice(slice);
+      }
+    } finally {
+      // No helper may read a slice after the caller has closed it.
+      remainingSlices.clear();
+      helpers.forEach(helper -> helper.exceptionally(_ -> null).join());
+    }
+    helpers.forEach(deadline::await);
+    return new ViewOperation.Groups(rows, pendingRanges);
+  }
+
+  private void startHelpers(List<CompletableFuture<Void>> helpers) {
+    try {
+      while (helpers.size() < remainingSlices.size()) {
+        helpers.add(CompletableFuture.runAsync(this::aggregateRemainingSlices, HELPERS));
+      }
+    } catch (RejectedExecutionException _) {
+      // No core is idle. The next slice tries again.
+    }
+  }
+
+  private void aggregateRemainingSlices() {
+    for (PinnedSlice slice = remainingSlices.poll();
+        slice != null;
+        slice = remainingSlices.poll()) {
+      aggregateSlice(slice);
+    }
+  }
+
+  /** A slice that fails contributes nothing, since all of its range is then uncovered. */
+  private void aggregateSlice(PinnedSlice slice) {
+    visitor.visit(
+        slice,
+        () -> {
+          GroupTotals totals = new GroupTotals(grouping);
+          IdRange rest = slice.getRange();
+          while (rest != null && getResultBytes() + totals.estimateBytes() < MAX_RESULT_BYTES) {
+            rest = addWindow(slice, rest, totals);
+          }
+          addResult(totals, rest);
+        });
+  }
+
+  private synchronized long getResultBytes() {
+    return resultBytes;
+  }
+
+  private synchronized void addResult(GroupTotals totals, @Nullable IdRange rest) {
+    rows.addAll(totals.toRows());
+    resultBytes += totals.estimateBytes();
+    if (rest != null && !rest.isEmpty()) {
+      pendingRanges.add(rest);
+    }
+  }
+
+  /** Adds the first matches of the range, and returns the rest of it, or null if there is none. */
+  private @Nullable IdRange addWindow(PinnedSlice slice, IdRange range, GroupTotals totals) {
+    if (boundedProjection != null) {
+      return addFetchedWindow(slice, range, boundedProjection, totals);
+    }
+    Selection whole = search.asSelection();
+    Selection selection =
+        Selections.restrict(
+            whole != null ? whole : Selection.of().withIds(findIds(slice, range, WINDOW_SIZE)),
+            range);
+    if (selection == null) {
+      return null;
+    }
+    if (whole != null && outputs.isEmpty()) {
+      totals.addDocumentCount(slice.execute(new Subquery.Count(selection), deadline));
+      return null;
+    }
+    FindResult result =
+        slice.execute(
+            new Subquery.Find(selection, Order.IDENTITY_ASCENDING, WINDOW_SIZE, outputs), deadline);
+    totals.addDocuments(result.columns(), result.ids().size());
+    visitor.getContext().recordProcessedIds(result.ids().size());
+    return result.ids().size() < WINDOW_SIZE
+        ? null
+        : range.intersect(IdRange.above(result.ids().getLast()));
+  }
+
+  /** Reads the values by a fetch, whose size in bytes is bounded. */
+  private @Nullable IdRange addFetchedWindow(
+      PinnedSlice slice, IdRange range, RowProjection projection, GroupTotals totals) {
+    IdList ids = findIds(slice, range, FETCH_WINDOW_SIZE);
+    if (ids.isEmpty()) {
+      return null;
+    }
+    FetchResult result =
+        slice.execute(
+            new Subquery.Fetch(ids, List.of(projection), null, MAX_FETCH_BYTES), deadline);
+    List<Column> columns = projection.fields().stream().map(_ -> new Column(ids.size())).toList();
+    int count = 0;
+    for (; count < result.ids().size() && result.getRowCount(count, 0) > 0; count++) {
+      Row header =
+          RowCodec.read(result.openBlock(count, 0), projection.fragment(), projection.fields());
+      for (int i = 0; i < columns.size(); i++) {
+        columns.get(i).set(count, header.get(projection.fields().get(i)));
+      }
+    }
+    totals.addDocuments(columns, count);
+    visitor.getContext().recordProcessedIds(count);
+    if (count < result.ids().size()) {
+      return range.intersect(IdRange.atLeast(result.ids().get(count)));
+    }
+    return ids.size() < FETCH_WINDOW_SIZE ? null : range.intersect(IdRange.above(ids.getLast()));
+  }
+
+  private IdList findIds(PinnedSlice slice, IdRange range, int limit) {
+    return Positions.collectIds(
+        search.findMatches(slice, range, Order.IDENTITY_ASCENDING, null, limit));
+  }
+}

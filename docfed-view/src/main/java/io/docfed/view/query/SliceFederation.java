@@ -1,0 +1,101 @@
+package io.docfed.view.query;
+
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.ReaderOptions;
+import io.docfed.mediator.search.DocumentSearch;
+import io.docfed.mediator.search.FederatedSearch;
+import io.docfed.mediator.search.RangeNarrower;
+import io.docfed.model.catalog.Capabilities;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.SourceCosts;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.FederationStatistics;
+import io.docfed.source.client.SourceClient;
+import io.docfed.view.PinnedSlice;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A view as a federation of one source, over which the mediator's operators search one slice. */
+final class SliceFederation {
+  /** A call within the process costs only the preparation of its filters. */
+  private static final SourceCosts LOCAL_COSTS = new SourceCosts(5_000, 30, 30, 0);
+
+  /** A pinned slice knows its snapshot. */
+  private static final Snapshot UNUSED_SNAPSHOT = new Snapshot(0, new long[1]);
+
+  private final Source source;
+  private final Federation federation;
+  private final Set<Field> enumeratedFields;
+  private final RangeNarrower narrower = new RangeNarrower();
+
+  SliceFederation(Federation global, MaterializedView view) {
+    enumeratedFields =
+        global.partitioningFields().stream()
+            .filter(
+                field ->
+                    global.getGroup(field).sources().stream()
+                        .allMatch(partition -> listsValues(partition, field)))
+            .collect(Collectors.toUnmodifiableSet());
+    Source stored = view.source();
+    List<Field> fields = stored.views().stream().flatMap(part -> part.fields().stream()).toList();
+    source =
+        new Source(
+            stored.name(),
+            stored.views(),
+            Capabilities.unrestricted(fields),
+            false,
+            1,
+            1,
+            stored.store());
+    federation = new Federation(view.schema(), List.of(source));
+  }
+
+  private static boolean listsValues(Source partition, Field field) {
+    return partition.headerSelection().stream()
+        .anyMatch(filter -> filter instanceof FieldFilter.In && filter.field().equals(field));
+  }
+
+  /** Returns whether the header field is a number, or one of the values that partitions list. */
+  boolean hasShortValues(Field field) {
+    return !field.type().isText() || enumeratedFields.contains(field);
+  }
+
+  Fragment getHeader() {
+    return federation.schema().header();
+  }
+
+  DocumentSearch openSearch(PinnedSlice slice, Expression rowFilter, QueryContext context) {
+    SourceClient client =
+        new SourceClient() {
+          @Override
+          public <R> CompletableFuture<Response<R>> send(
+              Shard shard, Subquery<R> subquery, CallOptions options) {
+            return CompletableFuture.completedFuture(
+                new Response<>(slice.execute(subquery, options.deadline()), 0));
+          }
+
+          @Override
+          public SourceCosts getCosts(Source ignored) {
+            return LOCAL_COSTS;
+          }
+        };
+    ReaderOptions options = new ReaderOptions(new Object[0], false, false, false, rowFilter);
+    return new FederatedSearch(
+        new BindJoin(new SubqueryRunner(federation, client, context, UNUSED_SNAPSHOT, options)),
+        new FederationStatistics(federation, Map.of(source, slice.getStatistics())),
+        narrower);
+  }
+}

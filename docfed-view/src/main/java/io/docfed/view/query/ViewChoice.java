@@ -1,0 +1,58 @@
+package io.docfed.view.query;
+
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.schema.Field;
+import io.docfed.planner.rewrite.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view and the division of a condition between it and the sources.
+ *
+ * @param covered the conjuncts that the view evaluates
+ * @param translated the same conjuncts over what the view stores
+ * @param remaining the other conjuncts
+ * @param holdsOutput whether the view holds the fields that order or group the matches
+ */
+record ViewChoice(
+    MaterializedView view,
+    List<Condition> covered,
+    List<Condition> translated,
+    List<Condition> remaining,
+    boolean holdsOutput) {
+
+  /** Returns null unless the conjuncts that the view evaluates imply its filter. */
+  static @Nullable ViewChoice divide(
+      Condition condition,
+      List<Field> outputFields,
+      MaterializedView view,
+      ConditionTranslator translator) {
+    if (!ConditionTranslator.holdsAllMatches(view, condition)) {
+      return null;
+    }
+    List<Condition> covered = new ArrayList<>();
+    List<Condition> translated = new ArrayList<>();
+    List<Condition> remaining = new ArrayList<>(0);
+    for (Condition conjunct : condition.conjuncts()) {
+      Condition result = translator.translate(conjunct);
+      if (result == null) {
+        remaining.add(conjunct);
+      } else {
+        covered.add(conjunct);
+        translated.add(result);
+      }
+    }
+    if (!remaining.isEmpty()
+        && !ConditionTranslator.holdsAllMatches(view, new Condition.All(covered))) {
+      return null;
+    }
+    return new ViewChoice(
+        view, covered, translated, remaining, outputFields.stream().allMatch(view::holds));
+  }
+
+  /** Returns the number of things that the view leaves to the sources. */
+  int countGaps() {
+    return remaining.size() + (holdsOutput ? 0 : 1);
+  }
+}

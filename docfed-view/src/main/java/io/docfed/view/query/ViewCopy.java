@@ -1,0 +1,60 @@
+package io.docfed.view.query;
+
+import com.google.common.collect.Lists;
+import io.docfed.mediator.fetch.RowCopies;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Fetches rows from a view of all documents. */
+record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.Copy {
+  static boolean holds(MaterializedView view, RowProjection projection) {
+    FragmentView stored = view.source().findView(projection.fragment());
+    return view.filter() == null
+        && stored != null
+        && stored.fields().containsAll(projection.fields())
+        && ConditionTranslator.holds(view, projection.atom());
+  }
+
+  @Override
+  public Source getSource() {
+    return view.source();
+  }
+
+  @Override
+  public Supplier<RowCopies.Rows> startFetch(Subquery.Fetch fetch) {
+    Supplier<List<ViewResponse<List<FetchResult>>>> responses =
+        client.startCalls(
+            view,
+            client.listShards(view, IdRange.ALL, fetch.ids()),
+            range ->
+                new ViewOperation.Fetch(
+                    new Subquery.Fetch(
+                        fetch.ids().within(range), fetch.projections(), null, fetch.maxBytes())));
+    return () -> {
+      List<FetchResult> results = new ArrayList<>();
+      Uncovered uncovered = new Uncovered();
+      for (ViewResponse<List<FetchResult>> response : responses.get()) {
+        results.addAll(response.result());
+        uncovered.add(response);
+      }
+      // An id without rows may belong to a partition that the view does not copy.
+      return new RowCopies.Rows(
+          results,
+          view.excludedPartitions().isEmpty()
+              ? uncovered.select(fetch.ids())
+              : fetch
+                  .ids()
+                  .subtract(
+                      IdList.unionAll(Lists.transform(results, FetchResult::getIdsWithRows))));
+    };
+  }
+}

@@ -1,0 +1,147 @@
+package io.docfed.view.query;
+
+import com.google.common.collect.Maps;
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.search.FederatedSearch;
+import io.docfed.mediator.search.ViewAccess;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.rpc.Peer;
+import io.docfed.source.client.ReplicaGroup;
+import io.docfed.view.ViewDirectory;
+import io.docfed.view.ViewReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A mediator's access to the materialized views. Thread-safe. */
+public final class ViewPlanner implements ViewAccess {
+  private static final int MAX_UNCOVERED_SEARCH_COUNT = 64;
+  private static final int MAX_UNCOVERED_QUEUE_LENGTH = 256;
+
+  /** An amendment asks the partitions once a view takes longer than this. */
+  private static final Duration LOCATION_TIMEOUT = Duration.ofMillis(50);
+
+  private final Federation federation;
+  private final ViewDirectory directory;
+  private final ShardEvaluator evaluator;
+  private final Map<MaterializedView, Long> definitionHashes;
+  private final RowProjection locationProjection;
+  private final Map<List<Peer>, ReplicaGroup> replicaGroups = new ConcurrentHashMap<>();
+  private final FanOutHistory history = new FanOutHistory();
+  private final UncoveredAdmission admission =
+      new UncoveredAdmission(MAX_UNCOVERED_SEARCH_COUNT, MAX_UNCOVERED_QUEUE_LENGTH);
+
+  /** The reader serves the shards that the directory calls local. */
+  public ViewPlanner(Federation federation, ViewReader reader, ViewDirectory directory) {
+    this.federation = federation;
+    this.directory = directory;
+    evaluator = new ShardEvaluator(federation, reader);
+    definitionHashes = Maps.toMap(federation.materializedViews(), ViewCodec::hashDefinition);
+    locationProjection =
+        RowProjection.of(
+            federation.schema().header(),
+            federation.rootGroup().fields().stream()
+                .filter(federation.partitioningFields()::contains)
+                .toList());
+  }
+
+  @Override
+  public @Nullable Session open(BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot) {
+    return definitionHashes.isEmpty() ? null : new ViewSession(this, bindJoin, sources, snapshot);
+  }
+
+  @Override
+  public @Nullable Row guessLocation(DocumentId id, Snapshot snapshot) {
+    MaterializedView view =
+        locationProjection.fields().isEmpty() ? null : findCopy(List.of(locationProjection));
+    if (view == null) {
+      return null;
+    }
+    QueryContext context = QueryContext.ungoverned(Deadline.after(LOCATION_TIMEOUT));
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(IdList.of(id), List.of(locationProjection), null, Integer.MAX_VALUE);
+    try {
+      return new ViewCopy(new ViewClient(this, snapshot, context, null), view)
+          .startFetch(fetch).get().results().stream()
+              .filter(result -> !result.ids().isEmpty())
+              .flatMap(result -> result.readRows(0, 0, locationProjection).stream())
+              .findFirst()
+              .orElse(null);
+    } catch (DocfedException _) {
+      return null;
+    }
+  }
+
+  /** Returns the best view that holds what the projections read of all documents, or null. */
+  @Nullable MaterializedView findCopy(List<RowProjection> projections) {
+    MaterializedView best = null;
+    for (MaterializedView view : federation.materializedViews()) {
+      if (projections.stream().allMatch(projection -> ViewCopy.holds(view, projection))
+          && isServed(view)
+          && (best == null || compareViews(view, best) < 0)) {
+        best = view;
+      }
+    }
+    return best;
+  }
+
+  boolean isServed(MaterializedView view) {
+    return directory.listShards(view.name()).stream().anyMatch(ViewDirectory.ViewShard::isServed);
+  }
+
+  /**
+   * Orders views from the cheapest to search. A filter makes a view cheaper whatever its size,
+   * which says nothing while it is being built.
+   */
+  int compareViews(MaterializedView left, MaterializedView right) {
+    if ((left.filter() == null) != (right.filter() == null)) {
+      return left.filter() == null ? 1 : -1;
+    }
+    return Long.compare(countDocuments(left), countDocuments(right));
+  }
+
+  private long countDocuments(MaterializedView view) {
+    long count = 0;
+    for (ViewDirectory.ViewShard shard : directory.listShards(view.name())) {
+      count += shard.documentCount();
+    }
+    return count;
+  }
+
+  ViewDirectory getDirectory() {
+    return directory;
+  }
+
+  ShardEvaluator getEvaluator() {
+    return evaluator;
+  }
+
+  FanOutHistory getFanOutHistory() {
+    return history;
+  }
+
+  UncoveredAdmission getAdmission() {
+    return admission;
+  }
+
+  long getDefinitionHash(MaterializedView view) {
+    return Objects.requireNonNull(definitionHashes.get(view));
+  }
+
+  ReplicaGroup getReplicaGroup(List<Peer> replicas) {
+    return replicaGroups.computeIfAbsent(replicas, ReplicaGroup::new);
+  }
+}

@@ -1,0 +1,17 @@
+package io.docfed.view.query;
+
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import java.util.List;
+
+/** The result for the covered ids of a call's range, and the rest, from one read. */
+record ViewResponse<R>(R result, List<IdRange> uncoveredRanges, IdList uncoveredIds) {
+  @SuppressWarnings("unchecked") // Each operation fixes its result type.
+  static <R> ViewResponse<R> uncovered(ViewOperation<R> operation, IdRange range) {
+    Object result =
+        operation instanceof ViewOperation.Aggregate
+            ? new ViewOperation.Groups(List.of(), List.of())
+            : List.of();
+    return new ViewResponse<>((R) result, List.of(range), IdList.EMPTY);
+  }
+}

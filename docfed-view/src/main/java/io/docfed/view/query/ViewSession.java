@@ -1,0 +1,223 @@
+package io.docfed.view.query;
+
+import com.google.common.base.Suppliers;
+import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.PlanStep;
+import io.docfed.mediator.search.FederatedSearch;
+import io.docfed.mediator.search.MatchStream;
+import io.docfed.mediator.search.ViewAccess;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.planner.rewrite.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the views for each search and fetch of one query. */
+final class ViewSession implements ViewAccess.Session {
+  private static final HeaderAggregation DOCUMENT_COUNT =
+      new HeaderAggregation(
+          Expression.TRUE,
+          List.of(),
+          List.of(new HeaderAggregation.Aggregate(AggregateFunction.COUNT, null)));
+
+  private final ViewPlanner planner;
+  private final SubqueryRunner runner;
+  private final Federation federation;
+  private final FederatedSearch sources;
+  private final ViewClient client;
+
+  /** What a search must deliver besides ids. See {@link Request#checksExistence}. */
+  private record Needs(List<Field> outputFields, boolean checksExistence) {}
+
+  ViewSession(ViewPlanner planner, BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot) {
+    this.planner = planner;
+    this.sources = sources;
+    runner = bindJoin.runner();
+    federation = runner.federation();
+    client = new ViewClient(planner, snapshot, runner.context(), runner.findTraceRecorder());
+  }
+
+  @Override
+  public MatchStream findMatches(Request request) {
+    PagedSearch search = planSearch(request);
+    return search instanceof SourceSearch
+        ? sources.findMatches(request)
+        : new PageStream(search, request.order(), request.after(), runner.context().governor());
+  }
+
+  @Override
+  public IdList filter(Condition condition, IdList ids) {
+    return planSearch(condition, new Needs(List.of(), true)).filter(ids);
+  }
+
+  @Override
+  public long count(Condition condition) {
+    long[] total = {0};
+    aggregateHeaders(
+        DOCUMENT_COUNT,
+        condition,
+        (_, values) -> total[0] += (Long) Objects.requireNonNull(values[0]));
+    return total[0];
+  }
+
+  @Override
+  public void aggregateHeaders(
+      HeaderAggregation grouping, Condition condition, ItemAggregation.Sink sink) {
+    planSearch(condition, new Needs(grouping.listFields(), true))
+        .aggregate(Condition.All.TRUE, grouping, sink);
+  }
+
+  /** The sources compute the aggregates, for the ids that the views select. */
+  @Override
+  public void aggregateItems(
+      ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
+    sources.aggregateItems(aggregation, condition, sink);
+  }
+
+  @Override
+  public PlanStep explain(Request request) {
+    PlanStep federated = sources.explain(request);
+    PagedSearch search = planSearch(request);
+    if (search instanceof SourceSearch) {
+      return federated;
+    }
+    PlanStep step = search.explain(Condition.All.TRUE, request.order());
+    return new PlanStep(
+        step.operation(),
+        step.detail(),
+        step.sources(),
+        federated.estimatedRowCount(),
+        step.children());
+  }
+
+  @Override
+  public @Nullable Copy findCopy(List<RowProjection> projections) {
+    MaterializedView view = planner.findCopy(projections);
+    return view == null ? null : new ViewCopy(client, view);
+  }
+
+  private PagedSearch planSearch(Request request) {
+    Condition condition = request.condition();
+    Field orderField = request.order().field();
+    if (orderField == null
+        && !request.checksExistence()
+        && Conditions.findIds(condition.conjuncts()) != null
+        && condition.conjuncts().stream().allMatch(Conditions::testsOnlyId)) {
+      // The fetch tells which of the ids exist.
+      return new SourceSearch(sources, condition, false);
+    }
+    return planSearch(
+        condition,
+        new Needs(orderField == null ? List.of() : List.of(orderField), request.checksExistence()));
+  }
+
+  /** The partitions that no view may copy are searched beside the views. */
+  private PagedSearch planSearch(Condition condition, Needs needs) {
+    List<MaterializedView> views = federation.materializedViews();
+    List<Source> excluded = views.getFirst().excludedPartitions();
+    if (excluded.isEmpty()) {
+      return planCopiedSearch(condition, needs, views);
+    }
+    List<Source> copied = new ArrayList<>(federation.rootGroup().sources());
+    copied.removeAll(excluded);
+    PagedSearch viewSearch =
+        planCopiedSearch(Conditions.and(condition, selectPartitions(copied)), needs, views);
+    SourceSearch everything = new SourceSearch(sources, condition, needs.checksExistence());
+    Condition uncopied = Conditions.and(condition, selectPartitions(excluded));
+    if (viewSearch instanceof SourceSearch) {
+      return everything;
+    }
+    return uncopied.equals(Condition.Any.FALSE)
+        ? viewSearch
+        : new UnionSearch(
+            List.of(viewSearch, new SourceSearch(sources, uncopied, needs.checksExistence())));
+  }
+
+  private Condition selectPartitions(List<Source> partitions) {
+    Fragment header = federation.schema().header();
+    return Condition.any(
+        partitions.stream()
+            .map(
+                partition ->
+                    Condition.all(
+                        partition.headerSelection().stream()
+                            .<Condition>map(filter -> new Condition.Match(Atom.of(header, filter)))
+                            .toList()))
+            .toList());
+  }
+
+  /** Returns a {@link SourceSearch} for the whole condition if none of the views helps. */
+  private PagedSearch planCopiedSearch(
+      Condition condition, Needs needs, List<MaterializedView> views) {
+    ViewChoice choice =
+        condition.equals(Condition.Any.FALSE) ? null : chooseView(condition, needs, views);
+    if (choice == null) {
+      return new SourceSearch(sources, condition, needs.checksExistence());
+    }
+    Condition covered = choice.remaining().isEmpty() ? condition : Condition.all(choice.covered());
+    Needs viewNeeds =
+        choice.countGaps() == 0
+            ? needs
+            : new Needs(choice.holdsOutput() ? needs.outputFields() : List.of(), true);
+    PagedSearch viewSearch =
+        new ShardedSearch(
+            client,
+            choice.view(),
+            Condition.all(choice.translated()),
+            createTranslator(choice.view()).translateRowFilter(),
+            planner.getFanOutHistory(),
+            Suppliers.memoize(() -> planFallback(covered, viewNeeds, views, choice.view())));
+    return choice.countGaps() == 0
+        ? viewSearch
+        : new OperandSearch(viewSearch, choice, sources, federation);
+  }
+
+  /** What one view does not cover goes to the next best, and finally to the sources. */
+  private PagedSearch planFallback(
+      Condition condition, Needs needs, List<MaterializedView> views, MaterializedView usedView) {
+    PagedSearch search =
+        planCopiedSearch(
+            condition, needs, views.stream().filter(view -> !view.equals(usedView)).toList());
+    return search instanceof SourceSearch
+        ? planner.getAdmission().limit(search, runner.context().deadline())
+        : search;
+  }
+
+  private @Nullable ViewChoice chooseView(
+      Condition condition, Needs needs, List<MaterializedView> views) {
+    ViewChoice best = null;
+    for (MaterializedView view : views) {
+      ViewChoice choice =
+          ViewChoice.divide(condition, needs.outputFields(), view, createTranslator(view));
+      // A view that no node serves is chosen only to put its whole search under the admission
+      // limit.
+      if (choice != null
+          && (choice.countGaps() == 0 || planner.isServed(view))
+          && (best == null
+              || choice.countGaps() < best.countGaps()
+              || (choice.countGaps() == best.countGaps()
+                  && planner.compareViews(view, best.view()) < 0))) {
+        best = choice;
+      }
+    }
+    return best;
+  }
+
+  private ConditionTranslator createTranslator(MaterializedView view) {
+    return new ConditionTranslator(federation, view, runner.options());
+  }
+}
