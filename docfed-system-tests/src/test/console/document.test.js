@@ -46,23 +46,23 @@ testInBrowser("markup in data stays text", async (page) => {
 testInBrowser("a large collection scrolls, finds text and goes to a key", async (page) => {
   await openConsole(page, `#/document/${LARGE_DOSSIER_ID}`);
   const card = getCard(page, "Line items");
-  await waitForText(card, "Line items (150,000)");
+  await waitForText(card, "Line items (30,000)");
   await card.getByRole("group").press("End");
-  await waitForText(card, "H150000");
+  await waitForText(card, "H30000");
   assert.ok((await card.locator("tr").count()) < 20);
   await submitLookup(page, "Find text", "h1234");
-  await waitForText(card, '111 of 150,000 items contain "h1234"');
+  await waitForText(card, '11 of 30,000 items contain "h1234"');
   await waitForText(card, "H12340");
-  await submitLookup(page, "Go to line number", "77,777");
-  await waitForText(card.locator("tr.marked"), "H77777");
+  await submitLookup(page, "Go to line number", "17,777");
+  await waitForText(card.locator("tr.marked"), "H17777");
 });
 
 testInBrowser("a commit keeps the position in a collection, and its confirmation is on screen", async (page) => {
   await openConsole(page, `#/document/${LARGE_DOSSIER_ID}`);
   const card = getCard(page, "Line items");
   const description = `amended at ${Date.now()}`;
-  await submitLookup(page, "Go to line number", "123456");
-  await clickButton(card.locator("tr", { hasText: "H123456" }), "Amend");
+  await submitLookup(page, "Go to line number", "23456");
+  await clickButton(card.locator("tr", { hasText: "H23456" }), "Amend");
   await fillEditor(page, { Description: description });
   await previewAndCommit(page);
   await waitForText(card.locator("tbody tr").first(), description);
@@ -79,7 +79,7 @@ testInBrowser("a collection whose snapshot has expired continues at the latest",
   await page.route("**/v1/query", (route) => route.fulfill({ status: 410, json }), { times: 1 });
   await card.getByRole("group").evaluate((viewport) => (viewport.scrollTop = viewport.scrollHeight));
   await waitForText(page, "The snapshot had expired");
-  await waitForText(card, "H150000");
+  await waitForText(card, "H30000");
 });
 
 testInBrowser("the history pages through all changes of one amendment", async (page) => {

@@ -70,9 +70,9 @@ testInBrowser("values are offered within the user's policy, and a difference in 
 testInBrowser("a difference in case is found outside the sampled values", async (page) => {
   await openConsole(page, "#/search");
   await clickButton(page, "+ Line items");
-  await fillComparison(page, "hs_code", "is", "h149999");
-  await clickButton(page, "Use H149999");
-  assert.deepEqual(await runSearch(page), ["1000"]);
+  await fillComparison(page, "hs_code", "is", "x5");
+  await clickButton(page, "Use X5");
+  assert.deepEqual(await runSearch(page), ["5"]);
 });
 
 testInBrowser("a timestamp is compared with a whole day or minute", async (page) => {

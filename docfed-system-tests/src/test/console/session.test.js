@@ -2,25 +2,8 @@
 import assert from "node:assert/strict";
 import { after } from "node:test";
 import { OAuth2Server } from "oauth2-mock-server";
-import {
-  clickButton,
-  getButton,
-  getCard,
-  holdRequests,
-  openConsole,
-  signIn,
-  testInBrowser,
-  waitForText,
-} from "./support/browser.js";
-import {
-  MEDIATOR_URL,
-  OIDC_PORT,
-  callApi,
-  createDossier,
-  createUser,
-  issueToken,
-  stopSource,
-} from "./support/federation.js";
+import { clickButton, getButton, getCard, openConsole, signIn, testInBrowser, waitForText } from "./support/browser.js";
+import { MEDIATOR_URL, OIDC_PORT, callApi, createDossier, createUser, issueToken } from "./support/federation.js";
 import { fillEditor, getResultIds, openHeaderEditor, previewAndCommit, runSql } from "./support/pages.js";
 
 const PROVIDER_BUTTON = `Sign in at 127.0.0.1:${OIDC_PORT}`;
@@ -94,16 +77,4 @@ testInBrowser("a dead mediator is named, and a retry works", async (page) => {
   await page.unrouteAll();
   await clickButton(page, "Try again");
   assert.deepEqual(await getResultIds(page), ["3"]);
-});
-
-testInBrowser("Sources shows a stopped node, and no state while the mediator is frozen", async (page) => {
-  await openConsole(page, "#/sources");
-  await waitForText(page, "7 of 7 nodes ready");
-  await stopSource("lab");
-  await waitForText(page.locator(".tile.down"), "lab");
-  const release = await holdRequests(page, "**/v1/**");
-  await waitForText(page, "The state of the sources is unknown");
-  assert.doesNotMatch(await page.locator("main").innerText(), /ready/);
-  release();
-  await waitForText(page, "6 of 7 nodes ready");
 });

@@ -1,25 +1,14 @@
 // Runs each test in a new context of one headless Chromium.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { launchChromium } from "./chromium.js";
 import { ADMIN_TOKEN, MEDIATOR_URL, OIDC_PORT, SECOND_MEDIATOR_URL, startStoppedSources } from "./federation.js";
 
 /** @import { Locator, Page } from "playwright-core" */
 
 const ALLOWED_ORIGINS = [MEDIATOR_URL, SECOND_MEDIATOR_URL, `http://127.0.0.1:${OIDC_PORT}`];
 
-const browser = await chromium.launch({
-  executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
-  args: [
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-  ],
-});
+const browser = await launchChromium();
 after(() => browser.close());
 
 /**

@@ -44,7 +44,7 @@ export function setToken(token) {
  * @property {string} [method]
  * @property {AbortSignal} [signal]
  * @property {number} [timeoutMillis] how long the mediator may work on the request
- * @property {(key: string, value: unknown, context?: any) => unknown} [reviver] as in JSON.parse
+ * @property {(text: string) => unknown} [parseBody] replaces JSON.parse for a successful response
  */
 
 /** @param {string} path @param {CallOptions} [options] @returns {Promise<any>} */
@@ -60,7 +60,8 @@ export async function callApi(path, options = {}) {
       body: body && JSON.stringify(body),
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
-    answer = JSON.parse(await response.text(), options.reviver);
+    const parseBody = (response.ok && options.parseBody) || JSON.parse;
+    answer = parseBody(await response.text());
   } catch {
     // The connection failed or timed out, or a proxy answered in the mediator's place.
   }
@@ -80,20 +81,20 @@ export async function callApi(path, options = {}) {
 
 /**
  * Runs a query, or reads the next page of a cursor. Aborting the signal cancels it at the mediator.
- * @param {QueryRequest} request @param {AbortSignal} [signal] @param {CallOptions["reviver"]} [reviver]
+ * @param {QueryRequest} request @param {AbortSignal} [signal] @param {CallOptions["parseBody"]} [parseBody]
  * @returns {Promise<ResultPage>}
  */
-export function runQuery(request, signal, reviver) {
+export function runQuery(request, signal, parseBody) {
   const body = request.cursor ? request : { numbers_as_strings: true, ...request };
-  return callApi("query", { body, signal, reviver, timeoutMillis: request.timeout_ms });
+  return callApi("query", { body, signal, parseBody, timeoutMillis: request.timeout_ms });
 }
 
-/** @param {QueryRequest} request @param {AbortSignal} signal @param {CallOptions["reviver"]} [reviver] */
-export async function* readAllPages(request, signal, reviver) {
-  let page = await runQuery(request, signal, reviver);
+/** @param {QueryRequest} request @param {AbortSignal} signal @param {CallOptions["parseBody"]} [parseBody] */
+export async function* readAllPages(request, signal, parseBody) {
+  let page = await runQuery(request, signal, parseBody);
   yield page;
   while (page.next_cursor) {
-    page = await runQuery({ cursor: page.next_cursor, timeout_ms: request.timeout_ms }, signal, reviver);
+    page = await runQuery({ cursor: page.next_cursor, timeout_ms: request.timeout_ms }, signal, parseBody);
     yield page;
   }
 }

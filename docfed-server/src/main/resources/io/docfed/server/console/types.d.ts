@@ -106,6 +106,17 @@ type SourceNode = {
   served_request_count: number | null;
 };
 type Cluster = { snapshot: number | null; source_nodes: SourceNode[] };
+type ViewReplica = {
+  name: string;
+  node: string;
+  shard: number;
+  state: string;
+  coverage?: number;
+  document_count?: number;
+  byte_count?: number;
+  lag?: number;
+  problem?: string;
+};
 type RunningQuery = {
   query_id: string;
   user: string;

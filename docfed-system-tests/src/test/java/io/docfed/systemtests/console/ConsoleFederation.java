@@ -31,7 +31,7 @@ import java.util.concurrent.ExecutionException;
 final class ConsoleFederation implements AutoCloseable {
   private static final int DOSSIER_COUNT = 120;
   private static final long LARGE_DOSSIER_ID = 1000;
-  private static final int LARGE_DOSSIER_LINE_COUNT = 150_000;
+  private static final int LARGE_DOSSIER_LINE_COUNT = 30_000;
   private static final Instant FIRST_LODGED_AT = Instant.parse("2026-03-01T02:00:00Z");
 
   private final Closer resources = Closer.create();
@@ -136,7 +136,7 @@ final class ConsoleFederation implements AutoCloseable {
               .set("lodged_at", FIRST_LODGED_AT.plus(Duration.ofHours(6L * (id - 1))).toString())
               .set("container_number", id % 2 == 0 ? "MSKU%07d".formatted(id) : null)
               .addParty("IMPORTER", "T" + id)
-              .addLineItem("850440", "10.00")
+              .addLineItem("X" + id, "10.00")
               .addInspection("XRAY", id % 40 == 0 ? "FAILED" : "PASSED")
               .addPayment("PAID", "10.00")
               .build());

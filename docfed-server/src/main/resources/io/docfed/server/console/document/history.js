@@ -24,7 +24,9 @@ export function createHistory({ schema, id, signal, afterVersion = 0 }) {
    */
   async function loadPage(slot, parameters, render) {
     const query = Object.entries({ ...parameters, max_changes: CHANGE_PAGE_SIZE, numbers_as_strings: true });
-    setChildrenKeepingFocus(slot, createElement("progress", { ariaLabel: "Loading" }));
+    // The earlier content stays until the page arrives, so that the scroll position does too.
+    const progress = createElement("progress", { ariaLabel: "Loading" });
+    (slot.querySelector(".bar") ?? slot).append(progress);
     try {
       const page = await callApi(`${path}?${query.map((pair) => pair.join("=")).join("&")}`, { signal });
       setChildrenKeepingFocus(slot, render(page));
@@ -34,30 +36,30 @@ export function createHistory({ schema, id, signal, afterVersion = 0 }) {
     }
   }
 
-  /** @param {PastAmendment} amendment @param {number} offset @returns {Child} */
-  function createChangePage({ version, changes, changes_truncated: hasMore }, offset) {
-    /** @param {string} label @param {number} nextOffset */
-    const createPageButton = (label, nextOffset) =>
-      createButton(label, () =>
-        loadPage(slot, { before: version + 1, limit: 1, change_offset: nextOffset }, ({ amendments }) =>
-          createChangePage(amendments[0], nextOffset),
-        ),
+  /** @param {PastAmendment} firstPage */
+  function createChangePages(firstPage) {
+    const slot = createElement("div", createPage(firstPage, 0));
+
+    /** @param {string} label @param {number} offset */
+    function createPageButton(label, offset) {
+      const parameters = { before: firstPage.version + 1, limit: 1, change_offset: offset };
+      return createButton(label, () =>
+        loadPage(slot, parameters, ({ amendments }) => createPage(amendments[0], offset)),
       );
-    /** @type {HTMLElement} */
-    const slot = createElement(
-      "div",
-      createChangeTable(schema, changes),
-      (hasMore || offset > 0) &&
-        createElement(
-          "div.bar",
-          createElement(
-            "span.muted",
-            `Changed rows ${formatCount(offset + 1)} to ${formatCount(offset + changes.length)}`,
-          ),
-          hasMore && createPageButton("Next changes", offset + CHANGE_PAGE_SIZE),
-          offset > 0 && createPageButton("Previous changes", offset - CHANGE_PAGE_SIZE),
-        ),
-    );
+    }
+
+    /** @param {ChangeList} page @param {number} offset @returns {Child} */
+    function createPage({ changes, changes_truncated: hasMore }, offset) {
+      const range = `Changed rows ${formatCount(offset + 1)} to ${formatCount(offset + changes.length)}`;
+      const pager = createElement(
+        "div.bar",
+        createElement("span.muted", range),
+        hasMore && createPageButton("Next changes", offset + CHANGE_PAGE_SIZE),
+        offset > 0 && createPageButton("Previous changes", offset - CHANGE_PAGE_SIZE),
+      );
+      return [(hasMore || offset > 0) && pager, createChangeTable(schema, changes)];
+    }
+
     return slot;
   }
 
@@ -72,7 +74,7 @@ export function createHistory({ schema, id, signal, afterVersion = 0 }) {
         createElement("span.muted", `${formatName(amendment.operation)} by ${amendment.user} at ${time} UTC`),
         amendment.reason,
       ),
-      createChangePage(amendment, 0),
+      createChangePages(amendment),
     );
   }
 

@@ -26,9 +26,13 @@ function formatCsvCell(row, { name, type }) {
   return type === null ? getItemCount(row, name) : type === "VARCHAR" ? formatCsvText(row[name]) : row[name];
 }
 
-/** Keeps a number's digits, which a JavaScript number would round. @param {string} _key @param {unknown} value @param {{source: string}} context */
-function keepNumberText(_key, value, context) {
-  return typeof value === "number" ? /** @type {any} */ (JSON).rawJSON(context.source) : value;
+/**
+ * Keeps the rows' JSON as the mediator wrote it, because parsing rounds large ids and drops trailing zeros.
+ * The body starts with `rows`, and `snapshot` follows it. No string can hold that unescaped quote.
+ * @param {string} text
+ */
+function parseKeepingRowsText(text) {
+  return { ...JSON.parse(text), rowsText: text.slice('{"rows":['.length, text.lastIndexOf('],"snapshot":')) };
 }
 
 /** @param {ResultColumn[]} columns */
@@ -36,10 +40,10 @@ function createCsvFormat(columns) {
   const headings = columns.map(({ name, type }) => formatCsvText(type === null ? `${name}_count` : name));
   return {
     options: { page_size: ROW_PAGE_SIZE, max_collection_size: 0 },
-    reviver: undefined,
+    parseBody: undefined,
     start: `${BYTE_ORDER_MARK}${headings.join(",")}`,
-    /** @param {ResultRow} row */
-    formatRow: (row) => `\r\n${columns.map((column) => formatCsvCell(row, column)).join(",")}`,
+    /** @param {ResultPage} page */
+    formatRows: ({ rows }) => rows.map((row) => `\r\n${columns.map((column) => formatCsvCell(row, column)).join(",")}`),
     separator: "",
     end: "\r\n",
   };
@@ -50,12 +54,12 @@ function createJsonFormat(columns) {
   const hasCollections = columns.some(({ type }) => type === null);
   return {
     options: { page_size: hasCollections ? DOCUMENT_PAGE_SIZE : ROW_PAGE_SIZE, numbers_as_strings: false },
-    reviver: keepNumberText,
+    parseBody: parseKeepingRowsText,
     start: "[",
-    /** @param {ResultRow} row */
-    formatRow: (row) => `\n${JSON.stringify(row)}`,
+    /** @param {ResultPage & {rowsText?: string}} page */
+    formatRows: ({ rowsText = "" }) => [rowsText],
     separator: ",",
-    end: "\n]\n",
+    end: "]\n",
   };
 }
 
@@ -77,8 +81,10 @@ export async function downloadResult({ extension, baseName, request, columns, si
   /** @type {string[]} */
   let unreachableSources = [];
   const pageRequest = { ...request, ...format.options, timeout_ms: PAGE_TIMEOUT_MILLIS };
-  for await (const page of readAllPages(pageRequest, signal, format.reviver)) {
-    parts.push(new Blob(page.rows.map((row) => (rowCount++ > 0 ? format.separator : "") + format.formatRow(row))));
+  for await (const page of readAllPages(pageRequest, signal, format.parseBody)) {
+    const separator = rowCount > 0 && page.rows.length > 0 ? format.separator : "";
+    parts.push(new Blob([separator, ...format.formatRows(page)]));
+    rowCount += page.rows.length;
     unreachableSources = page.unreachable_sources;
     onProgress(rowCount);
   }

@@ -1,9 +1,10 @@
-// The live state of the sources, and the queries running on this mediator.
+// The live state of the sources and the materialized views, and the queries running on this mediator.
 import { callApi } from "../api.js";
 import { createBanner, describeError } from "../banners.js";
 import { createElement, setChildren } from "../dom.js";
 import { createRunningQueries } from "./running-queries.js";
 import { createSourceMap } from "./source-map.js";
+import { createViewList } from "./view-list.js";
 
 const REFRESH_MILLIS = 1500;
 const STATUS_TIMEOUT_MILLIS = 1000;
@@ -17,6 +18,7 @@ function describeCluster({ source_nodes: nodes, snapshot }) {
 /** @param {Schema} schema @param {AbortSignal} signal */
 export function createSourcesPage(schema, signal) {
   const sourceMap = createSourceMap(schema);
+  const viewList = createViewList();
   const runningQueries = createRunningQueries();
   const summary = createElement("span.muted");
   const failure = createElement("div");
@@ -24,6 +26,7 @@ export function createSourcesPage(schema, signal) {
     "div",
     { hidden: true },
     createElement("section.card", sourceMap.element),
+    viewList.element,
     runningQueries.element,
   );
 
@@ -31,9 +34,12 @@ export function createSourcesPage(schema, signal) {
   async function refreshStatus() {
     const options = { signal, timeoutMillis: STATUS_TIMEOUT_MILLIS };
     try {
-      const [cluster, { queries }] = await Promise.all([callApi("cluster", options), callApi("queries", options)]);
+      const [cluster, { views }, { queries }] = await Promise.all(
+        ["cluster", "views", "queries"].map((path) => callApi(path, options)),
+      );
       setChildren(summary, describeCluster(cluster));
       sourceMap.showNodes(cluster.source_nodes);
+      viewList.showReplicas(views);
       runningQueries.showQueries(queries);
       setChildren(failure);
       cards.hidden = false;
