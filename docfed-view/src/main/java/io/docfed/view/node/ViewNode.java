@@ -13,6 +13,7 @@ import io.docfed.source.client.RemoteSources;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.Replicas;
 import io.docfed.view.build.ViewEnvironment;
+import io.docfed.view.query.ViewQueryService;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -59,6 +60,9 @@ public final class ViewNode implements AutoCloseable {
       resources.register(host::close);
       Routes routes = new Routes();
       host.addRoutes(routes);
+      ViewQueryService queries = new ViewQueryService(federation, host);
+      resources.register(queries::close);
+      queries.addRoutes(routes);
       RpcServer server = transport.listen(node, routes);
       resources.register(server::close);
       return new ViewNode(resources, host);
