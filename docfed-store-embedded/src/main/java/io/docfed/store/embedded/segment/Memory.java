@@ -1,5 +1,6 @@
 package io.docfed.store.embedded.segment;
 
+import java.nio.ByteBuffer;
 import io.docfed.model.io.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -12,17 +13,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * Little-endian access to a segment's bytes. Every section is padded for an 8-byte read.
  *
+ * @param buffer the same bytes, or null if they exceed 2 GiB. A buffer's accessors need no method
+ *     handles, so they are quick before the optimizing compiler has run, and cheap to compile
  * @param checksums verify what is read; null while the segment is being written
  * @param writeChecksum follows what is written; null once the segment is complete
  */
 record Memory(
     MemorySegment segment,
+    @Nullable ByteBuffer buffer,
     @Nullable BlockChecksums checksums,
     @Nullable WriteChecksum writeChecksum) {
+  private static final int MAX_BUFFER_BYTES = Integer.MAX_VALUE - Long.BYTES;
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  Memory(
+      MemorySegment segment,
+      @Nullable BlockChecksums checksums,
+      @Nullable WriteChecksum writeChecksum) {
+    this(
+        segment,
+        segment.byteSize() > MAX_BUFFER_BYTES
+            ? null
+            : segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN),
+        checksums,
+        writeChecksum);
+  }
 
   static void putLong(byte[] target, int position, long word) {
     ARRAY_LONG.set(target, position, word);
@@ -51,6 +69,10 @@ record Memory(
 
   /** The caller must have verified the bytes that it uses. Loops over this make no calls. */
   long getUnverifiedLong(long offset) {
+    return buffer != null ? buffer.getLong((int) offset) : getSegmentLong(offset);
+  }
+
+  private long getSegmentLong(long offset) {
     return segment.get(LONG, offset);
   }
 

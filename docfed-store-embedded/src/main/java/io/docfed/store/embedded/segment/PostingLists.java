@@ -19,6 +19,8 @@ final class PostingLists {
   /** Receives a batch of rows. Returns false to stop the scan. */
   interface Sink {
     /**
+     * Takes the first count rows.
+     *
      * @param testMask has the bit of each row that must still satisfy the residuals
      */
     boolean accept(int[] rows, int count, long testMask);
