@@ -1,5 +1,6 @@
 package io.docfed.rpc;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,15 +19,24 @@ import org.jspecify.annotations.Nullable;
  * journal/rpc-batching.md has the measurements.
  */
 final class Outbox {
-  /** The calls per second of a whole transport at which pacing begins, and reaches its maximum. */
-  private static final double MIN_PACED_RATE = 20_000;
+  /** Below the first of these calls per second of a whole transport, there is little to save. */
+  private static final double MIN_PACED_RATE = 10_000;
 
-  private static final double FULLY_PACED_RATE = 120_000;
+  private static final double FULLY_PACED_RATE = 30_000;
+
+  /** A tick that is shorter than the gap between the calls to one peer only adds latency. */
+  private static final double MIN_PACED_PEER_RATE = 300;
+
+  private static final double FULLY_PACED_PEER_RATE = 1200;
+
   private static final long MAX_TICK_NANOS = 2_000_000;
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** The totals of all paced outboxes of one transport. */
+  record Load(LongAdder callCount, AtomicInteger peerCount) {}
+
   private final EventLoop eventLoop;
-  private final @Nullable LongAdder pacedCallCount;
+  private final @Nullable Load load;
   private final Queue<FramedConnection> pending = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Runnable drainTask = this::drain;
@@ -35,12 +45,12 @@ final class Outbox {
   private long tickNanos;
 
   /**
-   * Creates an outbox that is paced by the growth of {@code pacedCallCount}, or never if it is
+   * Creates an outbox that is paced by {@code load}, or never if it is
    * null.
    */
-  Outbox(EventLoop eventLoop, @Nullable LongAdder pacedCallCount) {
+  Outbox(EventLoop eventLoop, @Nullable Load load) {
     this.eventLoop = eventLoop;
-    this.pacedCallCount = pacedCallCount;
+    this.load = load;
   }
 
   EventLoop getEventLoop() {
@@ -48,8 +58,8 @@ final class Outbox {
   }
 
   void countCall() {
-    if (pacedCallCount != null) {
-      pacedCallCount.increment();
+    if (load != null) {
+      load.callCount().increment();
     }
   }
 
@@ -94,18 +104,19 @@ final class Outbox {
   }
 
   private long updateTick() {
-    if (pacedCallCount == null) {
+    if (load == null) {
       return 0;
     }
     long elapsedNanos = System.nanoTime() - windowStartNanos;
     if (elapsedNanos >= RATE_WINDOW_NANOS) {
-      long count = pacedCallCount.sum();
+      long count = load.callCount().sum();
       double rate = 1e9 * (count - windowStartCount) / elapsedNanos;
-      tickNanos =
-          (long)
-              (MAX_TICK_NANOS
-                  * Math.clamp(
-                      (rate - MIN_PACED_RATE) / (FULLY_PACED_RATE - MIN_PACED_RATE), 0, 1));
+      double peerRate = rate / Math.max(1, load.peerCount().get());
+      double fraction =
+          Math.min(
+              (rate - MIN_PACED_RATE) / (FULLY_PACED_RATE - MIN_PACED_RATE),
+              (peerRate - MIN_PACED_PEER_RATE) / (FULLY_PACED_PEER_RATE - MIN_PACED_PEER_RATE));
+      tickNanos = (long) (MAX_TICK_NANOS * Math.clamp(fraction, 0, 1));
       windowStartCount = count;
       windowStartNanos += elapsedNanos;
     }

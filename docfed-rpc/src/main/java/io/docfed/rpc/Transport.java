@@ -65,9 +65,9 @@ public final class Transport implements AutoCloseable {
             threadCount,
             new DefaultThreadFactory("rpc", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    LongAdder pacedCallCount = new LongAdder();
+    Outbox.Load pacedLoad = new Outbox.Load(new LongAdder(), pacedPeerCount);
     pacedOutboxes =
-        Stream.generate(() -> new Outbox(eventLoops.next(), pacedCallCount))
+        Stream.generate(() -> new Outbox(eventLoops.next(), pacedLoad))
             .limit(threadCount)
             .toList();
   }

@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
  * process, and the loop is less than half busy with such work. One that overruns there is abandoned
  * and runs again on a worker. Elapsed time is what is measured, so page faults on cold data also
  * move a shape to the workers, and back once it is warm. The bulk lane and the slowest shapes share
- * a few workers of their own.
+ * workers of their own, which leave a quarter of the cores to the others.
  */
 final class SubqueryScheduler implements AutoCloseable {
   private static final long MAX_INLINE_COST_NANOS = 500_000;
@@ -68,11 +68,16 @@ final class SubqueryScheduler implements AutoCloseable {
   private final LongAdder inlineCount = new LongAdder();
   private final ThreadPoolExecutor interactiveWorkers =
       createPool("subquery-", INTERACTIVE_THREAD_COUNT);
-  private final ThreadPoolExecutor bulkWorkers =
-      createPool("bulk-subquery-", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+  private final ThreadPoolExecutor bulkWorkers;
 
   SubqueryScheduler(boolean isStoreInProcess) {
     this.isStoreInProcess = isStoreInProcess;
+    // An external database's cores are its owner's, so its heavy subqueries get fewer.
+    int quarterCount = isStoreInProcess ? 3 : 1;
+    bulkWorkers =
+        createPool(
+            "bulk-subquery-",
+            Math.max(2, Runtime.getRuntime().availableProcessors() * quarterCount / 4));
   }
 
   private static ThreadPoolExecutor createPool(String namePrefix, int threadCount) {

@@ -1,5 +1,8 @@
 package io.docfed.store.embedded.search;
 
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
@@ -24,6 +27,45 @@ final class PreparedSelection {
     for (Atom atom : selection.atoms()) {
       atoms.add(new PreparedAtom(atom, context));
     }
+  }
+
+  boolean hasBoundIds() {
+    return selection.ids() != null;
+  }
+
+  /** Returns the values of a header field that the range filters allow. */
+  FieldFilter.Range getRange(Field field) {
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    for (Atom atom : selection.atoms()) {
+      for (FieldFilter filter : atom.filters()) {
+        if (filter instanceof FieldFilter.Range range && range.field().equals(field)) {
+          min = Math.max(min, range.min());
+          max = Math.min(max, range.max());
+        }
+      }
+    }
+    return new FieldFilter.Range(field, min, max);
+  }
+
+  /** Returns this selection with a part of {@link #getRange} in place of the field's ranges. */
+  PreparedSelection withRange(Fragment header, FieldFilter.Range range) {
+    List<FieldFilter> headerFilters = new ArrayList<>(List.of(range));
+    List<Atom> newAtoms = new ArrayList<>();
+    for (Atom atom : selection.atoms()) {
+      if (!atom.fragment().isHeader()) {
+        newAtoms.add(atom);
+        continue;
+      }
+      for (FieldFilter filter : atom.filters()) {
+        if (!(filter instanceof FieldFilter.Range && filter.field().equals(range.field()))) {
+          headerFilters.add(filter);
+        }
+      }
+    }
+    newAtoms.add(new Atom(header, headerFilters));
+    return new PreparedSelection(
+        new Selection(selection.range(), selection.ids(), newAtoms), context);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.docfed.store.embedded.search;
 
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
@@ -16,8 +19,9 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first documents by a header field. Visits zones best first, and stops at one that
- * cannot improve the result.
+ * Finds the first documents by a header field. With an index on the field, it searches growing
+ * ranges of values. Otherwise it visits zones best first. Both stop where nothing can improve the
+ * result.
  */
 final class TopKSearch {
   /**
@@ -26,10 +30,17 @@ final class TopKSearch {
    */
   private static final int MIN_SPLIT_CANDIDATES = 128;
 
+  /** The first range of values is sized for this many times the limit. */
+  private static final double FIRST_RANGE_FACTOR = 1.25;
+
+  private static final int RANGE_GROWTH = 3;
+
   /** A part of one source in which no value comes before bound. */
   private record Zone(
       int sourceNumber, SourceSearch search, ZoneMap zoneMap, int level, int number, long bound) {}
 
+  private final Fragment header;
+  private final int limit;
   private final Order order;
   private final Field field;
   private final List<DocumentSource> sources;
@@ -37,8 +48,10 @@ final class TopKSearch {
   private final TopHits best;
   private final PriorityQueue<Zone> zones;
 
-  TopKSearch(List<DocumentSource> sources, Order order, int limit) {
+  TopKSearch(Fragment header, List<DocumentSource> sources, Order order, int limit) {
+    this.header = header;
     this.sources = sources;
+    this.limit = limit;
     this.order = order;
     field = Objects.requireNonNull(order.field());
     best = new TopHits(sources, order.descending(), limit);
@@ -54,6 +67,11 @@ final class TopKSearch {
         continue;
       }
       NumberColumn column = findDenseColumn(search.source);
+      if (column != null
+          && !selection.hasBoundIds()
+          && scanValueRanges(sourceNumber, (SegmentSearch) search, selection)) {
+        continue;
+      }
       if (column != null) {
         ((SegmentSearch) search)
             .setFirstFilter((ordinals, count) -> filterByValue(column, ordinals, count));
@@ -70,6 +88,43 @@ final class TopKSearch {
     unorderedScans.forEach(Runnable::run);
 
     return best.toHits();
+  }
+
+  /** Returns false, having done nothing, if there is no index or there are few candidates. */
+  private boolean scanValueRanges(
+      int sourceNumber, SegmentSearch search, PreparedSelection selection) {
+    Table table =
+        Objects.requireNonNull(
+            ((SegmentView) search.source).segment().findTable(Schema.HEADER_INDEX));
+    double candidateCount = search.estimateCandidateCount(search.from, search.to);
+    if (candidateCount < RANGE_GROWTH * (limit + (double) MIN_SPLIT_CANDIDATES)
+        || !table.hasOrderedIndex(field)) {
+      return false;
+    }
+    FieldFilter.Range allowed = selection.getRange(field);
+    boolean descending = order.descending();
+    long start = descending ? allowed.max() : allowed.min();
+    long last = descending ? allowed.min() : allowed.max();
+    double rowCount = (FIRST_RANGE_FACTOR * limit + BatchSink.BATCH_SIZE) * table.rowCount() / candidateCount;
+    for (; compareValues(start, last) <= 0 && !best.excludes(start); rowCount *= RANGE_GROWTH) {
+      long end = getEarlier(table.findBound(field, start, (long) rowCount, descending), last);
+      end = best.isFull() ? getEarlier(end, best.getThreshold()) : end;
+      FieldFilter.Range range =
+          new FieldFilter.Range(field, Math.min(start, end), Math.max(start, end));
+      SourceSearch part = selection.withRange(header, range).prepare(search.source, IdRange.ALL);
+      if (part != null) {
+        scan(sourceNumber, part, part.from, part.to);
+      }
+      if (end == last) {
+        break;
+      }
+      start = descending ? end - 1 : end + 1;
+    }
+    return true;
+  }
+
+  private long getEarlier(long left, long right) {
+    return compareValues(left, right) <= 0 ? left : right;
   }
 
   private void visit(Zone zone) {

@@ -31,6 +31,14 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
     return (memory.getUnverifiedLong(getAddress(row)) >>> shift) & mask;
   }
 
+  /** Sets target to base plus the codes of count rows. */
+  void readCodes(int firstRow, int count, long base, long[] target) {
+    memory.verifyRange(getAddress(firstRow), (count - 1L) * stride + Long.BYTES);
+    for (int i = 0; i < count; i++) {
+      target[i] = base + getUnverified(firstRow + i);
+    }
+  }
+
   void set(int row, long code) {
     memory.orLong(getAddress(row), code << shift);
   }

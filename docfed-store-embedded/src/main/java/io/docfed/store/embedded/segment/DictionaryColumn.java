@@ -99,6 +99,11 @@ final class DictionaryColumn implements StoredColumn {
     return codes.get(row);
   }
 
+  @Override
+  public void readIndexValues(int firstRow, int count, long[] target) {
+    codes.readCodes(firstRow, count, 0, target);
+  }
+
   void set(int row, int code) {
     codes.set(row, code);
   }

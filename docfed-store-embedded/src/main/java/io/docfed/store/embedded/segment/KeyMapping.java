@@ -1,5 +1,6 @@
 package io.docfed.store.embedded.segment;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * key, and the rows are then tested again.
  */
 final class KeyMapping {
+  static final int BATCH_SIZE = 256;
+
   private static final int SAMPLES_PER_KEY = 16;
   private static final int ROWS_PER_SAMPLE = 64;
   private static final int MAX_SAMPLE_SIZE = 1 << 18;
@@ -75,6 +78,15 @@ final class KeyMapping {
         : quantiles.findLowerBound(0, keyCount - 1, indexValue + 1);
   }
 
+  int getKeyOfAnyValue(long value) {
+    return getKey(Math.clamp(value, min, max));
+  }
+
+  /** Returns the smallest number of a key other than the first. */
+  long getMinValue(int key) {
+    return quantiles == null ? min + key : quantiles.get(key - 1);
+  }
+
   /** Returns the ascending keys that the filter may match: all keys if it is null. */
   int[] getKeys(@Nullable ColumnFilter filter) {
     if (filter == null || filter.points() == null) {
@@ -123,10 +135,10 @@ final class KeyMapping {
             && (!isLastKey || filter.max() >= max));
   }
 
-  /** Chooses the quantiles, and returns the function from a non-null row to its key. */
-  IntUnaryOperator build(int rowCount) {
+  /** Chooses the quantiles, and returns the writer of the rows' digits. */
+  DigitWriter build(int rowCount) {
     if (quantiles == null) {
-      return row -> getKey(column.getIndexValue(row));
+      return new DigitWriter(null);
     }
     int sampleSize =
         Math.clamp(
@@ -144,7 +156,7 @@ final class KeyMapping {
       bounds[key - 1] = sample[Math.min(sampleSize - 1, (int) (getRank(key) * sampleSize))];
       quantiles.set(key - 1, bounds[key - 1]);
     }
-    return row -> countAtMost(bounds, column.getIndexValue(row));
+    return new DigitWriter(bounds);
   }
 
   /**
@@ -163,11 +175,44 @@ final class KeyMapping {
         : bodyShare * (key - tailKeyCount);
   }
 
-  private static int countAtMost(long[] ascending, long value) {
-    int base = 0;
-    for (int length = ascending.length; length > 1; length -= length / 2) {
-      base += ascending[base + length / 2 - 1] <= value ? length / 2 : 0;
+  /** Computes this part's keys while an index is built. */
+  final class DigitWriter {
+    private final long @Nullable [] bounds;
+    private final long[] values = new long[BATCH_SIZE];
+    private final int[] digits = new int[BATCH_SIZE];
+
+    private DigitWriter(long @Nullable [] bounds) {
+      this.bounds = bounds;
     }
-    return ascending.length > 0 && ascending[base] <= value ? base + 1 : base;
+
+    /** Appends each row's digit to its key. The digit of a null is arbitrary. */
+    void appendDigits(int firstRow, int count, int[] keys, int offset) {
+      column.readIndexValues(firstRow, count, values);
+      if (bounds == null) {
+        for (int i = 0; i < count; i++) {
+          digits[i] = (int) ((values[i] - min) >>> shift);
+        }
+      } else {
+        searchBounds(bounds, count);
+      }
+      for (int i = 0; i < count; i++) {
+        keys[offset + i] = keys[offset + i] * keyCount + digits[i];
+      }
+    }
+
+    /** Runs the binary searches in step and without branches, so that their loads overlap. */
+    private void searchBounds(long[] ascending, int count) {
+      Arrays.fill(digits, 0);
+      for (int length = keyCount; length > 1; length -= length / 2) {
+        int half = length / 2;
+        for (int i = 0; i < count; i++) {
+          long bound = ascending[digits[i] + half - 1];
+          long difference = values[i] - bound;
+          // The sign bit says whether the value is below the bound, even after an overflow.
+          long sign = difference ^ ((values[i] ^ bound) & (difference ^ values[i]));
+          digits[i] += half & ~(int) (sign >> (Long.SIZE - 1));
+        }
+      }
+    }
   }
 }

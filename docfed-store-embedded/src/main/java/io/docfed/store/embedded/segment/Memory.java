@@ -79,7 +79,11 @@ record Memory(
   /** Sets bits in zero-filled memory. */
   void orLong(long offset, long bits) {
     Objects.requireNonNull(writeChecksum).addLong(offset, bits);
-    segment.set(LONG, offset, getUnverifiedLong(offset) | bits);
+    if (buffer != null) {
+      buffer.putLong((int) offset, buffer.getLong((int) offset) | bits);
+    } else {
+      segment.set(LONG, offset, getSegmentLong(offset) | bits);
+    }
   }
 
   void putBytes(long offset, byte[] source, int sourceOffset, int length) {

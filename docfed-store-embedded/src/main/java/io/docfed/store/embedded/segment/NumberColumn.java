@@ -93,6 +93,11 @@ public final class NumberColumn implements StoredColumn {
     return getLong(row);
   }
 
+  @Override
+  public void readIndexValues(int firstRow, int count, long[] target) {
+    codes.readCodes(firstRow, count, min, target);
+  }
+
   /**
    * Moves the rows with a value in first..last to the front, and returns their count. Ignores null
    * flags.

@@ -15,6 +15,9 @@ final class PostingIndex {
   /** More lists than this cost more to merge than a scan is likely to. */
   private static final int MAX_MERGED_LISTS = 1 << 17;
 
+  /** A larger table computes its keys twice, so that a build needs little heap. */
+  private static final long MAX_KEPT_KEY_COUNT = Runtime.getRuntime().maxMemory() / 128;
+
   private final KeyMapping[] parts;
   private final int rowCount;
   private final int keyCount;
@@ -31,23 +34,66 @@ final class PostingIndex {
 
   /** Sorts the rows by counting. Rows with a null in an indexed field are left out. */
   void build() {
-    IntUnaryOperator[] digits = new IntUnaryOperator[parts.length];
-    Arrays.setAll(digits, i -> parts[i].build(rowCount));
+    KeyMapping.DigitWriter[] writers = new KeyMapping.DigitWriter[parts.length];
+    Arrays.setAll(writers, i -> parts[i].build(rowCount));
+    boolean keepsKeys = rowCount <= MAX_KEPT_KEY_COUNT;
+    int[] keys = new int[keepsKeys ? rowCount : KeyMapping.BATCH_SIZE];
     int[] positions = new int[keyCount + 1];
-    for (int row = 0; row < rowCount; row++) {
-      positions[getKey(digits, row) + 1]++;
+    for (int start = 0; start < rowCount; start += KeyMapping.BATCH_SIZE) {
+      int offset = keepsKeys ? start : 0;
+      for (int i = offset, end = i + computeKeys(writers, start, keys, offset); i < end; i++) {
+        positions[keys[i] + 1]++;
+      }
     }
     positions[0] = 0;
     for (int key = 1; key <= keyCount; key++) {
       positions[key] += positions[key - 1];
       listStarts.set(key, positions[key]);
     }
-    for (int row = 0; row < rowCount; row++) {
-      int key = getKey(digits, row);
-      if (key >= 0) {
-        postings.set(positions[key]++, row);
+    for (int start = 0; start < rowCount; start += keys.length) {
+      int count = keepsKeys ? rowCount : computeKeys(writers, start, keys, 0);
+      for (int i = 0; i < count; i++) {
+        if (keys[i] >= 0) {
+          postings.set(positions[keys[i]]++, start + i);
+        }
       }
     }
+  }
+
+  /** Writes the keys of one batch of rows, with -1 for a null, and returns their count. */
+  private int computeKeys(KeyMapping.DigitWriter[] writers, int firstRow, int[] keys, int offset) {
+    int count = Math.min(KeyMapping.BATCH_SIZE, rowCount - firstRow);
+    Arrays.fill(keys, offset, offset + count, 0);
+    for (KeyMapping.DigitWriter writer : writers) {
+      writer.appendDigits(firstRow, count, keys, offset);
+    }
+    for (KeyMapping part : parts) {
+      for (int i = 0; part.column().hasNulls() && i < count; i++) {
+        keys[offset + i] |= part.column().isNull(firstRow + i) ? -1 : 0;
+      }
+    }
+    return count;
+  }
+
+  /** Returns whether the column is this index's only part. */
+  boolean isOnlyOn(StoredColumn column) {
+    return parts.length == 1 && parts[0].column() == column;
+  }
+
+  /**
+   * For an index on one number column: returns a bound, such that about skippedRowCount rows lie
+   * between it and startValue. The bound is below startValue if descending, else above.
+   */
+  long findBound(long startValue, long skippedRowCount, boolean descending) {
+    int key = parts[0].getKeyOfAnyValue(startValue);
+    if (descending) {
+      long position = listStarts.get(key + 1) - skippedRowCount;
+      int lastKey = listStarts.findLowerBound(0, key + 1, position + 1) - 1;
+      return lastKey <= 0 ? Long.MIN_VALUE : Math.min(startValue, parts[0].getMinValue(lastKey));
+    }
+    int endKey =
+        listStarts.findLowerBound(key + 1, keyCount, listStarts.get(key) + skippedRowCount);
+    return endKey == keyCount ? Long.MAX_VALUE : parts[0].getMinValue(endKey);
   }
 
   /**
@@ -80,17 +126,6 @@ final class PostingIndex {
     return filterMask == 0 || listCount > MAX_MERGED_LISTS
         ? null
         : new Lookup(filters, partFilters, filterMask, (int) listCount);
-  }
-
-  private int getKey(IntUnaryOperator[] digits, int row) {
-    int key = 0;
-    for (int i = 0; i < parts.length; i++) {
-      if (parts[i].column().isNull(row)) {
-        return -1;
-      }
-      key = key * parts[i].keyCount() + digits[i].applyAsInt(row);
-    }
-    return key;
   }
 
   /** The keys that a conjunction of filters selects. */

@@ -23,4 +23,11 @@ public sealed interface StoredColumn permits NumberColumn, DictionaryColumn, Tex
    * the hash.
    */
   long getIndexValue(int row);
+
+  /** Sets target to the index values of count rows. */
+  default void readIndexValues(int firstRow, int count, long[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = getIndexValue(firstRow + i);
+    }
+  }
 }

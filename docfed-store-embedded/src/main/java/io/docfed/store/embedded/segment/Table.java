@@ -204,6 +204,26 @@ public final class Table {
     return indexesEnd;
   }
 
+  /** Returns whether {@link #findBound} works for the field. */
+  public boolean hasOrderedIndex(Field field) {
+    return getColumn(field) instanceof NumberColumn && findSingleIndex(field) != null;
+  }
+
+  /** Returns a value that is about skippedRowCount rows after startValue in the field's order. */
+  public long findBound(Field field, long startValue, long skippedRowCount, boolean descending) {
+    return Objects.requireNonNull(findSingleIndex(field))
+        .findBound(startValue, skippedRowCount, descending);
+  }
+
+  private @Nullable PostingIndex findSingleIndex(Field field) {
+    for (PostingIndex index : indexes) {
+      if (index.isOnlyOn(getColumn(field))) {
+        return index;
+      }
+    }
+    return null;
+  }
+
   List<PostingIndex> indexes() {
     return indexes;
   }
