@@ -1,12 +1,12 @@
 package io.docfed.rpc;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +44,7 @@ final class Outbox {
   private long windowStartCount;
   private long tickNanos;
 
-  /**
-   * Creates an outbox that is paced by {@code load}, or never if it is
-   * null.
-   */
+  /** Creates an outbox that is paced by {@code load}, or never if it is null. */
   Outbox(EventLoop eventLoop, @Nullable Load load) {
     this.eventLoop = eventLoop;
     this.load = load;

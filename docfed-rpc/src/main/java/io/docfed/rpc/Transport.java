@@ -67,9 +67,7 @@ public final class Transport implements AutoCloseable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     Outbox.Load pacedLoad = new Outbox.Load(new LongAdder(), pacedPeerCount);
     pacedOutboxes =
-        Stream.generate(() -> new Outbox(eventLoops.next(), pacedLoad))
-            .limit(threadCount)
-            .toList();
+        Stream.generate(() -> new Outbox(eventLoops.next(), pacedLoad)).limit(threadCount).toList();
   }
 
   /** Serves {@code routes} as {@code node}, on that node's host and port. */

@@ -107,14 +107,10 @@ final class JvmOptions {
                 source ->
                     source.name().equals(node.node().source())
                         && !source.headerSelection().isEmpty())) {
-      // With the default thresholds, each partition's JVM spends 17 s optimizing code that it runs
-      // a few hundred times a second, which starves a machine that hosts dozens of them.
+      // Dozens of partitions optimize the same code at once. Less inlining halves that work, and
+      // their calls then take 8% longer. journal/many-jvms.md has the measurements.
       options.addAll(
-          List.of(
-              "-XX:Tier4InvocationThreshold=150000",
-              "-XX:Tier4MinInvocationThreshold=15000",
-              "-XX:Tier4CompileThreshold=400000",
-              "-XX:Tier4BackEdgeThreshold=800000"));
+          List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500"));
     }
     if ("Linux".equals(System.getProperty("os.name")) && !isOversubscribed(localNodeCount)) {
       // A call wakes a process whose TLB is cold, and in a virtual machine each miss walks two page

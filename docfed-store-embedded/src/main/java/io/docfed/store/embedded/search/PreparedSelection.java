@@ -1,11 +1,11 @@
 package io.docfed.store.embedded.search;
 
-import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DocumentSource;

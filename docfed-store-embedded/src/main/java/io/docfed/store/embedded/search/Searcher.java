@@ -35,7 +35,8 @@ public final class Searcher {
             ? Hits.EMPTY
             : order.field() == null
                 ? findByIdentity(sources, order.descending(), limit)
-                : new TopKSearch(state.schema().schema().header(), sources, order, limit).find(selection);
+                : new TopKSearch(state.schema().schema().header(), sources, order, limit)
+                    .find(selection);
     List<Column> columns = new ArrayList<>(outputs.size());
     for (Output output : outputs) {
       columns.add(readColumn(sources, hits, output));

@@ -1,12 +1,12 @@
 package io.docfed.store.embedded.search;
 
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
+import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.segment.NumberColumn;
 import io.docfed.store.embedded.segment.Table;
 import io.docfed.store.embedded.segment.ZoneMap;
@@ -105,7 +105,8 @@ final class TopKSearch {
     boolean descending = order.descending();
     long start = descending ? allowed.max() : allowed.min();
     long last = descending ? allowed.min() : allowed.max();
-    double rowCount = (FIRST_RANGE_FACTOR * limit + BatchSink.BATCH_SIZE) * table.rowCount() / candidateCount;
+    double rowCount =
+        (FIRST_RANGE_FACTOR * limit + BatchSink.BATCH_SIZE) * table.rowCount() / candidateCount;
     for (; compareValues(start, last) <= 0 && !best.excludes(start); rowCount *= RANGE_GROWTH) {
       long end = getEarlier(table.findBound(field, start, (long) rowCount, descending), last);
       end = best.isFull() ? getEarlier(end, best.getThreshold()) : end;

@@ -1,11 +1,11 @@
 package io.docfed.store.embedded.segment;
 
-import java.nio.ByteBuffer;
 import io.docfed.model.io.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
