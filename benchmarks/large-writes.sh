@@ -9,7 +9,7 @@ set -euo pipefail
 dossier_count=${1:-300000} rate=${2:-500} port=${3:-7400}
 bench_options=("${@:4}")
 write_count=6 phase_seconds=20 warm_up_seconds=3
-first_id=$((dossier_count + 1))
+first_id=$((dossier_count + 100000))
 work_directory=$(mktemp -d)
 data_directory=$work_directory/data
 
@@ -23,29 +23,25 @@ call_api() {
     "http://127.0.0.1:$port/v1/$1" "${@:2}"
 }
 
-# Each create is a copy of the data set's most valuable dossier. It replaces a dossier that the
-# driver created during its warm-up, because the driver checks that each id has its own mrn.
+# Each create has the line items of the data set's most valuable dossier. Its other values match no
+# search of the mix, because the driver would take a dossier that it does not know for a wrong answer.
 write_request_bodies() {
-  local original_id id replaced
+  local original_id id
   original_id=$(call_api query -d '{"sql": "SELECT dossier_id FROM dossiers ORDER BY declared_value DESC LIMIT 1"}' |
     jq '.rows[0].dossier_id')
-  call_api "documents/dossiers/$original_id" >"$work_directory/original.json"
+  call_api "documents/dossiers/$original_id" |
+    jq --compact-output 'del(.dossier_id) + {mrn: "LARGE", carrier: "LARGE", lodged_at: "2026-12-31T12:00:00Z", inspections: []}
+      | .parties[].trader_id = "LARGE" | .payments[].status = "PAID"' >"$work_directory/document"
   for ((id = first_id; id < first_id + write_count; id++)); do
-    replaced=$(call_api "documents/dossiers/$id")
-    call_api amendments --fail -d "$(format_drop replace "$id")" >/dev/null
     {
-      printf '{"amendment_id": "create-%s", "type": "dossiers", "create": ' "$id"
-      sed -E "s/\"dossier_id\":[0-9]+/\"dossier_id\":$id/; s/\"mrn\":\"[^\"]*\"/\"mrn\":$(jq .mrn <<<"$replaced")/
-        s/\"lodged_at\":\"[^\"]*\"/\"lodged_at\":$(jq .lodged_at <<<"$replaced")/" "$work_directory/original.json"
+      printf '{"amendment_id": "create-%s", "type": "dossiers", "id": %s, "create": ' "$id" "$id"
+      cat "$work_directory/document"
       printf '}'
     } >"$work_directory/create-$id.json"
-    format_drop drop "$id" >"$work_directory/drop-$id.json"
+    printf '{"amendment_id": "drop-%s", "type": "dossiers", "id": %s, "drop": true}' "$id" "$id" \
+      >"$work_directory/drop-$id.json"
   done
   sync "$work_directory"/*.json
-}
-
-format_drop() {
-  printf '{"amendment_id": "%s-%s", "type": "dossiers", "id": %s, "drop": true}' "$1" "$2" "$2"
 }
 
 # Runs the searches of one phase. If an operation is given, sends its requests once they are measured.
@@ -72,9 +68,9 @@ run_phase() {
 trap remove_cluster EXIT
 ./docfed cluster up --config examples/customs/federation.yaml --data-dir "$data_directory" --port "$port" \
   --generate "$dossier_count" --seed "$RANDOM" >/dev/null
+write_request_bodies
 ./docfed bench --data-dir "$data_directory" --rate "$rate" --warm-up 40 --duration 1 --samples 0 \
   --connections 1000 "${bench_options[@]}" >/dev/null
-write_request_bodies
 run_phase before
 run_phase creates create
 run_phase between
