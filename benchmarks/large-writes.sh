@@ -8,12 +8,13 @@ set -euo pipefail
 
 dossier_count=${1:-300000} rate=${2:-500} port=${3:-7400}
 bench_options=("${@:4}")
-write_count=6 phase_seconds=20 warm_up_seconds=3
+write_count=6 phase_seconds=20
 first_id=$((dossier_count + 100000))
 work_directory=$(mktemp -d)
 data_directory=$work_directory/data
 
 remove_cluster() {
+  jobs -p | xargs --no-run-if-empty kill 2>/dev/null || true
   ./docfed cluster down --data-dir "$data_directory" >/dev/null || true
   rm -rf "$work_directory"
 }
@@ -44,24 +45,22 @@ write_request_bodies() {
   sync "$work_directory"/*.json
 }
 
-# Runs the searches of one phase. If an operation is given, sends its requests once they are measured.
-run_phase() {
-  local name=$1 operation=${2:-} id process_ids=()
-  # The driver's own evaluation does not know the large dossiers, so it compares no sample.
-  ./docfed bench --data-dir "$data_directory" --rate "$rate" --warm-up "$warm_up_seconds" --duration "$phase_seconds" \
-    --samples 0 --connections 1000 --json "$work_directory/$name.report" "${bench_options[@]}" \
-    >"$work_directory/$name.log" 2>&1 &
-  process_ids+=($!)
-  if [[ -n $operation ]]; then
-    sleep $((warm_up_seconds + 3))
-    for ((id = first_id; id < first_id + write_count; id++)); do
-      call_api amendments --fail-with-body -X POST --upload-file "$work_directory/$operation-$id.json" \
-        --write-out " $operation in %{time_total} s\n" &
-      process_ids+=($!)
-    done
-  fi
+# Sends the requests of one operation together, once the driver measures the run with that number.
+send_writes() {
+  local run_number=$1 operation=$2 id process_ids=()
+  until (($(grep -c '^Sending' "$work_directory/bench.log") >= run_number)); do
+    kill -0 "$driver_id"
+    sleep 0.1
+  done
+  # Each run but the first begins with 3 s that are not measured.
+  sleep 3
+  for ((id = first_id; id < first_id + write_count; id++)); do
+    call_api amendments --fail-with-body -X POST --upload-file "$work_directory/$operation-$id.json" \
+      --write-out " $operation in %{time_total} s\n" &
+    process_ids+=($!)
+  done
   for id in "${process_ids[@]}"; do
-    wait "$id" || { echo "A process of phase $name failed:" && tail -n 5 "$work_directory/$name.log"; }
+    wait "$id"
   done
 }
 
@@ -69,16 +68,19 @@ trap remove_cluster EXIT
 ./docfed cluster up --config examples/customs/federation.yaml --data-dir "$data_directory" --port "$port" \
   --generate "$dossier_count" --seed "$RANDOM" >/dev/null
 write_request_bodies
-./docfed bench --data-dir "$data_directory" --rate "$rate" --warm-up 40 --duration 1 --samples 0 \
-  --connections 1000 "${bench_options[@]}" >/dev/null
-run_phase before
-run_phase creates create
-run_phase between
-run_phase drops drop
 
-jq --null-input --raw-output '
-  [inputs | .runs[0] | .warm.searches + {worst_second: ([.seconds[3:][].p99] | max), wrong_count}] as $phases
+# The driver's own evaluation does not know the large dossiers, so it compares no sample in full.
+: >"$work_directory/bench.log"
+./docfed bench --data-dir "$data_directory" --rate "$rate,$rate,$rate,$rate" --warm-up 40 --duration "$phase_seconds" \
+  --samples 0 --connections 1000 --json "$work_directory/report" "${bench_options[@]}" >"$work_directory/bench.log" 2>&1 &
+driver_id=$!
+send_writes 2 create
+send_writes 4 drop
+wait "$driver_id" || { cat "$work_directory/bench.log" && exit 1; }
+
+jq --raw-output '
+  [.runs[] | .warm.searches + {worst_second: ([.seconds[-'"$phase_seconds"':][].p99] | max)}] as $phases
   | (["before", "creates", "between", "drops"] | to_entries[] | $phases[.key] as $phase
-      | "\(.value): p50 \($phase.p50) ms, p99 \($phase.p99) ms, worst second p99 \($phase.worst_second) ms, misses \($phase.miss_count), wrong \($phase.wrong_count)"),
+      | "\(.value): p50 \($phase.p50) ms, p99 \($phase.p99) ms, worst second \($phase.worst_second) ms, misses \($phase.miss_count)"),
     "p99 ratio to the quiet phases: \(([$phases[1, 3].p99] | max) / (($phases[0].p99 + $phases[2].p99) / 2) * 100 | round / 100)"
-' "$work_directory"/{before,creates,between,drops}.report
+' "$work_directory/report"

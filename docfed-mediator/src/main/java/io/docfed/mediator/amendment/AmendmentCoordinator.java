@@ -2,7 +2,6 @@ package io.docfed.mediator.amendment;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
@@ -29,7 +28,6 @@ import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +36,6 @@ public final class AmendmentCoordinator implements AmendmentService {
   /** A larger request needs a permit, is never batched and is never forwarded. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
-  private static final int LARGE_REQUEST_PERMITS = 2;
-  private static final Duration LARGE_REQUEST_WAIT = Duration.ofSeconds(20);
   private static final Duration INVALID_REQUEST_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_CACHED_POLICIES = 1000;
 
@@ -49,7 +45,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   private final DocumentParser documents;
   private final Forwarder forwarder;
   private final DocumentQueues queues;
-  private final Semaphore largeRequests = new Semaphore(LARGE_REQUEST_PERMITS, true);
+  private final LargeWritePermits largeRequests = new LargeWritePermits();
   private final Cache<AccessPolicy, PolicyGuard> guards =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_POLICIES).build();
 
@@ -100,7 +96,14 @@ public final class AmendmentCoordinator implements AmendmentService {
     SourceReader reader = new SourceReader(federation, sources, router, hint);
     context =
         new CoordinatorContext(
-            federation, shards, log, router, reader, new UnusedIds(federation, sources), observer);
+            federation,
+            shards,
+            log,
+            router,
+            reader,
+            new UnusedIds(federation, sources),
+            new LargeWritePermits(),
+            observer);
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     queues = new DocumentQueues(context, forwarder::recordConflict);
@@ -152,9 +155,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     if (start.length < SMALL_BODY_BYTES) {
       return handler.handle(new ByteArrayInputStream(start), start);
     }
-    if (!Uninterruptibles.tryAcquireUninterruptibly(largeRequests, LARGE_REQUEST_WAIT)) {
-      throw new DocfedException(ErrorCode.OVERLOADED, "other large amendments are in progress");
-    }
+    largeRequests.acquire();
     try {
       return handler.handle(new SequenceInputStream(new ByteArrayInputStream(start), body), null);
     } finally {

@@ -45,6 +45,7 @@ final class BatchWriter {
   private final ShardWriter shards;
   private final CommitLog log;
   private final AmendmentObserver observer;
+  private final LargeWritePermits uploadPermits;
   private final DocumentId id;
   private final Snapshot snapshot;
   private final List<AmendmentBatch.Member> members = new ArrayList<>();
@@ -58,6 +59,7 @@ final class BatchWriter {
     shards = context.shards();
     log = context.log();
     observer = context.observer();
+    uploadPermits = context.uploadPermits();
     this.id = id;
     this.snapshot = snapshot;
   }
@@ -71,7 +73,13 @@ final class BatchWriter {
    */
   void addMember(AmendmentInfo info, long epoch, Consumer<ChangeRouter.Sink> producer) {
     MemberChanges changes = new MemberChanges();
-    producer.accept(changes);
+    try {
+      producer.accept(changes);
+    } finally {
+      if (changes.holdsPermit) {
+        uploadPermits.release();
+      }
+    }
     members.add(new AmendmentBatch.Member(info, epoch, changes.finish()));
   }
 
@@ -117,6 +125,7 @@ final class BatchWriter {
   private final class MemberChanges implements ChangeRouter.Sink {
     private final Map<Source, SourceChanges> changesBySource = new LinkedHashMap<>();
     private long itemByteCount;
+    private boolean holdsPermit;
 
     @Override
     public void accept(Source source, RowChange change) {
@@ -144,6 +153,10 @@ final class BatchWriter {
         // Sources stage uploaded changes against the snapshot. The next batch begins with this one.
         throw new DocfedException(
             ErrorCode.OVERLOADED, "a large amendment must be alone in its batch");
+      }
+      if (!holdsPermit) {
+        uploadPermits.acquire();
+        holdsPermit = true;
       }
       SourceChanges own = requireNonNull(changesBySource.get(source));
       own.chunks.add(

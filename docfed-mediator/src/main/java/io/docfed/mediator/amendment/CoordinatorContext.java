@@ -15,6 +15,7 @@ record CoordinatorContext(
     ChangeRouter router,
     SourceReader reader,
     UnusedIds unusedIds,
+    LargeWritePermits uploadPermits,
     AmendmentObserver observer) {
   DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
     return createDraft(id, snapshot, reader.readHeader(id, snapshot));

@@ -26,6 +26,7 @@ final class ItemSpool implements AutoCloseable {
   static final int MAX_ITEM_COUNT = 2_000_000;
 
   private static final int MEMORY_THRESHOLD_BYTES = 256 << 10;
+  private static final int ITEMS_PER_YIELD = 256;
 
   private final Schema schema;
   private final RecordSpool items =
@@ -46,6 +47,10 @@ final class ItemSpool implements AutoCloseable {
     if (++itemCount > MAX_ITEM_COUNT) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED, "create has more than " + MAX_ITEM_COUNT + " items");
+    }
+    if (itemCount % ITEMS_PER_YIELD == 0) {
+      // Virtual threads are not preempted, and a fast client never blocks the parser.
+      Thread.yield();
     }
     long key =
         item.key() instanceof Long number

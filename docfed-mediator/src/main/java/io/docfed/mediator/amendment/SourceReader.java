@@ -61,8 +61,22 @@ final class SourceReader {
 
   private record HeaderPart(DocumentId id, ViewGroup group) {}
 
-  /** Rows in key order, and whether more follow. */
-  private record Page(List<Row> rows, boolean hasMore) {}
+  /**
+   * Rows in key order. The caller decodes them, because a large page would delay the event loop.
+   */
+  private record Page(FetchResult result, RowProjection projection) {
+    boolean isEmpty() {
+      return result.ids().isEmpty() || result.getRowCount(0, 0) == 0;
+    }
+
+    boolean hasMore() {
+      return !isEmpty() && result.getTotalCount(0, 0) > result.getRowCount(0, 0);
+    }
+
+    List<Row> decodeRows() {
+      return isEmpty() ? List.of() : result.readRows(0, 0, projection);
+    }
+  }
 
   SourceReader(Federation federation, SourceClient client, ChangeRouter router, LocationHint hint) {
     this.hint = hint;
@@ -101,7 +115,7 @@ final class SourceReader {
       if (!router.getHeaderGroups().contains(group) && !omittedFields.contains(field)) {
         omittedFields.addAll(group.fields());
         for (Page page : fetchFirstRows(List.of(group), _ -> true, id, snapshot).awaitAll()) {
-          for (Row row : page.rows()) {
+          for (Row row : page.decodeRows()) {
             values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
           }
         }
@@ -113,7 +127,7 @@ final class SourceReader {
   /** Returns whether any read-only source holds a row with the id, with or without a header. */
   boolean hasReadOnlyRows(DocumentId id, Snapshot snapshot) {
     return fetchFirstRows(federation.groups(), Source::readOnly, id, snapshot).awaitAll().stream()
-        .anyMatch(page -> !page.rows().isEmpty());
+        .anyMatch(page -> !page.isEmpty());
   }
 
   /** Fails unless every source that {@link #readHeader} may call answers. */
@@ -188,8 +202,8 @@ final class SourceReader {
       CompletableFuture<Page> _ =
           call.whenComplete(
               (page, failure) -> {
-                if (failure == null && !page.rows().isEmpty()) {
-                  result.complete(Optional.of(page.rows().getFirst()));
+                if (failure == null && !page.isEmpty()) {
+                  result.complete(Optional.of(page.decodeRows().getFirst()));
                 } else if (pendingCount.decrementAndGet() == 0) {
                   result.complete(Optional.empty());
                 }
@@ -230,12 +244,13 @@ final class SourceReader {
       searches.clear();
       for (Search search : finished) {
         Page page = pages.next();
-        for (Row row : page.rows()) {
+        List<Row> rows = page.decodeRows();
+        for (Row row : rows) {
           if (search.keys().contains(row.key())) {
             requireNonNull(found.get(search.collection())).put(row.key(), row);
           }
         }
-        Object lastKey = page.hasMore() ? page.rows().getLast().key() : null;
+        Object lastKey = page.hasMore() ? rows.getLast().key() : null;
         Object nextKey = lastKey == null ? null : search.keys().higher(lastKey);
         if (nextKey != null) {
           Object below = findKeyBelow(nextKey);
@@ -265,8 +280,9 @@ final class SourceReader {
       SourceCalls<Page> call = new SourceCalls<>();
       call.add(source, fetchPage(source, id, projection, afterKey, snapshot));
       Page page = call.awaitAll().getFirst();
-      page.rows().forEach(consumer);
-      afterKey = page.hasMore() ? page.rows().getLast().key() : null;
+      List<Row> rows = page.decodeRows();
+      rows.forEach(consumer);
+      afterKey = page.hasMore() ? rows.getLast().key() : null;
     } while (afterKey != null);
   }
 
@@ -303,14 +319,6 @@ final class SourceReader {
         new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0);
     return client
         .send(federation.getShard(source, id), fetch, options)
-        .thenApply(
-            response -> {
-              FetchResult result = response.result();
-              return result.ids().isEmpty()
-                  ? new Page(List.of(), false)
-                  : new Page(
-                      result.readRows(0, 0, projection),
-                      result.getTotalCount(0, 0) > result.getRowCount(0, 0));
-            });
+        .thenApply(response -> new Page(response.result(), projection));
   }
 }

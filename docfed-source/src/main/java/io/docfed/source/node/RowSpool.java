@@ -1,6 +1,5 @@
 package io.docfed.source.node;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
@@ -23,7 +22,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -43,6 +44,8 @@ final class RowSpool implements Closeable {
   private final Arena arena = Arena.ofConfined();
   private final ByteWriter buffer = new ByteWriter();
   private final List<LongArrayList> offsetsByFragment;
+  private final Map<Integer, Row> lastRowByFragment = new HashMap<>();
+  private boolean isSorted = true;
   private long flushedBytes;
 
   RowSpool(Path directory, int fragmentCount) throws IOException {
@@ -59,6 +62,8 @@ final class RowSpool implements Closeable {
 
   /** Rows may come in any order. */
   void addRow(int fragmentIndex, Row row) throws IOException {
+    Row previous = lastRowByFragment.put(fragmentIndex, row);
+    isSorted &= previous == null || Values.compare(previous.key(), row.key()) < 0;
     int start = buffer.size();
     offsetsByFragment.get(fragmentIndex).add(flushedBytes + start);
     buffer.reserve(HEADER_BYTES);
@@ -82,12 +87,10 @@ final class RowSpool implements Closeable {
         (left, right) -> Values.compare(readRow(file, left).key(), readRow(file, right).key());
     List<List<Row>> rowsByFragment = new ArrayList<>();
     for (LongArrayList offsets : offsetsByFragment) {
-      List<Row> rows = Lists.transform(offsets, offset -> readRow(file, offset));
-      if (rows.size() > 1
-          && !Comparators.isInOrder(Lists.transform(rows, Row::key), Values::compare)) {
+      if (!isSorted) {
         offsets.sort(byKey);
       }
-      rowsByFragment.add(rows);
+      rowsByFragment.add(Lists.transform(offsets, offset -> readRow(file, offset)));
     }
     return new Document(id, rowsByFragment);
   }

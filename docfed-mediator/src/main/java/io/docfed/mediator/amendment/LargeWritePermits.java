@@ -1,0 +1,26 @@
+package io.docfed.mediator.amendment;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/** Limits how many large amendments a mediator has in one stage, each of which takes a core. */
+final class LargeWritePermits {
+  private static final int PERMIT_COUNT = 2;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+
+  /** Waits for a permit, or throws OVERLOADED. */
+  void acquire() {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
+      throw new DocfedException(ErrorCode.OVERLOADED, "other large amendments are in progress");
+    }
+  }
+
+  void release() {
+    permits.release();
+  }
+}
