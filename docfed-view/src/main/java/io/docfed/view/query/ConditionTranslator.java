@@ -55,12 +55,19 @@ final class ConditionTranslator {
     return view.source().findView(atom.fragment()) != null;
   }
 
+  /** Returns the atom on the view's own header, which has the derived fields too. */
+  static Atom translateAtom(MaterializedView view, Atom atom) {
+    return atom.fragment().isHeader() ? new Atom(view.schema().header(), atom.filters()) : atom;
+  }
+
   /** Returns the equivalent condition without parameters, or null if the view lacks a field. */
   @Nullable Condition translate(Condition condition) {
     return switch (condition) {
       case Condition.IdIn _, Condition.IdWithin _ -> condition;
       case Condition.Match(Atom atom) ->
-          holds(view, atom) ? condition : testStoredCount(atom, 1, Long.MAX_VALUE);
+          holds(view, atom)
+              ? new Condition.Match(translateAtom(view, atom))
+              : testStoredCount(atom, 1, Long.MAX_VALUE);
       case Condition.NoMatch(Atom atom) -> {
         Condition byCount = testStoredCount(atom, 0, 0);
         yield byCount == null && holds(view, atom) ? condition : byCount;
@@ -107,7 +114,8 @@ final class ConditionTranslator {
   private @Nullable Condition translateResidual(Expression expression) {
     Expression comparison = StoredExpressionMatcher.rewrite(expression, view, options);
     if (comparison != null) {
-      return new FilterNormalizer(federation, options.parameters()).normalize(comparison);
+      return translate(
+          new FilterNormalizer(federation, options.parameters()).normalize(comparison));
     }
     return holds(expression) ? new Condition.Residual(bindParameters(expression)) : null;
   }

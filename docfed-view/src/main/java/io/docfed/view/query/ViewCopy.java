@@ -31,6 +31,14 @@ record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.C
 
   @Override
   public Supplier<RowCopies.Rows> startFetch(Subquery.Fetch fetch) {
+    List<RowProjection> projections = new ArrayList<>(fetch.projections().size());
+    for (RowProjection projection : fetch.projections()) {
+      projections.add(
+          new RowProjection(
+              ConditionTranslator.translateAtom(view, projection.atom()),
+              projection.fields(),
+              projection.maxRows()));
+    }
     Supplier<List<ViewResponse<List<FetchResult>>>> responses =
         client.startCalls(
             view,
@@ -38,7 +46,7 @@ record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.C
             range ->
                 new ViewOperation.Fetch(
                     new Subquery.Fetch(
-                        fetch.ids().within(range), fetch.projections(), null, fetch.maxBytes())));
+                        fetch.ids().within(range), projections, null, fetch.maxBytes())));
     return () -> {
       List<FetchResult> results = new ArrayList<>();
       Uncovered uncovered = new Uncovered();
