@@ -71,11 +71,9 @@ class ScaleFailuresTest {
   private record Totals(
       BigDecimal declaredValue, int itemCount, BigDecimal itemValue, BigDecimal payment) {}
 
-  private record InterruptedRead(int missingRowCount, @Nullable Exception failure) {}
-
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = new ProcessCluster(new CustomsConfig(3).toTree());
+    cluster = new ProcessCluster(new CustomsConfig(3).removeViews().toTree());
     Path file = cluster.resolvePath("import.jsonl");
     try (BufferedWriter lines = Files.newBufferedWriter(file)) {
       DossierBuilder huge =
@@ -100,8 +98,7 @@ class ScaleFailuresTest {
       }
     }
     cluster.setEnvironment("DOCFED_MEDIATOR_JAVA_OPTIONS", "-Xmx256m");
-    // A warm-up would copy the ports into a cached view, and these tests are about the sources.
-    cluster.runUp("--import", file.toString(), "--no-warm-up").requireSuccess();
+    cluster.runUp("--import", file.toString()).requireSuccess();
     client = cluster.createClient(0);
   }
 
@@ -223,51 +220,13 @@ class ScaleFailuresTest {
 
   @Test
   void portThatDiesBetweenFetchesFailsAPostgresqlQueryByName() throws Exception {
-    // The traffic of other cases can build a cached view, which would finish the query.
-    Path clusterFile = cluster.getDataDirectory().resolve("cluster.yaml");
-    String defaultConfig = Files.readString(clusterFile);
-    Files.writeString(clusterFile, defaultConfig + "\nmediator: {cache_mib: 0}\n");
-    restartMediator();
-    try {
-      assertThat(readMrnsWhilePortDies().failure()).hasMessageContaining("port-02");
-    } finally {
-      Files.writeString(clusterFile, defaultConfig);
-      restartMediator();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void portThatDiesWithTheCacheOnGivesACompleteAnswerOrAnErrorByName(boolean warmsUp)
-      throws Exception {
-    try {
-      if (warmsUp) {
-        cluster.runCommand("cluster", "warm-up").requireSuccess();
-        Polling.waitUntil(
-            "a cached view replaces the ports",
-            () ->
-                !client
-                    .sendQuery(ALL_MRNS)
-                    .requireSuccess()
-                    .at("/stats/sources_contacted")
-                    .toString()
-                    .contains("port-02"));
-      }
-      InterruptedRead read = readMrnsWhilePortDies();
-      if (read.failure() == null) {
-        assertThat(read.missingRowCount()).isZero();
-      } else {
-        assertThat(read.failure()).hasMessageContaining("port-02");
-      }
-    } finally {
-      restartMediator();
-    }
+    assertThat((Throwable) readMrnsWhilePortDies()).hasMessageContaining("port-02");
   }
 
   /**
    * Kills port-02 after the first fetch. Checks that each row is an imported MRN, and is distinct.
    */
-  private static InterruptedRead readMrnsWhilePortDies() throws Exception {
+  private static @Nullable SQLException readMrnsWhilePortDies() throws Exception {
     Set<String> unreadMrns =
         LongStream.concat(
                 LongStream.of(HUGE_ID),
@@ -285,21 +244,13 @@ class ScaleFailuresTest {
           String mrn = rows.getString(1);
           assertThat(unreadMrns.remove(mrn)).as(mrn).isTrue();
         }
-        return new InterruptedRead(unreadMrns.size(), null);
+        return null;
       } catch (SQLException failure) {
-        return new InterruptedRead(unreadMrns.size(), failure);
+        return failure;
       } finally {
         cluster.startNode("port-02");
       }
     }
-  }
-
-  /** Also deletes the workload profile, from which the mediator would rebuild its cached views. */
-  private static void restartMediator() throws IOException, InterruptedException {
-    cluster.killNodes(List.of("mediator-1"));
-    Files.deleteIfExists(
-        cluster.getDataDirectory().resolve("nodes/mediator-1/data/workload-profile"));
-    cluster.startNode("mediator-1");
   }
 
   @Test

@@ -35,16 +35,15 @@ class SumDifferenceTest {
 
   @BeforeAll
   void startFederation() throws Exception {
-    ObjectNode settings = Json.createObject();
-    settings.putObject("mediator").put("cache_mib", 0);
+
     federation =
         LocalFederation.start(
-            new CustomsConfig(3).setCopies("treasury", 2, 1).toTree(),
+            new CustomsConfig(3).removeViews().setCopies("treasury", 2, 1).toTree(),
             LongStream.rangeClosed(1, DOSSIER_COUNT)
                 .mapToObj(SumDifferenceTest::createDossier)
                 .toList(),
             1,
-            settings);
+            Json.createObject());
     client = federation.getClient(0);
   }
 

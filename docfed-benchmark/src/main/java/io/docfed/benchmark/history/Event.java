@@ -57,7 +57,7 @@ public sealed interface Event {
    * One response of a query.
    *
    * @param counts the rows of an aggregate query, by group
-   * @param hasCachedHeaders whether it has rows although the mediator contacted no port
+   * @param hasViewHeaders whether it has rows although the mediator contacted no port
    */
   record Page(
       long snapshot,
@@ -65,7 +65,7 @@ public sealed interface Event {
       Set<String> unreachableSources,
       List<DocumentDigest> documents,
       List<Map.Entry<String, Long>> counts,
-      boolean hasCachedHeaders) {}
+      boolean hasViewHeaders) {}
 
   /**
    * One query with all its pages.

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * each answer with the replayed state.
  */
 public final class HistoryChecker {
-  /** The label of complete answers whose headers came from a mediator's cached views. */
-  public static final String CACHED_READ_LABEL = "read complete (cached views)";
+  /** The label of complete answers whose headers came from materialized views. */
+  public static final String VIEW_READ_LABEL = "read complete (views)";
 
   private static final int PRINTED_VIOLATION_COUNT = 20;
 
@@ -114,7 +114,7 @@ public final class HistoryChecker {
               + (outcome.errorCode() == null ? "" : " " + outcome.errorCode());
       case Event.Read read when read.errorCode() != null -> "read failed " + read.errorCode();
       case Event.Read read when !read.pages().getLast().complete() -> "read partial";
-      case Event.Read read when read.pages().getFirst().hasCachedHeaders() -> CACHED_READ_LABEL;
+      case Event.Read read when read.pages().getFirst().hasViewHeaders() -> VIEW_READ_LABEL;
       case Event.Read read ->
           read.call().endpoint().startsWith("jdbc:")
               ? "read complete (PostgreSQL protocol)"

@@ -166,7 +166,7 @@ final class RecordingClient implements AutoCloseable {
     Set<String> unreachable = new TreeSet<>();
     body.path("unreachable_sources").forEach(source -> unreachable.add(source.asText()));
     JsonNode contactedSources = body.at("/stats/sources_contacted");
-    boolean hasCachedHeaders =
+    boolean hasViewHeaders =
         !body.path("rows").isEmpty()
             && contactedSources.isArray()
             && contactedSources.valueStream().noneMatch(name -> name.asText().startsWith("port-"));
@@ -176,7 +176,7 @@ final class RecordingClient implements AutoCloseable {
         unreachable,
         documents,
         counts,
-        hasCachedHeaders);
+        hasViewHeaders);
   }
 
   private static Outcome parseOutcome(Response response) {

@@ -10,6 +10,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -153,12 +154,33 @@ class PlanCommandTest {
         .allMatch(source -> source.replicaCount() == (source.name().equals("lab") ? 1 : 2));
   }
 
+  @Test
+  void viewHostsFormPairsAndTheSpareOneCopiesTheNewestIds() throws IOException {
+    String viewHosts =
+        IntStream.range(0, 5)
+            .mapToObj(index -> "  view" + index + ": {roles: [view]}\n")
+            .collect(Collectors.joining());
+
+    ClusterConfig config =
+        writePlan(FEDERATION_FILE, formatHosts(6).replace("hosts:\n", "hosts:\n" + viewHosts))
+            .loadConfig();
+
+    assertThat(config.getNodes(Topology.Role.VIEW))
+        .extracting(node -> node.node().shardIndex())
+        .containsExactly(0, 0, 0, 1, 1);
+    assertThat(config.nodes()).filteredOn(node -> node.node().host().startsWith("view")).hasSize(5);
+  }
+
   private ClusterDirectory writePlan() throws IOException {
     return writePlan(FEDERATION_FILE);
   }
 
   private ClusterDirectory writePlan(Path federationFile) throws IOException {
-    Path hosts = Files.writeString(directory.resolve("hosts.yaml"), formatHosts(6));
+    return writePlan(federationFile, formatHosts(6));
+  }
+
+  private ClusterDirectory writePlan(Path federationFile, String hostsText) throws IOException {
+    Path hosts = Files.writeString(directory.resolve("hosts.yaml"), hostsText);
     assertThat(
             Main.run(
                 "cluster",

@@ -1,5 +1,6 @@
 package io.docfed.systemtests.faults;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.docfed.benchmark.history.Event;
 import io.docfed.benchmark.history.HistoryFile;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Injects faults in rounds. A round is the next combination of a kind and a role, in an order that
@@ -34,6 +36,16 @@ final class FaultInjector {
   private static final List<String> ROLES = List.of("commit-log", "source", "mediator");
   private static final List<FaultKind> DATABASE_FAULTS =
       List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.OLD_DISK);
+  private static final List<FaultKind> VIEW_FAULTS =
+      List.of(
+          FaultKind.LOG_PARTITION,
+          FaultKind.EMPTY_DISK,
+          FaultKind.PAUSE,
+          FaultKind.DAMAGED_DISK,
+          FaultKind.KILL_GROUP,
+          FaultKind.OLD_DISK,
+          FaultKind.KILL_DURING_RECOVERY,
+          FaultKind.TWO_WAY_PARTITION);
   private static final int SECOND_FAULT_PERCENT = 40;
 
   /** A fault; {@code role} may also be the name of a database server. */
@@ -89,6 +101,9 @@ final class FaultInjector {
   private List<PlannedFault> createPlan() {
     List<PlannedFault> faults = new ArrayList<>();
     for (FaultKind kind : FaultKind.values()) {
+      if (kind.isOnlyForViews()) {
+        continue;
+      }
       for (String role : kind == FaultKind.FULL_RESTART ? List.of("all") : ROLES) {
         faults.add(new PlannedFault(kind, role));
       }
@@ -102,6 +117,11 @@ final class FaultInjector {
           kind -> faults.addAll(Collections.nCopies(2, new PlannedFault(kind, name))));
     }
     Collections.shuffle(faults, random);
+    if (nodes.stream().anyMatch(node -> node.role().equals("view"))) {
+      // These come first, so the others occur as second faults until each of these has had its
+      // round.
+      faults.addAll(0, Lists.transform(VIEW_FAULTS, kind -> new PlannedFault(kind, "view")));
+    }
     return faults;
   }
 
@@ -191,6 +211,15 @@ final class FaultInjector {
       case TWO_WAY_PARTITION, ONE_WAY_PARTITION ->
           partitionNode(node, fault.kind == FaultKind.TWO_WAY_PARTITION, random);
       case OLD_DISK -> restoreOldDisk(node, random);
+      case DAMAGED_DISK -> {
+        federation.killNodes(targets);
+        damageSegments(federation.getDataDirectory(node), random);
+      }
+      case LOG_PARTITION -> {
+        network.discardPackets(node, federation.getClusterFile().getNodes("commit-log"), false);
+        sleepBetween(random, 3000, 6000);
+        network.deliverPackets(node);
+      }
       case EMPTY_DISK -> {
         federation.killNodes(targets);
         MoreFiles.deleteRecursively(federation.getDataDirectory(node));
@@ -261,6 +290,18 @@ final class FaultInjector {
     copyDirectory(copy, directory);
   }
 
+  private static void damageSegments(Path directory, Random random) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(path -> path.toString().endsWith(".segment")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0) {
+          bytes[random.nextInt(bytes.length)] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+  }
+
   private static void copyDirectory(Path from, Path to) throws IOException, InterruptedException {
     if (Files.exists(to)) {
       MoreFiles.deleteRecursively(to);
@@ -285,7 +326,9 @@ final class FaultInjector {
   }
 
   private static boolean isPartition(PlannedFault fault) {
-    return fault.kind == FaultKind.TWO_WAY_PARTITION || fault.kind == FaultKind.ONE_WAY_PARTITION;
+    return fault.kind == FaultKind.TWO_WAY_PARTITION
+        || fault.kind == FaultKind.ONE_WAY_PARTITION
+        || fault.kind == FaultKind.LOG_PARTITION;
   }
 
   private static void sleepBetween(Random random, int minimumMillis, int maximumMillis)

@@ -23,5 +23,13 @@ enum FaultKind {
   /** A start from an empty directory. */
   EMPTY_DISK,
   /** SIGKILL at the next {@link AmendmentStep} of the node's role. */
-  CRASH_IN_AMENDMENT
+  CRASH_IN_AMENDMENT,
+  /** A start with one byte changed in each segment file of a view node. */
+  DAMAGED_DISK,
+  /** No packets from a view node to the commit log, so that it lags while it serves. */
+  LOG_PARTITION;
+
+  boolean isOnlyForViews() {
+    return this == DAMAGED_DISK || this == LOG_PARTITION;
+  }
 }

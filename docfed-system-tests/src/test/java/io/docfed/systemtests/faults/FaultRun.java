@@ -32,19 +32,21 @@ final class FaultRun {
   private static final int MEDIATOR_COUNT = 2;
   private static final int NODE_PORT = 7000;
 
-  private static final String SETTINGS =
-      "{\"mediator\": {\"cache_mib\": 256, \"cache_min_query_count\": 3}}";
+  /** The shard of the newest ids has two replicas, and the other has one. */
+  private static final String VIEW_NODE_SETTINGS =
+      "{\"" + ClusterFile.VIEW_SHARDS_KEY + "\": [0, 0, 1]}";
 
   private FaultRun() {}
 
   /**
    * Takes the output directory, the seed, the number of faults, the operations per second, {@code
-   * embedded} or {@code mixed}, and whether the mediators keep a {@link PartitionCopy}.
+   * embedded} or {@code mixed}, and where the views are: {@code mediators}, {@code view-nodes} or
+   * {@code none}.
    */
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectories(Path.of(arguments[0]));
     Path historyPath = directory.resolve("history.jsonl.gz");
-    boolean hasPartitionCopy = Boolean.parseBoolean(arguments[5]);
+    String viewPlacement = arguments[5];
     boolean hasRecovered;
     try (HistoryFile history = new HistoryFile(historyPath)) {
       hasRecovered =
@@ -55,7 +57,7 @@ final class FaultRun {
               Integer.parseInt(arguments[2]),
               Integer.parseInt(arguments[3]),
               arguments[4].equals("mixed"),
-              hasPartitionCopy);
+              viewPlacement);
     }
     HistoryChecker.Report report =
         HistoryChecker.checkHistory(() -> HistoryFile.readEvents(historyPath));
@@ -63,7 +65,8 @@ final class FaultRun {
     boolean hasMadeProgress =
         report.countEvents("read complete") > 0
             && report.countEvents("amendment COMMITTED") > 0
-            && (!hasPartitionCopy || report.countEvents(HistoryChecker.CACHED_READ_LABEL) > 0);
+            && (viewPlacement.equals("none")
+                || report.countEvents(HistoryChecker.VIEW_READ_LABEL) > 0);
     // The checker permits this refusal, but no fault of this test makes a write to disk fail.
     boolean hasAuditFailure = report.countEvents("read failed AUDIT_LOG_UNAVAILABLE") > 0;
     System.exit(
@@ -79,7 +82,7 @@ final class FaultRun {
       int faultCount,
       int rate,
       boolean isMixed,
-      boolean hasPartitionCopy)
+      String viewPlacement)
       throws Exception {
     // Sources with one copy make answers partial, and those with two make reads fail over.
     ObjectNode config =
@@ -89,6 +92,9 @@ final class FaultRun {
             .setCopies("tariff", 2, 2)
             .setCopies("treasury", 1, 3)
             .toTree();
+    if (viewPlacement.equals("none")) {
+      config.putObject("materialized_views");
+    }
     VirtualNetwork network = new VirtualNetwork();
     List<DatabaseServer> databases = isMixed ? attachDatabases(directory, config) : List.of();
     ClusterFile clusterFile =
@@ -96,7 +102,7 @@ final class FaultRun {
             directory,
             config,
             MEDIATOR_COUNT,
-            Json.parseObject(SETTINGS),
+            Json.parseObject(viewPlacement.equals("view-nodes") ? VIEW_NODE_SETTINGS : "{}"),
             index ->
                 InetSocketAddress.createUnresolved(VirtualNetwork.formatHost(index), NODE_PORT));
     network.addNodes(clusterFile.nodes());
@@ -107,9 +113,7 @@ final class FaultRun {
     federation.waitUntilReady();
     clusterFile.createClient(0).waitUntilSourcesAreReachable();
     RequestGenerator generator = new RequestGenerator(seed, PORT_COUNT);
-    if (hasPartitionCopy) {
-      PartitionCopy.importDossiers(clusterFile);
-    }
+
     clusterFile.importDocuments(generator.createInitialDocuments());
     history.append(new Event.Import(generator.createInitialDocuments()));
     System.out.println(
@@ -134,9 +138,6 @@ final class FaultRun {
                 }
                 return null;
               });
-      for (int index = 0; hasPartitionCopy && index < MEDIATOR_COUNT; index++) {
-        PartitionCopy.startRebuilder(clusterFile.createClient(index));
-      }
       workload.runClients(seed, rate, () -> !faults.isDone());
       if (faults.state() == Future.State.FAILED) {
         faults.exceptionNow().printStackTrace(System.out);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * The short fault test. {@code -Dfaults.count}, {@code -Dfaults.seed} and {@code -Dfaults.rate}
  * make it longer, and {@code -Dfaults.stores=mixed}, as root, adds PostgreSQL and MongoDB. {@code
- * -Dfaults.partitionCopy=true} adds a {@link PartitionCopy}. A failed run keeps its history, logs
+ * -Dfaults.views=none} removes the views from the mediators. A failed run keeps its history, logs
  * and data directories.
  */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "partitions need network namespaces")
@@ -23,14 +23,25 @@ class FaultTest {
   @Test
   void historyUnderFaultsViolatesNoGuarantee(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    runFaults(directory, "14", System.getProperty("faults.views", "mediators"));
+  }
+
+  @Test
+  void historyUnderFaultsOfViewNodesViolatesNoGuarantee(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    runFaults(directory, "10", "view-nodes");
+  }
+
+  private static void runFaults(Path directory, String defaultFaultCount, String viewPlacement)
+      throws Exception {
     List<String> arguments =
         List.of(
             directory.toString(),
             System.getProperty("faults.seed", "1"),
-            System.getProperty("faults.count", "14"),
+            System.getProperty("faults.count", defaultFaultCount),
             System.getProperty("faults.rate", "200"),
             System.getProperty("faults.stores", "embedded"),
-            System.getProperty("faults.partitionCopy", "false"));
+            viewPlacement);
     // PostgreSQL runs as another user.
     Commands.runChecked("chmod", "a+x", directory.toString());
     List<String> command = new ArrayList<>(VirtualNetwork.ISOLATION_COMMAND);

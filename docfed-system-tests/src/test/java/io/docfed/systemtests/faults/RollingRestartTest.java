@@ -55,7 +55,7 @@ class RollingRestartTest {
           .as("%s", report)
           .filteredOn(label -> label.startsWith("read") || label.startsWith("amendment"))
           .filteredOn(label -> !label.matches(CONFLICTS) && !label.equals("amendment PENDING"))
-          .map(label -> label.equals(HistoryChecker.CACHED_READ_LABEL) ? "read complete" : label)
+          .map(label -> label.equals(HistoryChecker.VIEW_READ_LABEL) ? "read complete" : label)
           .containsOnly("read complete", "amendment COMMITTED");
     }
   }
