@@ -156,6 +156,15 @@ final class ClientConnection extends FramedConnection {
     submit(() -> removeCall(call));
   }
 
+  void sendPing() {
+    submit(
+        () -> {
+          if (authenticated && failureReason == null) {
+            writeFrame(Frames.PING, 0, Frames.EMPTY);
+          }
+        });
+  }
+
   void grantCredit(ClientCall call, int byteCount) {
     submit(() -> beginFrame(Frames.CREDIT, call.id, Integer.BYTES).writeInt(byteCount));
   }
@@ -177,6 +186,7 @@ final class ClientConnection extends FramedConnection {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     silentTicks = 0;
+    link.lastReadNanos = System.nanoTime();
     awaitingFrame = false;
     super.channelRead(context, message);
   }

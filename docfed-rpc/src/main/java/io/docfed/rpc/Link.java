@@ -17,6 +17,7 @@ final class Link {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   final Lane lane;
+  volatile long lastReadNanos = System.nanoTime();
   private final Transport transport;
   private final Topology.Node node;
   private final Outbox outbox;
@@ -45,6 +46,13 @@ final class Link {
               node.name(), reason == null ? "the client is closed" : reason));
     } else {
       current.startCall(call);
+    }
+  }
+
+  void sendPing() {
+    ClientConnection current = connection;
+    if (current != null) {
+      current.sendPing();
     }
   }
 

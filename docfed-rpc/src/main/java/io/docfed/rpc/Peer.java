@@ -95,6 +95,16 @@ public final class Peer implements AutoCloseable {
     return interactive.isAvailable();
   }
 
+  /** Returns whether nothing has arrived on the interactive connection since that nanoTime. */
+  public boolean isSilentSince(long startNanos) {
+    return interactive.lastReadNanos - startNanos < 0;
+  }
+
+  /** Makes a running peer end its silence, however long its calls take. */
+  public void sendPing() {
+    interactive.sendPing();
+  }
+
   @Override
   public void close() {
     interactive.close();

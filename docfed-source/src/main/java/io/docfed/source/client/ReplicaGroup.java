@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Nodes that give the same answers, and the policy for choosing among them and for hedging. */
 public class ReplicaGroup {
@@ -22,18 +21,20 @@ public class ReplicaGroup {
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int HEDGE_DELAY_FACTOR = 5;
 
-  /** One call in this many may be hedged, so that hedging cannot deepen an overload. */
-  private static final int CALLS_PER_HEDGE = 20;
-
-  private static final int MAX_HEDGE_CREDIT = 200 * CALLS_PER_HEDGE;
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Its thread starts with the first call that may be hedged. */
   static final Timer HEDGE_TIMER =
-      new HashedWheelTimer(new DefaultThreadFactory("hedge-timer", true), 4, TimeUnit.MILLISECONDS);
+      new HashedWheelTimer(new DefaultThreadFactory("hedge-timer", true), 2, TimeUnit.MILLISECONDS);
 
   final List<Replica> replicas;
+
+  /** Separate, so that long subqueries cannot use up the hedges that a stall needs. */
+  final HedgeBudget stallBudget = new HedgeBudget();
+
+  final HedgeBudget slowCallBudget = new HedgeBudget();
   private final int firstIndex;
-  private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
+  private volatile long medianLatencyNanos = MIN_SILENCE_NANOS / 2;
   private volatile long meanLatencyNanos;
 
   /** The caller closes the peers. */
@@ -97,6 +98,11 @@ public class ReplicaGroup {
     return meanLatencyNanos;
   }
 
+  /** Returns how long a replica may be silent before it is pinged, and again after that. */
+  long getSilenceNanos() {
+    return Math.max(MIN_SILENCE_NANOS, 2 * medianLatencyNanos);
+  }
+
   long getHedgeDelayNanos() {
     return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_DELAY_FACTOR * meanLatencyNanos);
   }
@@ -105,14 +111,9 @@ public class ReplicaGroup {
   void recordLatency(long latencyNanos) {
     long mean = meanLatencyNanos;
     meanLatencyNanos = mean + (latencyNanos - mean) / 64;
-    if (hedgeCredit.get() < MAX_HEDGE_CREDIT) {
-      hedgeCredit.incrementAndGet();
-    }
-  }
-
-  boolean tryAcquireHedge() {
-    return hedgeCredit.getAndUpdate(
-            credit -> credit < CALLS_PER_HEDGE ? credit : credit - CALLS_PER_HEDGE)
-        >= CALLS_PER_HEDGE;
+    long median = medianLatencyNanos;
+    medianLatencyNanos = median + (latencyNanos > median ? 1 : -1) * (median / 64 + 1);
+    stallBudget.recordCall();
+    slowCallBudget.recordCall();
   }
 }

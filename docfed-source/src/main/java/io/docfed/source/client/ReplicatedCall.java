@@ -6,6 +6,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.ClientCall;
 import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
@@ -37,15 +38,9 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   abstract T decodeResponse(byte[] payload, long latencyNanos);
 
   void start(Timer timer) {
-    if (isReplicated()) {
-      Timeout timeout =
-          timer.newTimeout(_ -> hedge(), group.getHedgeDelayNanos(), TimeUnit.NANOSECONDS);
-      synchronized (this) {
-        hedgeTimeout = timeout;
-      }
-    }
-    tryNextReplica();
-    if (isReplicated()) {
+    Attempt first = tryNextReplica();
+    if (first != null && isReplicated()) {
+      scheduleCheck(timer, group.getSilenceNanos(), () -> checkProgress(timer, first, false));
       group.mirrorCall(getTriedMask(), request);
     }
   }
@@ -59,27 +54,58 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
     return triedMask;
   }
 
-  private void hedge() {
-    if (!isDone() && group.tryAcquireHedge()) {
-      tryNextReplica();
+  private synchronized void scheduleCheck(Timer timer, long delayNanos, Runnable check) {
+    if (!isDone()) {
+      hedgeTimeout = timer.newTimeout(_ -> check.run(), delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
-  /** Returns false if every replica has been tried. */
+  /**
+   * A ping tells a stalled machine from a long subquery within a few round trips. A replica that
+   * answers it gets several times the mean latency.
+   */
+  private void checkProgress(Timer timer, Attempt attempt, boolean hasPinged) {
+    if (isDone()) {
+      return;
+    }
+    Peer peer = attempt.replica.peer;
+    if (peer.isSilentSince(attempt.startNanos)) {
+      if (!hasPinged) {
+        peer.sendPing();
+        scheduleCheck(timer, group.getSilenceNanos(), () -> checkProgress(timer, attempt, true));
+        return;
+      }
+      attempt.replica.avoid();
+      if (tryHedge(group.stallBudget)) {
+        return;
+      }
+    }
+    scheduleCheck(
+        timer,
+        group.getHedgeDelayNanos() - (System.nanoTime() - attempt.startNanos),
+        () -> tryHedge(group.slowCallBudget));
+  }
+
   @CanIgnoreReturnValue
-  private boolean tryNextReplica() {
+  private boolean tryHedge(HedgeBudget budget) {
+    return !isDone() && budget.tryAcquire() && tryNextReplica() != null;
+  }
+
+  /** Returns null if every replica has been tried. */
+  @CanIgnoreReturnValue
+  private @Nullable Attempt tryNextReplica() {
     Attempt attempt;
     synchronized (this) {
       int index = group.chooseReplica(triedMask);
       if (index < 0 || isDone()) {
-        return false;
+        return null;
       }
       triedMask |= 1L << index;
       attempt = new Attempt(group.replicas.get(index));
       activeAttempts.add(attempt);
     }
     attempt.send();
-    return true;
+    return attempt;
   }
 
   @Override

@@ -1,0 +1,76 @@
+package io.docfed.source.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.Deadline;
+import io.docfed.rpc.Credentials;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ReplicaGroupTest {
+  private static final Credentials CREDENTIALS = Credentials.ofSecret("0123456789abcdef");
+  private static final int ECHO = 1;
+  private static final int STALL_ONCE = 2;
+  private static final byte[] MESSAGE = {7};
+
+  private final AtomicBoolean stalled = new AtomicBoolean();
+  private final CountDownLatch resumed = new CountDownLatch(1);
+
+  @Test
+  void hedgesAStalledReplicaWhenSlowCallsHaveUsedUpTheirBudget() throws Exception {
+    try (Transport first = new Transport(CREDENTIALS, 1);
+        Transport second = new Transport(CREDENTIALS, 1);
+        Transport client = new Transport(CREDENTIALS, 1)) {
+      List<Peer> peers =
+          List.of(client.connect(listen(first, "first")), client.connect(listen(second, "second")));
+      peers.forEach(peer -> peer.call(Lane.INTERACTIVE, ECHO, MESSAGE, Deadline.unlimited()));
+      ReplicaGroup group = new ReplicaGroup(peers);
+      while (group.slowCallBudget.tryAcquire()) {
+        group.stallBudget.recordCall();
+      }
+      try {
+        assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.unlimited(), 0).get())
+            .isEqualTo(MESSAGE);
+
+        // Without a hedge, the call would move only after its connection had been given up.
+        assertThat(peers).allMatch(Peer::isAvailable);
+      } finally {
+        resumed.countDown();
+      }
+    }
+  }
+
+  private Topology.Node listen(Transport transport, String name) throws IOException {
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    Topology.Node node =
+        new Topology.Node(name, Topology.Role.MEDIATOR, null, 0, "127.0.0.1", port);
+    transport.listen(
+        node,
+        new Routes()
+            .addInline(ECHO, call -> call.respond(call.getPayload()))
+            .addInline(
+                STALL_ONCE,
+                call -> {
+                  if (!stalled.getAndSet(true)) {
+                    resumed.await();
+                  }
+                  call.respond(call.getPayload());
+                }));
+    return node;
+  }
+}
