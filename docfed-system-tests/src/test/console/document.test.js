@@ -57,6 +57,14 @@ testInBrowser("a large collection scrolls, finds text and goes to a key", async 
   await waitForText(card.locator("tr.marked"), "H17777");
 });
 
+testInBrowser("long text does not push Amend out of a scrolling collection", async (page) => {
+  const items = Array.from({ length: 30 }, (_, index) => createLineItem(index + 1, "a long description ".repeat(5)));
+  await openConsole(page, `#/document/${(await createDossier({ line_items: items })).id}`);
+  const region = getCard(page, "Line items").getByRole("group");
+  await getButton(region, "Amend").first().waitFor();
+  assert.ok(await region.evaluate((element) => element.scrollWidth <= element.clientWidth));
+});
+
 testInBrowser("a commit keeps the position in a collection, and its confirmation is on screen", async (page) => {
   await openConsole(page, `#/document/${LARGE_DOSSIER_ID}`);
   const card = getCard(page, "Line items");

@@ -11,6 +11,9 @@ export const MAX_PLAIN_ROW_COUNT = 25;
 const ROW_HEIGHT_PIXELS = 30;
 const VISIBLE_ROW_COUNT = 12;
 const MAX_CACHED_BLOCKS = 40;
+const CELL_PADDING_CHARACTERS = 4;
+const MAX_FIXED_CHARACTERS = 26;
+const MIN_SHARED_CHARACTERS = 14;
 
 /** Browsers cap the height of an element, so beyond this one pixel scrolls more than its share. */
 const MAX_SCROLL_PIXELS = 16_000_000;
@@ -105,11 +108,16 @@ export function createItemTable({ collection, count, firstItems, readItems, crea
     }
   };
 
-  // Text columns are as wide as their first values, within bounds, and stay so while scrolling.
-  const widths = collection.fields.map(({ name }) =>
-    Math.min(50, Math.max(name.length, ...firstItems.map((item) => String(item[name]).length))),
-  );
-  table.querySelectorAll("th").forEach((cell, index) => (cell.style.width = `${(widths[index] ?? 8) + 4}ch`));
+  // A column is as wide as its first values, and stays so while scrolling. Long text shares the remaining width.
+  const widths = columns.map(({ title }, index) => {
+    const field = collection.fields[index];
+    const texts = field ? [String(title), ...firstItems.map((item) => String(item[field.name]))] : ["Amend"];
+    return Math.max(...texts.map((text) => text.length)) + CELL_PADDING_CHARACTERS;
+  });
+  table.querySelectorAll("th").forEach((cell, index) => {
+    if (widths[index] <= MAX_FIXED_CHARACTERS) cell.style.width = `${widths[index]}ch`;
+  });
+  table.style.minWidth = `${widths.reduce((sum, width) => sum + (width > MAX_FIXED_CHARACTERS ? MIN_SHARED_CHARACTERS : width), 0)}ch`;
   viewport.classList.add("virtual");
   viewport.style.height = `${(VISIBLE_ROW_COUNT + 1) * ROW_HEIGHT_PIXELS + 1}px`;
   track.style.height = `${Math.min((count + 1) * ROW_HEIGHT_PIXELS, MAX_SCROLL_PIXELS)}px`;
