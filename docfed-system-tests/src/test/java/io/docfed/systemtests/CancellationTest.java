@@ -31,7 +31,7 @@ class CancellationTest {
 
   @BeforeAll
   static void startFederation() throws Exception {
-    ObjectNode config = new CustomsConfig(1).toTree();
+    ObjectNode config = new CustomsConfig(1).removeViews().toTree();
     config.withObject("/sources/lab/store").put("type", "blocking");
     federation =
         LocalFederation.start(

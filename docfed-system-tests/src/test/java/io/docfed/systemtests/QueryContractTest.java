@@ -51,7 +51,7 @@ class QueryContractTest {
             FIRST,
             new DossierBuilder(2, "P02").addPayment("UNPAID", "5.00").build(),
             new DossierBuilder(4, "P01").build());
-    federation = LocalFederation.start(new CustomsConfig(3).toTree(), dossiers, 1);
+    federation = LocalFederation.start(new CustomsConfig(3).removeViews().toTree(), dossiers, 1);
   }
 
   @AfterAll

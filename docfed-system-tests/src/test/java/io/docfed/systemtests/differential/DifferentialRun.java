@@ -2,8 +2,10 @@ package io.docfed.systemtests.differential;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.DatabaseServer;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
@@ -25,6 +27,10 @@ final class DifferentialRun implements AutoCloseable {
   private static final int QUERIES_PER_ANALYST = 5;
 
   private final Draws draws;
+
+  /** Separate from {@link #draws}, so that a seed has the same queries with and without views. */
+  private final Draws viewDraws;
+
   private final RandomSchema schema;
   private final RandomLayout layout;
   private final ObjectNode config;
@@ -48,6 +54,16 @@ final class DifferentialRun implements AutoCloseable {
         databases.get(index).attachSource(config, source);
       }
     }
+    viewDraws = new Draws(~seed);
+    ObjectNode settings = Json.createObject();
+    if (seed % 2 != 0) {
+      config.set(
+          "materialized_views",
+          new RandomViews(schema, layout.getRootFields(), viewDraws).drawViews());
+    }
+    if (seed % 4 == 1) {
+      settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0).add(1);
+    }
     commonFilter = new TermGenerator(schema, draws).drawEquality();
     Map<Object, Map<String, Object>> documents = new LinkedHashMap<>();
     for (Object id : draws.drawSubset(schema.identity().values(), 85)) {
@@ -58,7 +74,8 @@ final class DifferentialRun implements AutoCloseable {
             config,
             documents.values().stream().map(ValueType::toJson).toList(),
             MEDIATOR_COUNT,
-            Json.createObject());
+            settings);
+    federation.getClient(0).waitUntilViewsAreBuilt();
     snapshots.put(fetchSnapshot(), documents);
   }
 
@@ -66,6 +83,7 @@ final class DifferentialRun implements AutoCloseable {
   void runSteps(int stepCount) throws Exception {
     Analyst analyst = Analyst.createUnrestricted(federation);
     for (int step = 1; step <= stepCount && mismatches.size() < MAXIMUM_MISMATCH_COUNT; step++) {
+      disturbViewNode(step, stepCount);
       if (step % (stepCount / 2) == stepCount / 4) {
         String source = draws.drawFrom(layout.getSourceNames());
         federation.stopSource(source);
@@ -79,6 +97,17 @@ final class DifferentialRun implements AutoCloseable {
         amendDocument();
       } else {
         checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws));
+      }
+    }
+  }
+
+  /** A view node is dead for some steps. It returns empty, and builds while queries continue. */
+  private void disturbViewNode(int step, int stepCount) throws Exception {
+    for (ClusterFile.Node node : Iterables.limit(federation.getClusterFile().getNodes("view"), 1)) {
+      if (step == stepCount * 2 / 5) {
+        federation.eraseNode(node.name());
+      } else if (step == stepCount / 2) {
+        federation.restartNode(node.name());
       }
     }
   }
@@ -307,8 +336,10 @@ final class DifferentialRun implements AutoCloseable {
         : Json.areEqual(row, expected);
   }
 
-  private static ObjectNode createRequest(String sql, List<Object> parameters) {
-    return ApiClient.createQuery(sql).set("parameters", ValueType.toJson(parameters));
+  private ObjectNode createRequest(String sql, List<Object> parameters) {
+    return ApiClient.createQuery(sql)
+        .put("use_views", viewDraws.drawChance(70))
+        .set("parameters", ValueType.toJson(parameters));
   }
 
   private ApiClient drawClient() {
