@@ -155,7 +155,7 @@ class DecoderFuzzTest extends ClusterTestBase {
     String login =
         frame("", "\0\3\0\0user\0x\0database\0docfed\0options\0-c allow_partial=on\0\0")
             + frame("p", TestCluster.ADMIN_TOKEN + "\0");
-    List<String> script =
+    List<String> searchScript =
         List.of(
             "QBEGIN; SET LOCAL statement_timeout = '30s'; DECLARE c CURSOR FOR SELECT total FROM orders; FETCH 2 FROM c; CLOSE c; COMMIT\0",
             "QSELECT c.relname || 'x', CASE WHEN a.attnum > 1 THEN -a.attnum END, row_number() OVER (ORDER BY a.attname) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid WHERE c.relname ~ '^(l.*)$' AND c.oid IN (SELECT attrelid FROM pg_attribute) ORDER BY 1, a.attname DESC LIMIT 3\0",
@@ -167,8 +167,17 @@ class DecoderFuzzTest extends ClusterTestBase {
             "Ep\0\0\0\0\0",
             "CSs\0",
             "S");
+    List<String> toolScript =
+        List.of(
+            "QWITH RECURSIVE t(n, a) AS (SELECT 1, ARRAY['x'] UNION SELECT n + 1, a || 'y'::text FROM t WHERE n < 3) SELECT n % 2, array_agg(a[n] ORDER BY n), count(*) FROM t, unnest('{1,2}'::oid[]) u JOIN pg_database d ON d.oid = ANY (ARRAY[u]) WHERE datname NOT LIKE E'a\\x41%' ESCAPE '/' GROUP BY 1\0",
+            "QSTART TRANSACTION READ ONLY; SAVEPOINT a; SET TIME ZONE -2; ROLLBACK TO a; COPY (SELECT total, reviews FROM orders LIMIT 0x2) TO STDOUT (FORMAT csv, HEADER, QUOTE $$'$$, FORCE_QUOTE (total)); END\0",
+            "P\0SELECT $1::int2[]\0\0\0",
+            "B\0\0\0\1\0\1\0\1\0\0\0\36\0\0\0\1\0\0\0\1\0\0\0\25\0\0\0\2\0\0\0\1\0\0\0\2\0\7\377\377\377\377\0\1\0\1",
+            "E\0\0\0\0\0",
+            "S");
     for (int round = 0; round < ROUND_COUNT; round++) {
-      int target = round == 0 ? -1 : random.nextInt(script.size());
+      List<String> script = round % 2 == 0 ? searchScript : toolScript;
+      int target = round < 2 ? -1 : random.nextInt(script.size());
       StringBuilder input = new StringBuilder(login);
       for (int i = 0; i < script.size(); i++) {
         String body = script.get(i).substring(1);
@@ -181,7 +190,7 @@ class DecoderFuzzTest extends ClusterTestBase {
               cluster.server.getPostgresPort(),
               wellFramed ? input.toString() : mutate(input.toString()),
               wellFramed);
-      assertThat(output).as(input.toString()).doesNotContain(round == 0 ? "SERROR" : "XX000");
+      assertThat(output).as(input.toString()).doesNotContain(round < 2 ? "SERROR" : "XX000");
       if (wellFramed) {
         assertThat(output).as(input.toString()).containsPattern("Z\0\0\0\5[ITE]$");
       }

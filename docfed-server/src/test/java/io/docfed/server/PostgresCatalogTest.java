@@ -105,6 +105,10 @@ class PostgresCatalogTest extends JdbcTestBase {
           SELECT count(*) FROM pg_index i RIGHT JOIN pg_class c ON true WHERE i.indrelid IS NULL => 3
           SELECT n FROM pg_database, unnest(ARRAY[5, NULL, 7]) WITH ORDINALITY t(v, n) ORDER BY v DESC NULLS LAST OFFSET 1 => 1 2
           WITH RECURSIVE t(n) AS (SELECT 1 FROM pg_database UNION SELECT n % 3 + 1 FROM t) SELECT n FROM t => 1 2 3
+          SELECT table_name FROM information_schema.tables JOIN information_schema.columns USING (table_schema, table_name) WHERE column_name = 'price' => lines
+          SELECT a || b FROM (SELECT unnest(current_schemas(true)) a, unnest(ARRAY[1, 2, 3]) b) t => pg_catalog1 public2 null
+          SELECT trim(s[2]) FROM string_to_array(current_setting('DateStyle'), ',') s => MDY
+          SELECT typinput FROM pg_type LEFT JOIN pg_proc p ON p.oid = typinput WHERE typname = '_oid' => array_in
           SELECT set_config('jit', 'on', true) || current_setting('JIT') => onon
           """)
   void computesAsPostgresqlDoes(String sql, String expected) throws SQLException {
@@ -124,6 +128,7 @@ class PostgresCatalogTest extends JdbcTestBase {
           SELECT avg(attnum) FROM pg_attribute => 0A000 => avg
           SELECT 1 FROM pg_class FULL JOIN pg_type ON true => 0A000 => FULL
           SELECT 1 FROM pg_class, orders => 0A000 => orders
+          SELECT trim(BOTH 'l' FROM relname) FROM pg_class => 0A000 => trim
           SELECT relname, count(*) FROM pg_class => 42803 => GROUP BY
           SELECT relname = 1 FROM pg_class => 42601 => name and integer
           SELECT 9223372036854775807 + 1 FROM pg_database => 22003 => bigint out of range

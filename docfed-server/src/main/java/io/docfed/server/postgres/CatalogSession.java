@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lets catalog queries read and set the parameters of a session. */
-record CatalogSession(SessionSettings settings, Transaction transaction) implements SessionState {
+record CatalogSession(SessionSettings settings, Transaction transaction, int processId)
+    implements SessionState {
   @Override
   public List<String> listSettingNames() {
     return SessionSettings.listNames();

@@ -17,7 +17,7 @@ public enum PostgresType {
   INT8(20, 8, "bigint", DataType.BIGINT),
   INT2(21, 2, "smallint", DataType.INTEGER),
   INT4(23, 4, "integer", DataType.INTEGER),
-  REGPROC(24, 4, "regproc", DataType.VARCHAR),
+  REGPROC(24, 4, "regproc", DataType.BIGINT),
   TEXT(25, -1, "text", DataType.VARCHAR),
   OID(26, 4, "oid", DataType.BIGINT),
   // A real parameter is widened through its shortest text, so that 0.1 equals the DECIMAL 0.1.

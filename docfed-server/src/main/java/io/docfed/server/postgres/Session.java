@@ -58,6 +58,7 @@ final class Session {
     login = new Login(protocol, writer);
     settings = new SessionSettings(writer::writeParameterStatus);
     transaction = new Transaction(settings);
+    cancellationKey = protocol.registerCanceller(this::cancelStatement);
     runner =
         new QueryRunner(
             protocol,
@@ -65,9 +66,12 @@ final class Session {
             client,
             writer,
             transaction,
-            new CatalogSession(settings, transaction),
+            new CatalogSession(settings, transaction, (int) (cancellationKey >> 32)),
             () -> token);
-    cancellationKey = protocol.registerCanceller(runner::cancel);
+  }
+
+  private void cancelStatement() {
+    runner.cancel();
   }
 
   /** Stops the running statement and all later ones. Thread-safe. */

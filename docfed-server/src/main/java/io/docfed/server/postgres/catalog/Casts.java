@@ -32,10 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class Casts {
   /** Each list is one category, whose types convert implicitly, from narrow to wide. */
   private static final List<PostgresType> INTEGERS =
-      List.of(INT2, INT4, INT8, OID, REGCLASS, REGTYPE, REGNAMESPACE);
+      List.of(INT2, INT4, INT8, OID, REGPROC, REGCLASS, REGTYPE, REGNAMESPACE);
 
-  private static final List<PostgresType> TEXTS =
-      List.of(CHAR, REGPROC, NAME, PostgresType.VARCHAR, TEXT);
+  private static final List<PostgresType> TEXTS = List.of(CHAR, NAME, PostgresType.VARCHAR, TEXT);
 
   private final Compilation compilation;
 
@@ -98,12 +97,16 @@ final class Casts {
 
   /** Converts implicitly: an untyped operand to any type, and another within its category. */
   Operand coerce(Operand operand, PostgresType type) {
-    if (operand.type() == UNKNOWN) {
+    PostgresType from = operand.type();
+    if (from == UNKNOWN
+        || (from.isArray() && getCommonType(from, type) == PostgresType.OID_ARRAY)) {
       return cast(operand, type);
+    } else if ((from == INT2 || from == INT4) && getCommonType(from, type) == OID) {
+      return compilation.mapOperand(
+          OID, operand, value -> Integer.toUnsignedLong(((Long) value).intValue()));
     }
-    PostgresType common = getCommonType(operand.type(), type);
     // Within a category the Java value is the same, so nothing is narrowed.
-    return common == operand.type() && common == type
+    return getCommonType(from, type) == from && from == type
         ? operand
         : new Operand(type, operand.supplier(), -1);
   }
@@ -155,7 +158,9 @@ final class Casts {
   }
 
   Object convertValue(Object value, PostgresType from, PostgresType to) {
-    if (to.isArray() && (value instanceof List || value instanceof String)) {
+    if ((from == CHAR && isInteger(to)) || (isInteger(from) && to == CHAR)) {
+      throw Compilation.createUnsupported("a cast between \"char\" and a number");
+    } else if (to.isArray() && (value instanceof List || value instanceof String)) {
       List<@Nullable Object> elements = new ArrayList<>();
       for (Object element :
           value instanceof List<?> list ? list : ArrayText.parse((String) value)) {
@@ -166,7 +171,9 @@ final class Casts {
       }
       return elements;
     } else if (isText(to) || to == UNKNOWN) {
-      return convertToText(formatValue(value, from), to);
+      boolean isCastByOutput = value instanceof Boolean && (to == NAME || to == CHAR);
+      String text = isCastByOutput ? formatOutput(value) : formatValue(value, from);
+      return to == CHAR && !text.isEmpty() ? Character.toString(text.codePointAt(0)) : text;
     } else if (value instanceof String text && to.isObjectReference() && !text.matches("\\d+")) {
       return compilation.catalog.resolveObject(to, text);
     } else if (isInteger(to) && !(value instanceof List)) {
@@ -176,14 +183,6 @@ final class Casts {
       return SqlValues.cast(value, DataType.BOOLEAN);
     }
     throw Compilation.createInvalid("cannot cast type " + from.format(-1) + " to " + to.format(-1));
-  }
-
-  private static String convertToText(String text, PostgresType type) {
-    return switch (type) {
-      case CHAR -> text.isEmpty() ? text : Character.toString(text.codePointAt(0));
-      case REGPROC -> Names.parsePath(text).getLast();
-      default -> text;
-    };
   }
 
   private String formatValue(Object value, PostgresType type) {

@@ -30,16 +30,7 @@ public final class CatalogQuery {
   /** Words of constructs outside the grammar, none of which may be read as an alias. */
   private static final Set<String> RESERVED_WORDS =
       Set.of(
-          "except",
-          "fetch",
-          "full",
-          "intersect",
-          "into",
-          "isnull",
-          "natural",
-          "notnull",
-          "using",
-          "window");
+          "except", "fetch", "full", "intersect", "into", "isnull", "natural", "notnull", "window");
 
   private static final GrammarTokens TOKENS =
       new GrammarTokens(CatalogParser.VOCABULARY, RESERVED_WORDS);

@@ -109,6 +109,30 @@ final class Compilation {
         -1);
   }
 
+  Operand createConstant(PostgresType type, @Nullable Object value) {
+    return createOperand(type, () -> value);
+  }
+
+  /** Returns a call that is null if an argument is. The parameter type UNKNOWN accepts any. */
+  Operand createStrictCall(
+      PostgresType resultType,
+      List<Operand> arguments,
+      List<PostgresType> parameterTypes,
+      Function<List<?>, @Nullable Object> body) {
+    List<Operand> converted = new ArrayList<>(arguments);
+    for (int i = 0; i < converted.size(); i++) {
+      if (parameterTypes.get(i) != UNKNOWN) {
+        converted.set(i, casts.coerce(converted.get(i), parameterTypes.get(i)));
+      }
+    }
+    return createOperand(
+        resultType,
+        () -> {
+          List<@Nullable Object> values = Operand.evaluateAll(converted);
+          return values.contains(null) ? null : body.apply(values);
+        });
+  }
+
   /** Returns an operand that is null if the argument is. */
   Operand mapOperand(
       PostgresType type, Operand argument, Function<Object, @Nullable Object> function) {

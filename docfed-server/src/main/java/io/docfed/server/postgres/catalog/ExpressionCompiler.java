@@ -25,6 +25,7 @@ import io.docfed.server.postgres.catalog.grammar.CatalogParser.CastContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.CollateContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ColumnContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ComparisonContext;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser.ExpressionContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ExpressionsContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.InContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.LikeContext;
@@ -71,6 +72,16 @@ final class ExpressionCompiler {
     return casts.coerce(compile(node), BOOL);
   }
 
+  /** Compiles a column of a result, where an untyped string or parameter is text. */
+  Operand compileOutput(ExpressionContext node) {
+    Operand output = compile(node);
+    boolean isString =
+        Names.unwrap(node) instanceof LiteralContext literal && literal.STRING() != null;
+    return output.type() == UNKNOWN && (isString || output.parameterIndex() >= 0)
+        ? casts.cast(output, TEXT)
+        : output;
+  }
+
   List<Operand> compileAll(@Nullable ExpressionsContext list) {
     return list == null ? List.of() : list.expression().stream().map(this::compile).toList();
   }
@@ -94,7 +105,7 @@ final class ExpressionCompiler {
       case ParenthesizedContext _ -> compilation.createRefusal("a composite value");
       case SignContext sign ->
           operators.compileBinary(
-              sign.symbol.getText(), createConstant(INT4, 0L), compile(sign.value()));
+              sign.symbol.getText(), compilation.createConstant(INT4, 0L), compile(sign.value()));
       case BinaryContext binary ->
           operators.compileBinary(
               binary.symbol != null ? binary.symbol.getText() : getSymbol(binary.operator()),
@@ -125,10 +136,6 @@ final class ExpressionCompiler {
         slot.getColumn().type(), () -> slot.binding().getValue(slot.index()));
   }
 
-  private Operand createConstant(PostgresType type, @Nullable Object value) {
-    return compilation.createOperand(type, () -> value);
-  }
-
   private static String getSymbol(OperatorContext operator) {
     return operator.comparator() != null
         ? operator.comparator().getText()
@@ -137,15 +144,16 @@ final class ExpressionCompiler {
 
   private Operand compileLiteral(Token token) {
     return switch (token.getType()) {
-      case CatalogParser.NULL -> createConstant(UNKNOWN, null);
-      case CatalogParser.STRING -> createConstant(UNKNOWN, GrammarTokens.getContent(token));
+      case CatalogParser.NULL -> compilation.createConstant(UNKNOWN, null);
+      case CatalogParser.STRING ->
+          compilation.createConstant(UNKNOWN, GrammarTokens.getContent(token));
       case CatalogParser.NUMBER -> {
         Long number = Longs.tryParse(token.getText());
         yield number == null
             ? compilation.createRefusal("a number that is not a bigint")
-            : createConstant(number <= Integer.MAX_VALUE ? INT4 : INT8, number);
+            : compilation.createConstant(number <= Integer.MAX_VALUE ? INT4 : INT8, number);
       }
-      default -> createConstant(BOOL, token.getType() == CatalogParser.TRUE);
+      default -> compilation.createConstant(BOOL, token.getType() == CatalogParser.TRUE);
     };
   }
 
@@ -191,7 +199,10 @@ final class ExpressionCompiler {
                         : operators.compileBinary("=", operand, compile(condition)))
             .toList();
     List<Operand> branches = new ArrayList<>(node.results.stream().map(this::compile).toList());
-    branches.add(node.otherwise == null ? createConstant(UNKNOWN, null) : compile(node.otherwise));
+    branches.add(
+        node.otherwise == null
+            ? compilation.createConstant(UNKNOWN, null)
+            : compile(node.otherwise));
     List<Operand> results = casts.unify(branches);
     return compilation.createOperand(
         results.getFirst().type(),

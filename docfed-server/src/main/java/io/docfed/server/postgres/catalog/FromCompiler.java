@@ -1,20 +1,24 @@
 package io.docfed.server.postgres.catalog;
 
+import static io.docfed.server.postgres.PostgresType.BOOL;
 import static io.docfed.server.postgres.PostgresType.REGCLASS;
 
 import io.docfed.model.expression.SqlValues;
 import io.docfed.server.postgres.PostgresException;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.AliasContext;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser.ColumnNamesContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.DerivedTableContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ExpressionContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.JoinContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.JoinTreeContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.LogicalContext;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser.NameContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.NestedJoinContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.RelationContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.SelectContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.TableContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.TableFunctionContext;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,18 +55,51 @@ final class FromCompiler {
     RowSource source = compileRelation(tree.relation());
     for (JoinContext join : tree.join()) {
       RowSource joined = compileRelation(join.relation());
-      if (join.LEFT() != null) {
-        source = new RowSource.Join(source, joined, compiler.compileCondition(join.expression()));
-      } else if (join.RIGHT() != null) {
-        source = new RowSource.Join(joined, source, compiler.compileCondition(join.expression()));
+      RowSource left = join.RIGHT() == null ? source : joined;
+      RowSource right = join.RIGHT() == null ? joined : source;
+      if (join.LEFT() != null || join.RIGHT() != null) {
+        Operand condition =
+            join.USING() == null
+                ? compiler.compileCondition(join.expression())
+                : compileUsing(join.columnNames(), left, right);
+        source = new RowSource.Join(left, right, condition);
       } else {
-        source = new RowSource.Join(source, joined, null);
-        if (join.expression() != null) {
+        source = new RowSource.Join(left, right, null);
+        if (join.USING() != null) {
+          source.addFilter(compileUsing(join.columnNames(), left, right), source.bindings);
+        } else if (join.ON() != null) {
           addFilters(source, join.expression());
         }
       }
     }
     return source;
+  }
+
+  private Operand compileUsing(ColumnNamesContext names, RowSource left, RowSource right) {
+    List<Operand> equalities = new ArrayList<>();
+    for (NameContext name : names.name()) {
+      Scope.Slot kept = getJoinColumn(left, Names.parseName(name));
+      Scope.Slot merged = getJoinColumn(right, Names.parseName(name));
+      scope.mergedSlots.add(merged);
+      equalities.add(
+          new Operators(compilation)
+              .compileBinary("=", compiler.compileSlot(kept), compiler.compileSlot(merged)));
+    }
+    return compilation.createOperand(BOOL, () -> equalities.stream().allMatch(Operand::isTrue));
+  }
+
+  private Scope.Slot getJoinColumn(RowSource side, String name) {
+    List<Scope.Slot> slots =
+        compilation.retain(scope.listSlots(null)).stream()
+            .filter(
+                slot ->
+                    slot.getColumn().name().equals(name) && side.bindings.contains(slot.binding()))
+            .toList();
+    if (slots.size() != 1) {
+      throw Compilation.createInvalid(
+          "USING needs one column " + SqlValues.quote(name) + " on each side");
+    }
+    return slots.getFirst();
   }
 
   private void addFilters(RowSource source, ExpressionContext condition) {

@@ -88,7 +88,8 @@ final class Names {
       case SubscriptContext subscript -> deriveName(subscript.value(), defaultName);
       case CollateContext collate -> deriveName(collate.value(), defaultName);
       case ArrayContext _ -> "array";
-      case CaseContext _ -> "case";
+      case CaseContext choice ->
+          choice.otherwise == null ? "case" : deriveName(choice.otherwise, "case");
       case SubqueryContext subquery when subquery.kind != null ->
           Ascii.toLowerCase(subquery.kind.getText());
       case SubqueryContext subquery

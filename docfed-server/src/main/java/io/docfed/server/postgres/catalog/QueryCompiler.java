@@ -79,7 +79,10 @@ final class QueryCompiler {
   }
 
   private Relation compileValuesRow(ExpressionsContext row) {
-    List<Operand> values = new ExpressionCompiler(compilation, scope, null).compileAll(row);
+    List<Operand> values =
+        row.expression().stream()
+            .map(new ExpressionCompiler(compilation, scope, null)::compileOutput)
+            .toList();
     return new Relation(
         IntStream.range(0, values.size())
             .mapToObj(i -> new Column("column" + (i + 1), values.get(i).type()))

@@ -4,8 +4,10 @@ import io.docfed.model.expression.SqlValues;
 import io.docfed.server.postgres.Column;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
   final List<Binding> bindings = new ArrayList<>();
   final Map<String, Supplier<Relation>> commonTables = new HashMap<>();
+
+  /** The second column of each pair that USING joins. Only a qualified name denotes it. */
+  final Set<Slot> mergedSlots = new HashSet<>();
+
   private final @Nullable Scope parent;
 
   /** A column of a table in FROM. */
@@ -35,6 +41,7 @@ final class Scope {
             binding ->
                 IntStream.range(0, binding.columns.size())
                     .mapToObj(index -> new Slot(binding, index)))
+        .filter(slot -> alias != null || !mergedSlots.contains(slot))
         .toList();
   }
 

@@ -1,12 +1,11 @@
 package io.docfed.server.postgres.catalog;
 
 import static io.docfed.server.postgres.PostgresType.BOOL;
-import static io.docfed.server.postgres.PostgresType.TEXT;
-import static io.docfed.server.postgres.PostgresType.UNKNOWN;
 
 import io.docfed.model.expression.SqlValues;
 import io.docfed.server.postgres.Column;
 import io.docfed.server.postgres.PostgresException;
+import io.docfed.server.postgres.catalog.grammar.CatalogParser.CallContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ExpressionContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.ItemContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.LiteralContext;
@@ -14,10 +13,12 @@ import io.docfed.server.postgres.catalog.grammar.CatalogParser.OrderByContext;
 import io.docfed.server.postgres.catalog.grammar.CatalogParser.SelectContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class SelectCompiler {
 
   /** The select list, followed by the sort keys that are not in it. */
   private final List<Operand> outputs = new ArrayList<>();
+
+  /** The outputs that are a call of unnest. Their value is the array until it is expanded. */
+  private final Set<Integer> unnestedIndexes = new HashSet<>();
 
   SelectCompiler(Compilation compilation, Scope outer, SelectContext select) {
     this.compilation = compilation;
@@ -69,20 +73,21 @@ final class SelectCompiler {
           List<List<@Nullable Object>> rows =
               isGrouped ? computeGroups(groupKeys, having) : computeRows();
           Stream<List<@Nullable Object>> sorted =
-              rows.stream().sorted(order).map(row -> row.subList(0, names.size()));
+              rows.stream()
+                  .flatMap(this::unnestRow)
+                  .sorted(order)
+                  .map(row -> row.subList(0, names.size()));
           return (select.DISTINCT() == null ? sorted : sorted.distinct()).toList();
         });
   }
 
   private void addItem(ItemContext item) {
     if (item.star == null) {
-      Operand output = compiler.compile(item.expression());
-      outputs.add(
-          output.parameterIndex() >= 0 && output.type() == UNKNOWN
-              ? compilation.casts.cast(output, TEXT)
-              : output);
+      outputs.add(compileOutput(item.expression()));
       names.add(Names.deriveColumnName(item));
       return;
+    } else if (item.path() == null && !scope.mergedSlots.isEmpty()) {
+      throw Compilation.createUnsupported("* with USING");
     }
     List<Scope.Slot> slots =
         compilation.retain(
@@ -95,6 +100,36 @@ final class SelectCompiler {
       outputs.add(compiler.compileSlot(slot));
       names.add(slot.getColumn().name());
     }
+  }
+
+  private Operand compileOutput(ExpressionContext expression) {
+    if (Names.unwrap(expression) instanceof CallContext call
+        && Names.parseObjectName(call.path()).equals("unnest")
+        && call.arguments() != null
+        && call.arguments().getChildCount() == 1
+        && select.groupBy == null) {
+      Operand array = compiler.compile(call.arguments().expression(0));
+      unnestedIndexes.add(outputs.size());
+      return new Operand(array.type().getScalarType(), array.supplier(), -1);
+    }
+    return compiler.compileOutput(expression);
+  }
+
+  /** Returns one row for each element of the longest array to unnest. Shorter ones give null. */
+  private Stream<List<@Nullable Object>> unnestRow(List<@Nullable Object> row) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (int index : unnestedIndexes) {
+      List<?> elements = Casts.getElements(Objects.requireNonNullElse(row.get(index), List.of()));
+      while (rows.size() < elements.size()) {
+        List<@Nullable Object> copy = new ArrayList<>(row);
+        unnestedIndexes.forEach(unnested -> copy.set(unnested, null));
+        rows.add(compilation.retain(copy));
+      }
+      for (int i = 0; i < elements.size(); i++) {
+        rows.get(i).set(index, elements.get(i));
+      }
+    }
+    return unnestedIndexes.isEmpty() ? Stream.of(row) : rows.stream();
   }
 
   /** A name denotes a column of FROM if there is one, and else a column of the select list. */

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The run-time parameters of the session that runs a catalog query. An unknown name throws. */
 public interface SessionState {
+  /** Returns the number by which a cancel request names the session. */
+  int processId();
+
   List<String> listSettingNames();
 
   String getSetting(String name);

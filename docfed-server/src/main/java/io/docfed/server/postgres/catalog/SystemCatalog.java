@@ -8,6 +8,7 @@ import static io.docfed.server.postgres.PostgresType.NAME;
 import static io.docfed.server.postgres.PostgresType.OID;
 import static io.docfed.server.postgres.PostgresType.REGCLASS;
 import static io.docfed.server.postgres.PostgresType.REGNAMESPACE;
+import static io.docfed.server.postgres.PostgresType.REGPROC;
 import static io.docfed.server.postgres.PostgresType.REGTYPE;
 import static io.docfed.server.postgres.PostgresType.TEXT;
 import static io.docfed.server.postgres.PostgresType.UNKNOWN;
@@ -48,6 +49,10 @@ public final class SystemCatalog {
   private static final int FIRST_TABLE_OID = 16_384;
   private static final ImmutableBiMap<String, Long> SCHEMA_OIDS =
       ImmutableBiMap.of(SystemTable.PG_CATALOG, 11L, SCHEMA, 2200L);
+
+  /** Drivers recognize an array type by this input function. */
+  private static final ImmutableBiMap<String, Long> FUNCTION_OIDS =
+      ImmutableBiMap.of("array_in", 750L);
 
   /** A table of documents or items. */
   private record Table(long oid, String name, List<Attribute> attributes) {}
@@ -285,7 +290,7 @@ public final class SystemCatalog {
 
   private static Map<String, Object> describeType(PostgresType type) {
     PostgresType arrayType = type.findArrayType();
-    String functionPrefix = type.isArray() ? "array_" : type.typeName();
+
     Map<String, Object> values =
         new HashMap<>(
             Map.of(
@@ -311,8 +316,9 @@ public final class SystemCatalog {
                 ","));
     values.put("typelem", type.isArray() ? type.getScalarType().oid() : 0);
     values.put("typarray", arrayType == null ? 0 : arrayType.oid());
-    values.put("typinput", functionPrefix + "in");
-    values.put("typreceive", functionPrefix + "recv");
+    if (type.isArray()) {
+      values.put("typinput", requireNonNull(FUNCTION_OIDS.get("array_in")));
+    }
     return values;
   }
 
@@ -340,10 +346,12 @@ public final class SystemCatalog {
     return type == null ? null : (Long) (long) type.oid();
   }
 
-  /** Returns the OID of a table or schema, or null. */
+  /** Returns the OID of a table, schema or function, or null. */
   @Nullable Long findObject(PostgresType referenceType, List<String> path) {
     if (referenceType == REGNAMESPACE) {
       return SCHEMA_OIDS.get(String.join(".", path));
+    } else if (referenceType == REGPROC) {
+      return FUNCTION_OIDS.get(path.getLast());
     }
     SystemTable systemTable = SystemTable.find(path);
     if (systemTable != null) {
@@ -376,6 +384,8 @@ public final class SystemCatalog {
       return type == null ? null : type.format(-1);
     } else if (referenceType == REGNAMESPACE) {
       return SCHEMA_OIDS.inverse().get(oid);
+    } else if (referenceType == REGPROC) {
+      return FUNCTION_OIDS.inverse().get(oid);
     } else if (oid < FIRST_TABLE_OID) {
       SystemTable table = SystemTable.findByOid(oid);
       return table == null ? null : table.name();

@@ -41,6 +41,12 @@ final class TableFunctions {
           compilation.casts.coerce(arguments.getFirst(), INT8),
           compilation.casts.coerce(arguments.getLast(), INT8));
     }
+    Operand scalar = new CatalogFunctions(compilation).compileIfKnown(name, arguments);
+    if (scalar != null) {
+      return new Relation(
+          List.of(new Column(columnName, scalar.type())),
+          () -> List.of(Operand.evaluateAll(List.of(scalar))));
+    }
     int columnCount =
         alias == null || alias.columnNames() == null ? 1 : alias.columnNames().name().size();
     return new Relation(

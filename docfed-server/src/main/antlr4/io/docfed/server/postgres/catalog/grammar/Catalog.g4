@@ -33,7 +33,7 @@ joinTree : relation join* ;
 
 join
     : CROSS JOIN relation
-    | (INNER | (LEFT | RIGHT) OUTER?)? JOIN relation ON expression
+    | (INNER | (LEFT | RIGHT) OUTER?)? JOIN relation (ON expression | USING columnNames)
     ;
 
 relation
@@ -136,5 +136,5 @@ NULL : 'null' ; NULLS : 'nulls' ; OFFSET : 'offset' ; ON : 'on' ; OPERATOR : 'op
 OR : 'or' ; ORDER : 'order' ; ORDINALITY : 'ordinality' ; OUTER : 'outer' ; OVER : 'over' ;
 PARTITION : 'partition' ; PRECISION : 'precision' ; RECURSIVE : 'recursive' ; RIGHT : 'right' ;
 SELECT : 'select' ; SOME : 'some' ; THEN : 'then' ; TIME : 'time' ; TRUE : 'true' ;
-UNION : 'union' ; VALUES : 'values' ; VARYING : 'varying' ; WHEN : 'when' ; WHERE : 'where' ;
-WITH : 'with' ; WITHOUT : 'without' ; ZONE : 'zone' ;
+UNION : 'union' ; USING : 'using' ; VALUES : 'values' ; VARYING : 'varying' ; WHEN : 'when' ;
+WHERE : 'where' ; WITH : 'with' ; WITHOUT : 'without' ; ZONE : 'zone' ;
