@@ -77,6 +77,7 @@ driver_id=$!
 send_writes 2 create
 send_writes 4 drop
 wait "$driver_id" || { cat "$work_directory/bench.log" && exit 1; }
+grep "^miss" "$work_directory/bench.log" || true
 
 jq --raw-output '
   [.runs[] | .warm.searches + {worst_second: ([.seconds[-'"$phase_seconds"':][].p99] | max)}] as $phases
