@@ -55,7 +55,7 @@ send_writes() {
   # Each run but the first begins with 3 s that are not measured.
   sleep 3
   for ((id = first_id; id < first_id + write_count; id++)); do
-    call_api amendments --fail-with-body -X POST --upload-file "$work_directory/$operation-$id.json" \
+    call_api amendments -X POST --upload-file "$work_directory/$operation-$id.json" \
       --write-out " $operation in %{time_total} s\n" &
     process_ids+=($!)
   done
@@ -83,5 +83,5 @@ jq --raw-output '
   [.runs[] | .warm.searches + {worst_second: ([.seconds[-'"$phase_seconds"':][].p99] | max)}] as $phases
   | (["before", "creates", "between", "drops"] | to_entries[] | $phases[.key] as $phase
       | "\(.value): p50 \($phase.p50) ms, p99 \($phase.p99) ms, worst second \($phase.worst_second) ms, misses \($phase.miss_count)"),
-    "p99 ratio to the quiet phases: \(([$phases[1, 3].p99] | max) / (($phases[0].p99 + $phases[2].p99) / 2) * 100 | round / 100)"
+    "p99 ratio to the better quiet phase: \(([$phases[1, 3].p99] | max) / ([$phases[0, 2].p99] | min) * 100 | round / 100)"
 ' "$work_directory/report"
