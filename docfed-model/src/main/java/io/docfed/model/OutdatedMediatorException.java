@@ -10,7 +10,7 @@ public final class OutdatedMediatorException extends DocfedException {
     this(
         sourceUnreachable(
             sourceNames,
-            "its view is not in this mediator's federation file: restart the mediator with the current one"));
+            "its view or one of its ranges is not in this mediator's federation file: restart the mediator with the current one"));
   }
 
   private OutdatedMediatorException(DocfedException error) {

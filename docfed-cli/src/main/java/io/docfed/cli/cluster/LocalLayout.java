@@ -158,7 +158,7 @@ public record LocalLayout(
       nodes.add(createLogNode(i + 1, HOST, i));
     }
     for (Shard shard : federation.shards()) {
-      for (int replica = 0; replica < chooseReplicaCount(shard.source(), previous); replica++) {
+      for (int replica = 0; replica < chooseReplicaCount(shard, previous); replica++) {
         NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).name());
         nodes.add(
             createSourceNode(
@@ -204,10 +204,15 @@ public record LocalLayout(
         .toList();
   }
 
-  private int chooseReplicaCount(Source source, @Nullable ClusterConfig previous) {
-    Source stored = previous == null ? null : previous.federation().findSource(source.name());
-    return Objects.requireNonNullElse(
-        replicaCount, Math.max(source.replicaCount(), stored == null ? 1 : stored.replicaCount()));
+  private int chooseReplicaCount(Shard shard, @Nullable ClusterConfig previous) {
+    Source source = shard.source();
+    int storedCount =
+        previous == null
+            ? 0
+            : previous.topology().getReplicas(source.name(), shard.number()).size();
+    int declaredCount =
+        Objects.requireNonNullElse(shard.getRange().replicaCount(), source.replicaCount());
+    return Objects.requireNonNullElse(replicaCount, Math.max(declaredCount, storedCount));
   }
 
   private static void checkRange(String option, @Nullable Integer value, int max) {

@@ -8,9 +8,9 @@ import io.docfed.cli.io.MediatorClient;
 import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.config.ShardRangeReader;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Hosts;
 import io.docfed.rpc.Topology;
@@ -62,18 +62,19 @@ public record ClusterConfig(
         "federation", "secret_file", "admin_token_sha256", "tls", "mediator", "shards", "nodes");
     Path federationFile = file.resolveSibling(root.get("federation").asString());
     Federation declared = FederationLoader.load(federationFile);
-    Map<Source, Integer> shardCounts = new HashMap<>();
-    root.getMap("shards")
-        .forEach(
-            (name, count) ->
-                shardCounts.put(
-                    NodeConfig.getSource(declared, name, count),
-                    count.asInt(1, FederationLoader.MAX_SHARDS)));
+    Map<String, ConfigNode> shards = root.getMap("shards");
+    shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));
     Federation sharded =
-        FederationLoader.resize(
+        FederationLoader.place(
             declared,
-            source -> shardCounts.getOrDefault(source, source.shardCount()),
-            Source::replicaCount);
+            source -> {
+              ConfigNode entry = shards.get(source.name());
+              return entry == null
+                  ? source
+                  : source.withPlacement(
+                      ShardRangeReader.readRanges(entry, declared.schema(), source),
+                      source.replicaCount());
+            });
     List<NodeConfig> nodes = readNodes(root.get("nodes"), sharded);
     Topology topology = new Topology(Lists.transform(nodes, NodeConfig::node));
     checkTopology(root.get("nodes"), topology, sharded);
@@ -82,8 +83,11 @@ public record ClusterConfig(
       throw tokenHash.createError("expected a SHA-256 hash as 64 lowercase hexadecimal digits");
     }
     return new ClusterConfig(
-        FederationLoader.resize(
-            sharded, Source::shardCount, source -> topology.getReplicas(source.name(), 0).size()),
+        FederationLoader.place(
+            sharded,
+            source ->
+                source.withPlacement(
+                    source.ranges(), topology.getReplicas(source.name(), 0).size())),
         Files.readString(federationFile),
         nodes,
         file.resolveSibling(root.get("secret_file").asString()),
@@ -97,7 +101,13 @@ public record ClusterConfig(
   public static String formatPlacement(Federation federation, List<NodeConfig> nodes) {
     return federation.sources().stream()
             .filter(source -> source.shardCount() > 1)
-            .map(source -> "  " + source + ": " + source.shardCount() + "\n")
+            .map(
+                source ->
+                    "  "
+                        + source
+                        + ": "
+                        + (source.ranges().size() == 1 ? source.shardCount() : source.ranges())
+                        + "\n")
             .collect(Collectors.joining("", "shards:\n", ""))
         + nodes.stream()
             .map(node -> "  " + node.format() + "\n")

@@ -69,7 +69,13 @@ public final class NodeDirectory implements AutoCloseable {
             + " "
             + (source == null
                 ? node.name()
-                : source + ", shard " + node.node().shardIndex() + " of " + source.shardCount());
+                : source
+                    + ", "
+                    + config
+                        .federation()
+                        .getShards(source)
+                        .get(node.node().shardIndex())
+                        .describeIds());
     if (!Files.exists(file)) {
       DurableFiles.writeString(file, identity + "\n");
     } else if (!Files.readString(file).strip().equals(identity)) {

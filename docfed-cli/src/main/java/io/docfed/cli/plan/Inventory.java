@@ -19,13 +19,14 @@ import java.util.stream.Collectors;
  *
  * @param demands the size and the load of each source, each in any unit
  */
-record Inventory(List<Host> hosts, Map<Source, Demand> demands) {
+record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rangePolicy) {
   private static final DataType WEIGHT_TYPE = DataType.decimal(18, 3);
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.:-]{0,252}");
 
   /**
    * A machine.
    *
+   * @param roles none for a spare, which gets a directory and a certificate for later
    * @param capacity relative to the other machines of its pool
    * @param sources those that it is reserved for. If empty, it runs any that no host names
    */
@@ -52,7 +53,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands) {
   }
 
   static Inventory read(ConfigNode root, Federation federation) {
-    root.checkKeys("hosts", "sources");
+    root.checkKeys("hosts", "sources", "largest_id", "newest_replicas");
     List<Host> hosts =
         root.get("hosts").asMap().entrySet().stream()
             .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
@@ -72,7 +73,8 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands) {
         throw root.get("sources").createError("no size is given for " + source);
       }
     }
-    Inventory inventory = new Inventory(hosts, weights);
+    Inventory inventory =
+        new Inventory(hosts, weights, RangePolicy.read(root, federation.schema()));
     if (inventory.listHosts(Topology.Role.COMMIT_LOG).size() != ClusterConfig.LOG_NODE_COUNT
         || inventory.listHosts(Topology.Role.MEDIATOR).isEmpty()) {
       throw root.get("hosts")
@@ -126,7 +128,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands) {
       throw entry.createError("expected a host name or an IP address");
     }
     Set<Topology.Role> roles =
-        entry.checkKeys("roles", "capacity", "sources").getList("roles").stream()
+        entry.checkKeys("roles", "capacity", "sources", "spare").getList("roles").stream()
             .map(NodeConfig::readRole)
             .collect(Collectors.toSet());
     Set<Source> sources =
@@ -138,7 +140,9 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands) {
     }
     return new Host(
         name,
-        roles.isEmpty() ? Set.of(Topology.Role.SOURCE) : roles,
+        entry.find("spare").map(ConfigNode::asBoolean).orElse(false)
+            ? Set.of()
+            : roles.isEmpty() ? Set.of(Topology.Role.SOURCE) : roles,
         entry.find("capacity").map(Inventory::readWeight).orElse(1.0),
         sources);
   }

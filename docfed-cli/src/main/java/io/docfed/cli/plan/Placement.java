@@ -2,6 +2,7 @@ package io.docfed.cli.plan;
 
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
 import java.util.ArrayList;
@@ -23,17 +24,21 @@ record Placement(
 
   static Placement compute(Federation declared, Inventory inventory) {
     Map<Source, List<List<Inventory.Host>>> shardHosts = new HashMap<>();
+    Map<Source, List<ShardRange>> ranges = new HashMap<>();
     Map<Inventory.Host, Inventory.Demand> utilization = new HashMap<>();
     for (Inventory.Pool pool : inventory.listPools()) {
-      PoolPlacement placement = PoolPlacement.compute(pool, inventory.demands());
+      PoolPlacement placement =
+          PoolPlacement.compute(pool, inventory.demands(), inventory.rangePolicy());
+      ranges.putAll(placement.ranges());
       shardHosts.putAll(placement.shardHosts());
       utilization.putAll(placement.utilization());
     }
     Federation federation =
-        FederationLoader.resize(
+        FederationLoader.place(
             declared,
-            source -> Objects.requireNonNull(shardHosts.get(source)).size(),
-            Source::replicaCount);
+            source ->
+                source.withPlacement(
+                    Objects.requireNonNull(ranges.get(source)), source.replicaCount()));
     List<Replica> replicas = new ArrayList<>();
     for (Shard shard : federation.shards()) {
       List<Inventory.Host> hosts =

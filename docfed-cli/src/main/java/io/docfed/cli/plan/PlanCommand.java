@@ -109,10 +109,10 @@ public final class PlanCommand implements Callable<Integer> {
     }
     ConfigNode declaration = ConfigNode.load(federationFile);
     Federation federation =
-        FederationLoader.resize(
+        FederationLoader.place(
             FederationLoader.load(federationFile),
-            Source::shardCount,
-            source -> chooseReplicaCount(source, declaration));
+            source ->
+                source.withPlacement(source.ranges(), chooseReplicaCount(source, declaration)));
     Inventory inventory = Inventory.read(ConfigNode.load(hostsFile), federation);
     Placement placement = Placement.compute(federation, inventory);
     List<NodeConfig> nodes = createNodes(inventory, placement, layout);

@@ -5,6 +5,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.plan.Inventory.Demand;
 import io.docfed.cli.plan.Inventory.Host;
 import io.docfed.cli.plan.Inventory.Pool;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
 import java.util.ArrayList;
@@ -28,15 +29,18 @@ import java.util.stream.IntStream;
  * @param shardHosts for each source, the machines of each of its shards
  * @param utilization of each machine, as a multiple of its fair share
  */
-record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand> utilization) {
+record PoolPlacement(
+    Map<Source, List<ShardRange>> ranges,
+    Map<Source, List<List<Host>>> shardHosts,
+    Map<Host, Demand> utilization) {
   private static final double ACCEPTED_UTILIZATION = 1.12;
   private static final int MIN_SHARD_PERCENT = 30;
   private static final int MAX_SHARD_PERCENT = 110;
 
   /** One of the equal shards of a source, with the demand of each of its replicas. */
-  private record Part(Source source, Demand demand) {}
+  private record Part(Source source, int replicaCount, Demand demand) {}
 
-  static PoolPlacement compute(Pool pool, Map<Source, Demand> weights) {
+  static PoolPlacement compute(Pool pool, Map<Source, Demand> weights, RangePolicy rangePolicy) {
     Function<Source, Demand> weightOf = source -> Objects.requireNonNull(weights.get(source));
     double totalSize =
         pool.sources().stream()
@@ -71,6 +75,7 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
                             placeShards(
                                 pool.hosts(),
                                 demands,
+                                rangePolicy,
                                 source ->
                                     (source.equals(largest) ? largestPercent : otherPercent)
                                         / 100.0)))
@@ -98,7 +103,11 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
 
   /** Places shards that each take at most {@code shardLimit} of an average machine's fair share. */
   private static PoolPlacement placeShards(
-      List<Host> hosts, Map<Source, Demand> demands, ToDoubleFunction<Source> shardLimit) {
+      List<Host> hosts,
+      Map<Source, Demand> demands,
+      RangePolicy rangePolicy,
+      ToDoubleFunction<Source> shardLimit) {
+    Map<Source, List<ShardRange>> rangesBySource = new HashMap<>();
     List<Part> parts = new ArrayList<>();
     demands.forEach(
         (source, demand) -> {
@@ -110,19 +119,35 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
                           Math.ceil(demand.max() * hosts.size() / shardLimit.applyAsDouble(source)),
                       1,
                       FederationLoader.MAX_SHARDS);
-          parts.addAll(
-              Collections.nCopies(shardCount, new Part(source, demand.times(1.0 / shardCount))));
+          List<ShardRange> ranges =
+              source.shardCount() > 1
+                  ? source.ranges()
+                  : rangePolicy.chooseRanges(source, shardCount);
+          rangesBySource.put(source, ranges);
+          for (ShardRange range : ranges) {
+            int replicaCount =
+                Objects.requireNonNullElse(range.replicaCount(), source.replicaCount());
+            parts.addAll(
+                Collections.nCopies(
+                    range.shardCount(),
+                    new Part(source, replicaCount, demand.times(1.0 / shardCount))));
+          }
         });
+    // The replicas of a range can make the total differ from 1.
+    double totalSize =
+        parts.stream().mapToDouble(part -> part.demand().size() * part.replicaCount()).sum();
+    parts.replaceAll(
+        part -> new Part(part.source(), part.replicaCount(), part.demand().times(1 / totalSize)));
     parts.sort(Comparator.comparingDouble(part -> -part.demand().max()));
     double totalCapacity = hosts.stream().mapToDouble(Host::capacity).sum();
     Map<Source, List<List<Host>>> shardHosts = new HashMap<>();
     Map<Host, Demand> utilization = new HashMap<>();
     for (Part part : parts) {
       Source source = part.source();
-      if (source.replicaCount() > hosts.size()) {
+      if (part.replicaCount() > hosts.size()) {
         throw new CommandException(
             "%s has %d replicas, but only %d hosts may run it; add hosts, or lower its replicas"
-                .formatted(source, source.replicaCount(), hosts.size()));
+                .formatted(source, part.replicaCount(), hosts.size()));
       }
       Function<Host, Demand> utilizationAfter =
           host ->
@@ -131,7 +156,7 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
                   .plus(part.demand().times(totalCapacity / host.capacity()));
       List<Host> candidates = new ArrayList<>(hosts);
       List<Host> chosen = new ArrayList<>();
-      while (chosen.size() < source.replicaCount()) {
+      while (chosen.size() < part.replicaCount()) {
         Host host =
             Collections.min(
                 candidates,
@@ -142,6 +167,6 @@ record PoolPlacement(Map<Source, List<List<Host>>> shardHosts, Map<Host, Demand>
       }
       shardHosts.computeIfAbsent(source, _ -> new ArrayList<>()).add(chosen);
     }
-    return new PoolPlacement(shardHosts, utilization);
+    return new PoolPlacement(rangesBySource, shardHosts, utilization);
   }
 }

@@ -7,15 +7,19 @@ import io.docfed.cli.Main;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,8 +49,9 @@ class PlanCommandTest {
   @CsvSource({"4, 1", "12, 2", "120, 1", "190, 3"})
   void balancesHostsAndSeparatesReplicas(int hostCount, int replicaCount) throws IOException {
     Federation federation =
-        FederationLoader.resize(
-            FederationLoader.load(FEDERATION_FILE), Source::shardCount, _ -> replicaCount);
+        FederationLoader.place(
+            FederationLoader.load(FEDERATION_FILE),
+            source -> source.withPlacement(source.ranges(), replicaCount));
     Placement placement =
         Placement.compute(
             federation,
@@ -59,6 +64,35 @@ class PlanCommandTest {
         .hasSize(placement.federation().shards().size() * replicaCount)
         .extracting(replica -> replica.shard() + " on " + replica.host().name())
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void dividesALargeSourceIntoRangesAndReplicatesTheNewest() throws IOException {
+    Federation federation = FederationLoader.load(FEDERATION_FILE);
+    String hosts =
+        formatHosts(99).replaceAll("host-([3-9]|\\d\\d):", "host-$1: {sources: [tariff]}")
+            + "largest_id: 3000000000\nnewest_replicas: 2\n";
+    Placement placement =
+        Placement.compute(federation, Inventory.read(ConfigNode.parse("hosts", hosts), federation));
+    Source tariff = placement.federation().findSource("tariff");
+
+    assertThat(tariff.ranges())
+        .hasSizeGreaterThanOrEqualTo(10)
+        .allMatch(range -> range.shardCount() >= 8 && range.shardCount() <= 9);
+    assertThat(placement.utilization().values()).allMatch(used -> used.max() <= 1.12);
+    for (Shard shard : placement.federation().getShards(tariff)) {
+      assertThat(placement.replicas())
+          .filteredOn(replica -> replica.shard().equals(shard))
+          .hasSize(shard.getIdRange().contains(DocumentId.of(3_000_000_000L)) ? 2 : 1);
+    }
+    Map<Integer, Long> countsByShard =
+        new Random(1)
+            .longs(1_000_000, 1, 3_000_000_000L)
+            .mapToObj(tariff::getShardNumber)
+            .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
+    assertThat(countsByShard.values())
+        .hasSize(tariff.shardCount())
+        .allMatch(count -> count < 1.05e6 / tariff.shardCount());
   }
 
   @Test

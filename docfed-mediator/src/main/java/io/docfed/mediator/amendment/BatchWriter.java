@@ -11,13 +11,16 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ShardWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,7 +113,9 @@ final class BatchWriter {
   }
 
   private ShardChange createChange(Source source, List<RowChange> rows) {
-    return new ShardChange(federation.getShard(source, id).name(), new DocumentChange(id, rows));
+    Shard shard = federation.getShard(source, id);
+    RangeRegistry.checkWritable(shard, IdRange.closed(id, id), log.getKnownMetadata());
+    return new ShardChange(shard.name(), new DocumentChange(id, rows));
   }
 
   /** The changes of one amendment at one source. Its header row is never uploaded. */

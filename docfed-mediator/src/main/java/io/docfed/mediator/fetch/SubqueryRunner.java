@@ -11,6 +11,8 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.SourceCosts;
@@ -19,6 +21,7 @@ import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +42,19 @@ public final class SubqueryRunner {
   private final TraceRecorder trace = new TraceRecorder();
 
   /** A subquery and the shard that answers it. */
-  public record Call<R>(Shard shard, Subquery<R> subquery) {}
+  public record Call<R>(Shard shard, Subquery<R> subquery) {
+    /**
+     * Returns whether the subquery selects only ids of other ranges, so that it need not be sent.
+     */
+    boolean isOutsideShard() {
+      return switch (subquery) {
+        case Subquery.Find find -> shard.isOutside(find.selection().range());
+        case Subquery.Count count -> shard.isOutside(count.selection().range());
+        case Subquery.Bounds bounds -> shard.isOutside(bounds.selection().range());
+        default -> false;
+      };
+    }
+  }
 
   /** A shard's result. */
   public record Reply<R>(Shard shard, R result) {
@@ -183,7 +198,10 @@ public final class SubqueryRunner {
       for (Call<?> call : calls) {
         int index = futures.size();
         CompletableFuture<? extends Response<?>> future =
-            client.send(call.shard(), call.subquery(), callOptions);
+            call.isOutsideShard()
+                ? CompletableFuture.completedFuture(
+                    new Response<>(createEmptyResult(call.subquery()), 0))
+                : client.send(call.shard(), call.subquery(), callOptions);
         futures.add(future);
         var unused =
             future.whenComplete(
@@ -210,12 +228,21 @@ public final class SubqueryRunner {
       Response<?> response =
           futures.get(i).isCompletedExceptionally() ? null : futures.get(i).resultNow();
       results.add(response == null ? null : response.result());
-      if (response != null) {
+      if (response != null && !calls.get(i).isOutsideShard()) {
         SharedIdCheck.checkShard(new Reply<>(calls.get(i).shard(), response.result()));
         record(calls.get(i), response, round, endNanos.length > 0 ? endNanos[i] - startNanos : 0);
       }
     }
     return results;
+  }
+
+  private Object createEmptyResult(Subquery<?> subquery) {
+    return switch (subquery) {
+      case Subquery.Find find ->
+          new FindResult(IdList.EMPTY, Collections.nCopies(find.outputs().size(), new Column(0)));
+      case Subquery.Count _ -> 0L;
+      default -> IdRange.empty(federation.schema().identityType());
+    };
   }
 
   private static boolean isUnreachable(Throwable failure) {

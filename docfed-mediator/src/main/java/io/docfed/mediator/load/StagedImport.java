@@ -12,6 +12,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.store.BulkLoad;
@@ -100,6 +101,9 @@ final class StagedImport {
    */
   long commit(
       CommitLog log, long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
+    parts
+        .keySet()
+        .forEach(shard -> RangeRegistry.checkWritable(shard, idBounds, log.getKnownMetadata()));
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
     mayHaveCommitted = true;
     while (true) {

@@ -1,10 +1,12 @@
 package io.docfed.mediator.search;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.cost.SourceStatistics;
@@ -73,8 +75,11 @@ final class StatisticsCache {
     for (Source source : federation.sources()) {
       Request last = lastRequests.get(source);
       SourceStatistics known = statisticsBySource.get(source);
-      Shard shard = federation.getShards(source).getFirst();
-      boolean hasChanged = last == null || snapshot.getLastCommit(shard) > last.lastCommit();
+      List<Shard> shards =
+          Lists.transform(
+              source.ranges(), range -> federation.getShards(source).get(range.firstShardNumber()));
+      long lastCommit = shards.stream().mapToLong(snapshot::getLastCommit).max().orElseThrow();
+      boolean hasChanged = last == null || lastCommit > last.lastCommit();
       boolean isFirstData =
           last == null || (hasChanged && known != null && known.documentCount() == 0);
       long maxAgeSeconds =
@@ -89,8 +94,8 @@ final class StatisticsCache {
               && now - last.startNanos() > TimeUnit.SECONDS.toNanos(maxAgeSeconds)
               && (known == null || hasChanged || source.readOnly());
       if ((isFirstData || isOld) && (last == null || last.completion().isDone())) {
-        CompletableFuture<?> completion = request(shard, snapshot);
-        lastRequests.put(source, new Request(now, snapshot.getLastCommit(shard), completion));
+        CompletableFuture<?> completion = request(shards, snapshot);
+        lastRequests.put(source, new Request(now, lastCommit, completion));
         if (isFirstData) {
           awaited.add(completion);
         }
@@ -104,8 +109,8 @@ final class StatisticsCache {
     nextCheckNanos = now + CHECK_INTERVAL.toNanos();
   }
 
-  private CompletableFuture<?> request(Shard shard, Snapshot snapshot) {
-    Source source = shard.source();
+  private CompletableFuture<?> request(List<Shard> shards, Snapshot snapshot) {
+    Source source = shards.getFirst().source();
     int sampleSize =
         Math.max(
             MIN_SAMPLE_SIZE,
@@ -114,13 +119,22 @@ final class StatisticsCache {
                     .getGroup(source.views().getFirst().fields().getFirst())
                     .sources()
                     .size());
-    return client
-        .send(
-            shard,
-            new Subquery.Statistics(sampleSize),
-            new SourceClient.CallOptions(snapshot, Deadline.after(REFRESH_TIMEOUT), true, 0))
-        .thenAcceptAsync(
-            response -> publish(source, SourceStatistics.of(source, response.result())),
+    SourceClient.CallOptions options =
+        new SourceClient.CallOptions(snapshot, Deadline.after(REFRESH_TIMEOUT), true, 0);
+    List<CompletableFuture<SourceClient.Response<StatisticsResult>>> calls =
+        shards.stream()
+            .map(shard -> client.send(shard, new Subquery.Statistics(sampleSize), options))
+            .toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(
+            () ->
+                publish(
+                    source,
+                    SourceStatistics.of(
+                        source,
+                        calls.stream()
+                            .map(call -> call.join().result())
+                            .toArray(StatisticsResult[]::new))),
             Thread::startVirtualThread)
         .exceptionally(
             failure -> {

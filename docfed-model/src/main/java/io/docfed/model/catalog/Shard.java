@@ -2,6 +2,8 @@ package io.docfed.model.catalog;
 
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import java.util.List;
 
 /**
  * One part of a source's documents.
@@ -11,8 +13,47 @@ import io.docfed.model.id.IdList;
  * @param number the position among the shards of the source
  */
 public record Shard(int index, Source source, int number) {
+  /** Does not change when a range is added. */
   public String name() {
-    return source.shardCount() == 1 ? source.name() : source.name() + ".s" + number;
+    return number == 0 && getRange().shardCount() == 1
+        ? source.name()
+        : source.name() + ".s" + number;
+  }
+
+  public ShardRange getRange() {
+    return source.ranges().get(getRangeIndex());
+  }
+
+  /** Returns the ids of the shard's range, of which it holds every n-th stripe. */
+  public IdRange getIdRange() {
+    List<ShardRange> ranges = source.ranges();
+    int index = getRangeIndex();
+    return new IdRange(
+        index == 0 ? null : DocumentId.of(ranges.get(index).startId()),
+        index == ranges.size() - 1 ? null : DocumentId.of(ranges.get(index + 1).startId()));
+  }
+
+  /** Returns whether the range contains no id that this shard could hold. */
+  public boolean isOutside(IdRange ids) {
+    return source.ranges().size() > 1 && getIdRange().intersect(ids).isEmpty();
+  }
+
+  /** Names the shard's ids in stored data. Does not change when a range is added. */
+  public String describeIds() {
+    ShardRange range = getRange();
+    return "shard "
+        + number
+        + " of "
+        + range.getEndShardNumber()
+        + (range.startId() == 0 ? "" : " from id " + range.startId());
+  }
+
+  private int getRangeIndex() {
+    int index = 0;
+    while (number >= source.ranges().get(index).getEndShardNumber()) {
+      index++;
+    }
+    return index;
   }
 
   /** Returns whether the id is assigned to this shard, whether or not its document exists. */

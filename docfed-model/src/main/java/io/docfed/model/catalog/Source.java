@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param views at most one for each fragment, in fragment order
  * @param readOnly whether its owner writes to it outside the engine, so that it has no versions
+ * @param ranges by ascending id
  */
 public record Source(
     String name,
     List<FragmentView> views,
     Capabilities capabilities,
     boolean readOnly,
-    int shardCount,
+    List<ShardRange> ranges,
     int replicaCount,
     StoreConfig store) {
   /**
@@ -30,6 +31,33 @@ public record Source(
    * format.
    */
   public static final int STRIPE_BITS = 8;
+
+  /** Creates a source with one range. */
+  public Source(
+      String name,
+      List<FragmentView> views,
+      Capabilities capabilities,
+      boolean readOnly,
+      int shardCount,
+      int replicaCount,
+      StoreConfig store) {
+    this(
+        name,
+        views,
+        capabilities,
+        readOnly,
+        ShardRange.createSingle(shardCount),
+        replicaCount,
+        store);
+  }
+
+  public Source withPlacement(List<ShardRange> newRanges, int newReplicaCount) {
+    return new Source(name, views, capabilities, readOnly, newRanges, newReplicaCount, store);
+  }
+
+  public int shardCount() {
+    return ranges.getLast().getEndShardNumber();
+  }
 
   public @Nullable FragmentView findView(Fragment fragment) {
     for (FragmentView view : views) {
@@ -53,11 +81,17 @@ public record Source(
   public int getShardNumber(DocumentId id) {
     return id instanceof DocumentId.Numeric number
         ? getShardNumber(number.value())
-        : Math.floorMod((id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32, shardCount);
+        : Math.floorMod((id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32, shardCount());
   }
 
   public int getShardNumber(long id) {
-    return shardCount == 1 ? 0 : Math.floorMod(id >>> STRIPE_BITS, shardCount);
+    int index = ranges.size() - 1;
+    while (index > 0 && id < ranges.get(index).startId()) {
+      index--;
+    }
+    ShardRange range = ranges.get(index);
+    return range.firstShardNumber()
+        + (range.shardCount() == 1 ? 0 : Math.floorMod(id >>> STRIPE_BITS, range.shardCount()));
   }
 
   /** Returns the rows and fields of a whole document that this source's views select. */

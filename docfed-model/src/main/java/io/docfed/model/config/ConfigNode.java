@@ -83,6 +83,10 @@ public final class ConfigNode {
     return node instanceof MappingNode;
   }
 
+  public boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
   public int line() {
     return line;
   }

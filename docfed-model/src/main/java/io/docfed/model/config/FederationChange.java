@@ -15,7 +15,8 @@ public final class FederationChange {
 
   /**
    * Accepts added sources, appended nullable fields, appended collections, wider selections, and
-   * any change of capabilities, indexes, store options or replica count.
+   * any change of capabilities, indexes, store options or replica count. The commit log decides
+   * about the ranges after a source's first.
    *
    * @throws ConfigException naming the first change that would hide or misread stored data
    */
@@ -26,15 +27,7 @@ public final class FederationChange {
       if (after == null) {
         throw createError("source " + before + " was removed");
       }
-      if (after.shardCount() != before.shardCount()) {
-        throw createError(
-            "the shard count of "
-                + before
-                + " changed from "
-                + before.shardCount()
-                + " to "
-                + after.shardCount());
-      }
+      checkRanges(before, after);
       if (!after.store().type().equals(before.store().type())
           || after.readOnly() != before.readOnly()) {
         throw createError("the store type or read_only setting of " + before + " changed");
@@ -53,6 +46,16 @@ public final class FederationChange {
                   + " that it did");
         }
       }
+    }
+  }
+
+  private static void checkRanges(Source before, Source after) {
+    int shardCountBefore = before.ranges().getFirst().shardCount();
+    int shardCountAfter = after.ranges().getFirst().shardCount();
+    if (shardCountBefore != shardCountAfter) {
+      throw createError(
+          "the shard count of %s changed from %d to %d"
+              .formatted(before, shardCountBefore, shardCountAfter));
     }
   }
 

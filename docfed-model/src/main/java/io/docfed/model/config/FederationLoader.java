@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -32,25 +32,13 @@ public final class FederationLoader {
   }
 
   /**
-   * Returns the federation with the shard and replica counts that the functions give for each
-   * source.
+   * Returns the federation with each source's {@link Source#withPlacement} as the function gives
+   * it.
    */
-  public static Federation resize(
-      Federation federation, ToIntFunction<Source> shardCount, ToIntFunction<Source> replicaCount) {
+  public static Federation place(Federation federation, UnaryOperator<Source> placement) {
     return new Federation(
         federation.schema(),
-        federation.sources().stream()
-            .map(
-                source ->
-                    new Source(
-                        source.name(),
-                        source.views(),
-                        source.capabilities(),
-                        source.readOnly(),
-                        shardCount.applyAsInt(source),
-                        replicaCount.applyAsInt(source),
-                        source.store()))
-            .toList(),
+        federation.sources().stream().map(placement).toList(),
         federation.viewCatalog());
   }
 
@@ -119,7 +107,7 @@ public final class FederationLoader {
         List.copyOf(views),
         source.capabilities(),
         source.readOnly(),
-        source.shardCount(),
+        source.ranges(),
         source.replicaCount(),
         source.store());
   }

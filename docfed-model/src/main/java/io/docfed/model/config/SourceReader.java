@@ -64,16 +64,23 @@ final class SourceReader {
         new ViewParser(schema, find("view").orElseGet(() -> entry.get("view")), entry).parseViews();
     FieldNames names =
         new FieldNames(schema, views.stream().flatMap(view -> view.fields().stream()).toList());
-    return new Source(
-        name,
-        views,
-        find("capabilities")
-            .map(node -> readCapabilities(node, names))
-            .orElseGet(() -> Capabilities.unrestricted(names.fields())),
-        find("read_only").map(ConfigNode::asBoolean).orElse(false),
-        find("shards").map(node -> node.asInt(1, FederationLoader.MAX_SHARDS)).orElse(1),
-        find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),
-        find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED));
+    Source source =
+        new Source(
+            name,
+            views,
+            find("capabilities")
+                .map(node -> readCapabilities(node, names))
+                .orElseGet(() -> Capabilities.unrestricted(names.fields())),
+            find("read_only").map(ConfigNode::asBoolean).orElse(false),
+            1,
+            find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),
+            find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED));
+    return find("shards")
+        .map(
+            node ->
+                source.withPlacement(
+                    ShardRangeReader.readRanges(node, schema, source), source.replicaCount()))
+        .orElse(source);
   }
 
   boolean allowsCopies() {

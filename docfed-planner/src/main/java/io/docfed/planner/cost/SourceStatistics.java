@@ -34,15 +34,13 @@ public final class SourceStatistics {
     this.idRange = idRange;
   }
 
-  /** Scales one shard's statistics to the whole source. */
-  public static SourceStatistics of(Source source, StatisticsResult shardStatistics) {
+  /** Scales the statistics of one shard from each range to the whole source. */
+  public static SourceStatistics of(Source source, StatisticsResult... resultsByRange) {
+    StatisticsResult whole = RangeStatistics.combine(source.ranges(), List.of(resultsByRange));
     SourceStatistics statistics =
-        new SourceStatistics(
-            (double) shardStatistics.documentCount() * source.shardCount(),
-            shardStatistics.idRange(),
-            shardStatistics.sampledIds());
-    for (StatisticsResult.FragmentSample sample : shardStatistics.fragments()) {
-      long rowCount = sample.rowCount() * source.shardCount();
+        new SourceStatistics((double) whole.documentCount(), whole.idRange(), whole.sampledIds());
+    for (StatisticsResult.FragmentSample sample : whole.fragments()) {
+      long rowCount = sample.rowCount();
       statistics.rowCounts.put(sample.fragmentIndex(), (double) rowCount);
       statistics.sampleRows.put(
           sample.fragmentIndex(), sample.rows().stream().limit(MAX_SAMPLE_ROWS).toList());

@@ -81,8 +81,7 @@ public final class ShardBackup {
   }
 
   private static String describe(Shard shard) {
-    return "%s of source %s, shard %d of %d"
-        .formatted(FORMAT, shard.source(), shard.number(), shard.source().shardCount());
+    return "%s of source %s, %s".formatted(FORMAT, shard.source(), shard.describeIds());
   }
 
   private static final class FastGzipStream extends GZIPOutputStream {

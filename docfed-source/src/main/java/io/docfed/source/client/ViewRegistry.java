@@ -60,12 +60,17 @@ public final class ViewRegistry {
         .orElse(null);
   }
 
-  /** Throws SOURCE_UNREACHABLE unless the federation covers all views in the log's metadata. */
+  /**
+   * Throws SOURCE_UNREACHABLE unless the federation agrees with all views and ranges in the log's
+   * metadata.
+   */
   public static void checkAllAreKnown(Federation federation, Map<String, byte[]> metadata) {
     List<String> unknownNames =
-        streamViews(metadata)
-            .filter(encoded -> !SourceViews.areKnown(federation, encoded))
-            .map(SourceViews::decodeSourceName)
+        Stream.concat(
+                streamViews(metadata)
+                    .filter(encoded -> !SourceViews.areKnown(federation, encoded))
+                    .map(SourceViews::decodeSourceName),
+                RangeRegistry.listContradictedSources(federation, metadata).stream())
             .toList();
     if (!unknownNames.isEmpty()) {
       throw new OutdatedMediatorException(unknownNames);

@@ -11,6 +11,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.wire.SourceMethods;
@@ -68,6 +69,8 @@ public final class SourceNode implements AutoCloseable {
             shard,
             log,
             state,
+            new RangeActivation(
+                federation, shard, log, () -> new RemoteSources(federation, topology, transport)),
             new RowAttachment(
                 federation,
                 shard,

@@ -31,6 +31,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
   private final Shard shard;
   private final CommitLog log;
   private final NodeState state;
+  private final RangeActivation rangeActivation;
   private final RowAttachment attachment;
   private final ViewPoll.Client polls;
   private final Deadline lifetime = Deadline.unlimited();
@@ -40,12 +41,14 @@ final class ViewActivation implements Runnable, AutoCloseable {
       Shard shard,
       CommitLog log,
       NodeState state,
+      RangeActivation rangeActivation,
       RowAttachment attachment,
       ViewPoll.Client polls) {
     this.federation = federation;
     this.shard = shard;
     this.log = log;
     this.state = state;
+    this.rangeActivation = rangeActivation;
     this.attachment = attachment;
     this.polls = polls;
   }
@@ -73,6 +76,11 @@ final class ViewActivation implements Runnable, AutoCloseable {
     if (!ViewRegistry.areViewsKnown(federation, source, metadata)) {
       state.reportActivation(
           State.RECOVERING, "its federation file is outdated: restart it with the current one");
+      return false;
+    }
+    String rangeStatus = rangeActivation.tryActivate(metadata, lifetime);
+    if (rangeStatus != null) {
+      state.reportActivation(State.RECOVERING, rangeStatus);
       return false;
     }
     List<String> initialNames =

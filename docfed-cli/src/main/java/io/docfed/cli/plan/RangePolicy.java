@@ -1,0 +1,60 @@
+package io.docfed.cli.plan;
+
+import io.docfed.model.catalog.ShardRange;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.config.ShardRangeReader;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a source with many shards into ranges. A page's ids lie close together, so it then needs
+ * few shards. See journal/shard-ranges.md.
+ *
+ * @param largestId of the data that the sizes describe, or 0 if it is unknown
+ * @param newestReplicaCount for the last range, which gets most of the traffic
+ */
+record RangePolicy(Schema schema, long largestId, @Nullable Integer newestReplicaCount) {
+  /** Fewer would overload the newest range's shards, and more would add calls to every page. */
+  private static final int SHARDS_PER_RANGE = 8;
+
+  static RangePolicy read(ConfigNode root, Schema schema) {
+    Optional<ConfigNode> replicas = root.find("newest_replicas");
+    long largestId =
+        root.find("largest_id").map(id -> (Long) id.parseAs(DataType.BIGINT)).orElse(0L);
+    if (replicas.isPresent() && largestId <= 0) {
+      throw replicas.get().createError("newest_replicas needs a positive largest_id");
+    }
+    return new RangePolicy(
+        schema,
+        largestId,
+        replicas.map(count -> count.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(null));
+  }
+
+  /** Returns ranges in which each shard gets the same number of ids. */
+  List<ShardRange> chooseRanges(Source source, int shardCount) {
+    int rangeCount = shardCount / SHARDS_PER_RANGE;
+    long stripesPerShard = (largestId >> Source.STRIPE_BITS) / shardCount;
+    if (rangeCount < 2
+        || stripesPerShard <= 0
+        || !ShardRangeReader.supportsRanges(schema, source)) {
+      return ShardRange.createSingle(shardCount);
+    }
+    List<ShardRange> ranges = new ArrayList<>();
+    for (int index = 0; index < rangeCount; index++) {
+      int firstNumber = shardCount * index / rangeCount;
+      ranges.add(
+          new ShardRange(
+              (stripesPerShard * firstNumber) << Source.STRIPE_BITS,
+              firstNumber,
+              shardCount * (index + 1) / rangeCount - firstNumber,
+              index == rangeCount - 1 ? newestReplicaCount : null));
+    }
+    return ranges;
+  }
+}
