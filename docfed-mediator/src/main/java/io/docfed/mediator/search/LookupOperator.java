@@ -77,7 +77,10 @@ final class LookupOperator implements SearchOperator {
         new SearchPlan.Lookup(lookup.atoms(), branches, lookup.exclusive()), context);
   }
 
-  /** Starts the estimates again, for a range that holds all matches. */
+  /** Returns whether this lookup has listed ids, which skips to its matches without bounds. */
+boolean hasListed() { return listing.hasListed(); }
+
+/** Starts the estimates again, for a range that holds all matches. */
   void restrictTo(IdRange range) {
     listing.density().reset(listing.getEstimatedCount() / context.estimateDocumentCount(range));
     passRate = null;

@@ -23,7 +23,10 @@ public final class RangeNarrower {
   /** After this many useless bounds in a row, a field is only retried occasionally. */
   private static final int MAX_FAILURES = 8;
 
-  private static final int RETRY_INTERVAL = 128;
+  /** Bounds also delay the search by a round trip, and their gain rests on estimates. */
+private static final double BOUNDS_COST_FACTOR = 3;
+
+private static final int RETRY_INTERVAL = 128;
   private static final double USELESS_FRACTION = 0.9;
 
   private final Map<Field, AtomicInteger> failureCounts = new ConcurrentHashMap<>();
@@ -56,14 +59,12 @@ public final class RangeNarrower {
     }
     for (LookupOperator operator : search.getLookups()) {
       List<FieldFilter> ranges = listRanges(operator).filter(this::isPromising).toList();
-      if (ranges.isEmpty()) {
+      if (ranges.isEmpty() || operator.hasListed()) {
         continue;
       }
       WindowPlanner planner = search.root().createPlanner(range, (double) targetCount);
       double fraction = estimateFraction(operator, ranges, search.context().statistics());
-      double cost =
-          operator.estimate().getRoundCost()
-              + planner
+      double cost = BOUNDS_COST_FACTOR * operator.estimate().getRoundCost() + planner
                   .restrictTo(search.root().operands().indexOf(operator), fraction)
                   .estimateCost();
       if (cost < planner.estimateCost()) {
