@@ -121,15 +121,10 @@ final class FieldOrderStream implements MatchStream {
   private boolean tryWalk(LookupOperator driver, int neededCount) {
     List<Estimate> filters =
         search.listFilters(driver).stream().map(SearchOperator::estimate).toList();
-    SlicePlanner planner =
-        new SlicePlanner(driver.estimate(), filters, context.estimateDocumentCount(search.range()));
-    if (!filters.isEmpty()
-        && Math.max(walkedCost, planner.estimateWalkCost(neededCount))
-            > estimateSearchCost() + planner.estimateRankCost()) {
-      return false;
-    }
-    int sliceSize = planner.getSliceSize(neededCount, previousSliceSize);
-    previousSliceSize = sliceSize;
+    SlicePlanner planner = new SlicePlanner(driver.estimate(), filters, context.estimateDocumentCount(search.range()), estimateSearchCost());
+int sliceSize = planner.planSlice(neededCount, previousSliceSize, walkedCost);
+if (sliceSize == 0) { return false; }
+previousSliceSize = sliceSize;
     int initialPendingCount = pending.size();
     Position start = frontier;
     walk(driver, sliceSize);

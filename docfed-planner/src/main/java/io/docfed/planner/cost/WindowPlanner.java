@@ -59,7 +59,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
           Math.max(MIN_COST_BOUND, MAX_GROWTH * Math.max(choice.roundCost(), previousCost));
       idCount =
           Math.max(
-              16, Math.clamp(getSafeTargetCount() / passRate, minCost / idCost, maxCost / idCost));
+              16, Math.clamp(addSafetyMargin(targetCount) / passRate, minCost / idCost, maxCost / idCost));
     }
     idCount = Math.clamp(idCount, 1, MAX_WINDOW_IDS);
     double coveredCount = Math.min(documentCount, idCount / density);
@@ -118,7 +118,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
     Choice best = new Choice(-1, documentCount, Double.POSITIVE_INFINITY, 0);
     for (int index : indexes) {
       Estimate driver = operands.get(index);
-      double neededCount = Math.min(documentCount, getSafeTargetCount() / getMatchDensity(index));
+      double neededCount = Math.min(documentCount, addSafetyMargin(targetCount) / getMatchDensity(index));
       SemijoinPlan filters = planFilters(index, neededCount);
       double cost = driver.getListCost(neededCount) + filters.cost();
       if (cost < best.cost()) {
@@ -177,7 +177,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
   }
 
   /** Matches arrive at random, so a window aims two standard deviations above the target. */
-  private double getSafeTargetCount() {
+  static double addSafetyMargin(double targetCount) {
     return 1.25 * (targetCount + 2 * Math.sqrt(targetCount));
   }
 }
