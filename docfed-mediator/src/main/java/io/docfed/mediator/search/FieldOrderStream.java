@@ -121,10 +121,17 @@ final class FieldOrderStream implements MatchStream {
   private boolean tryWalk(LookupOperator driver, int neededCount) {
     List<Estimate> filters =
         search.listFilters(driver).stream().map(SearchOperator::estimate).toList();
-    SlicePlanner planner = new SlicePlanner(driver.estimate(), filters, context.estimateDocumentCount(search.range()), estimateSearchCost());
-int sliceSize = planner.planSlice(neededCount, previousSliceSize, walkedCost);
-if (sliceSize == 0) { return false; }
-previousSliceSize = sliceSize;
+    SlicePlanner planner =
+        new SlicePlanner(
+            driver.estimate(),
+            filters,
+            context.estimateDocumentCount(search.range()),
+            estimateSearchCost());
+    int sliceSize = planner.planSlice(neededCount, previousSliceSize, walkedCost);
+    if (sliceSize == 0) {
+      return false;
+    }
+    previousSliceSize = sliceSize;
     int initialPendingCount = pending.size();
     Position start = frontier;
     walk(driver, sliceSize);

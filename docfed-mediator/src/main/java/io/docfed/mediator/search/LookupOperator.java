@@ -78,9 +78,11 @@ final class LookupOperator implements SearchOperator {
   }
 
   /** Returns whether this lookup has listed ids, which skips to its matches without bounds. */
-boolean hasListed() { return listing.hasListed(); }
+  boolean hasListed() {
+    return listing.hasListed();
+  }
 
-/** Starts the estimates again, for a range that holds all matches. */
+  /** Starts the estimates again, for a range that holds all matches. */
   void restrictTo(IdRange range) {
     listing.density().reset(listing.getEstimatedCount() / context.estimateDocumentCount(range));
     passRate = null;

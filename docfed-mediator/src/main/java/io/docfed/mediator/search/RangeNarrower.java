@@ -24,9 +24,9 @@ public final class RangeNarrower {
   private static final int MAX_FAILURES = 8;
 
   /** Bounds also delay the search by a round trip, and their gain rests on estimates. */
-private static final double BOUNDS_COST_FACTOR = 3;
+  private static final double BOUNDS_COST_FACTOR = 3;
 
-private static final int RETRY_INTERVAL = 128;
+  private static final int RETRY_INTERVAL = 128;
   private static final double USELESS_FRACTION = 0.9;
 
   private final Map<Field, AtomicInteger> failureCounts = new ConcurrentHashMap<>();
@@ -64,7 +64,9 @@ private static final int RETRY_INTERVAL = 128;
       }
       WindowPlanner planner = search.root().createPlanner(range, (double) targetCount);
       double fraction = estimateFraction(operator, ranges, search.context().statistics());
-      double cost = BOUNDS_COST_FACTOR * operator.estimate().getRoundCost() + planner
+      double cost =
+          BOUNDS_COST_FACTOR * operator.estimate().getRoundCost()
+              + planner
                   .restrictTo(search.root().operands().indexOf(operator), fraction)
                   .estimateCost();
       if (cost < planner.estimateCost()) {

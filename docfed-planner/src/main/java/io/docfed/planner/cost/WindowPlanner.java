@@ -55,11 +55,19 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
           previousCost == 0
               ? choice.roundCost() / 16
               : Math.max(2 * choice.roundCost(), previousCost);
+      double expectedCost = addSafetyMargin(targetCount) / passRate * idCost;
+      // Correlated predicates can pass many times the estimate, so the first window is a part of
+      // it.
       double maxCost =
-          Math.max(MIN_COST_BOUND, MAX_GROWTH * Math.max(choice.roundCost(), previousCost));
-      idCount =
-          Math.max(
-              16, Math.clamp(addSafetyMargin(targetCount) / passRate, minCost / idCost, maxCost / idCost));
+          previousCost == 0
+              ? Math.max(
+                  MIN_COST_BOUND,
+                  Math.clamp(
+                      expectedCost / MAX_GROWTH,
+                      2 * choice.roundCost(),
+                      MAX_GROWTH * choice.roundCost()))
+              : Math.max(MIN_COST_BOUND, MAX_GROWTH * Math.max(choice.roundCost(), previousCost));
+      idCount = Math.max(16, Math.clamp(expectedCost, minCost, maxCost) / idCost);
     }
     idCount = Math.clamp(idCount, 1, MAX_WINDOW_IDS);
     double coveredCount = Math.min(documentCount, idCount / density);
@@ -118,7 +126,8 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
     Choice best = new Choice(-1, documentCount, Double.POSITIVE_INFINITY, 0);
     for (int index : indexes) {
       Estimate driver = operands.get(index);
-      double neededCount = Math.min(documentCount, addSafetyMargin(targetCount) / getMatchDensity(index));
+      double neededCount =
+          Math.min(documentCount, addSafetyMargin(targetCount) / getMatchDensity(index));
       SemijoinPlan filters = planFilters(index, neededCount);
       double cost = driver.getListCost(neededCount) + filters.cost();
       if (cost < best.cost()) {
