@@ -17,6 +17,7 @@ import io.docfed.server.api.MonitoringEndpoints;
 import io.docfed.server.api.QueryEndpoints;
 import io.docfed.server.api.StaticFiles;
 import io.docfed.server.api.ViewEndpoint;
+import io.docfed.server.api.WarmUpEndpoint;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Authenticator;
 import io.docfed.server.auth.CommitLogAccountStore;
@@ -29,6 +30,7 @@ import io.docfed.server.request.AuditLog;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.server.warmup.WarmUp;
 import io.docfed.view.node.ViewMonitor;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -105,6 +107,13 @@ public final class ClientServer implements AutoCloseable {
     cluster.registerGauges(metrics);
     ViewEndpoint viewEndpoint = new ViewEndpoint(views);
     viewEndpoint.registerGauges(metrics);
+    WarmUp warmUp =
+        new WarmUp(
+            federation,
+            options.warmUpTime(),
+            tokenHash ->
+                createWarmUpProtocol(
+                    mediator, new Authenticator(tokenHash, accounts, null, clock)));
     routes =
         Stream.of(
                 new QueryEndpoints(schema, mediator.queries()).listRoutes(),
@@ -114,6 +123,7 @@ public final class ClientServer implements AutoCloseable {
                 new ImportEndpoint(mediator).listRoutes(),
                 monitoring.listRoutes(),
                 viewEndpoint.listRoutes(),
+                new WarmUpEndpoint(warmUp::runSearches).listRoutes(),
                 new StaticFiles(options.oidc()).listRoutes())
             .flatMap(List::stream)
             .toList();
@@ -134,6 +144,23 @@ public final class ClientServer implements AutoCloseable {
       releaseResources();
       throw e;
     }
+    Thread.ofPlatform()
+        .daemon()
+        .name("warm-up")
+        .start(() -> monitoring.warmUpWhenReady(warmUp::runSearches));
+  }
+
+  /**
+   * Serves only queries, and keeps them out of the metrics, the audit log and the admission state.
+   */
+  private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
+    AdmissionController admission = new AdmissionController(options.limits());
+    return new HttpProtocol(
+        new QueryEndpoints(mediator.federation().schema(), mediator.queries()).listRoutes(),
+        authenticator,
+        new RequestTracker(
+            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),
+        null);
   }
 
   private static @Nullable SslContext createTls(MediatorSettings settings) throws IOException {

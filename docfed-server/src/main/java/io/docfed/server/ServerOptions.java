@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowPlaintext whether a mediator without a certificate may listen off loopback
  * @param auditMaxBytes the size of all rotated audit files together, or 0 to write no audit log
  * @param drainGrace how long a stopping mediator keeps serving while it reports itself unhealthy
+ * @param warmUpTime how long a mediator runs sample searches before it reports itself healthy
  */
 public record ServerOptions(
     @Nullable ClientTls tls,
@@ -23,7 +24,8 @@ public record ServerOptions(
     AdmissionLimits limits,
     long auditMaxBytes,
     Duration slowQueryThreshold,
-    Duration drainGrace) {
+    Duration drainGrace,
+    Duration warmUpTime) {
   private static final int MAX_SLOTS = 100_000;
   private static final int MAX_MILLIS = 3_600_000;
 
@@ -46,10 +48,10 @@ public record ServerOptions(
         "audit_max_mib",
         "slow_query_ms",
         "drain_grace_ms",
+        "warm_up_ms",
         // Release 0.1.0 had these keys. They have no effect.
         "cache_mib",
-        "cache_min_query_count",
-        "warm_up_ms");
+        "cache_min_query_count");
     AdmissionLimits defaults = AdmissionLimits.forThisProcess();
     int defaultMemoryMib = (int) (defaults.memoryBytes() >> 20);
     return new ServerOptions(
@@ -63,7 +65,8 @@ public record ServerOptions(
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
-        Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)));
+        Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
+        Duration.ofMillis(getInt(section, "warm_up_ms", 0, MAX_MILLIS, 5000)));
   }
 
   /**
@@ -81,7 +84,8 @@ public record ServerOptions(
             limits,
             auditMaxBytes,
             slowQueryThreshold,
-            drainGrace);
+            drainGrace,
+            warmUpTime);
   }
 
   private static int getInt(ConfigNode section, String key, int min, int max, int defaultValue) {

@@ -193,6 +193,22 @@ paths:
                         uncovered_id_count: {type: integer}
                         problem: {type: string, description: Why the build does not advance. For administrators.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/warm-up:
+    post:
+      operationId: runWarmUp
+      summary: Run sample searches, which compiles the query path
+      x-role: administrator
+      responses:
+        "200":
+          description: The warm-up has ended or timed out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statement_count]
+                properties:
+                  statement_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/queries:
     get:
       operationId: listQueries

@@ -103,7 +103,6 @@ final class TestCluster implements AutoCloseable {
   private final RemoteSources sources;
   private final List<Peer> sourcePeers;
   private int mediatorCount;
-  private Mediator lastMediator;
 
   TestCluster(Path directory) throws IOException {
     this.directory = directory;
@@ -154,11 +153,12 @@ final class TestCluster implements AutoCloseable {
             AmendmentCoordinator.Peers.NONE,
             new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp")));
     resources.register(mediator::close);
-    lastMediator = mediator;
+
     String yaml =
         section.contains("drain_grace_ms")
             ? section
             : section.replaceFirst("\\{", "{drain_grace_ms: 0, ");
+    yaml = section.contains("warm_up_ms") ? yaml : yaml.replaceFirst("\\{", "{warm_up_ms: 0, ");
     InetSocketAddress address = new InetSocketAddress(host, 0);
     MediatorSettings settings =
         new MediatorSettings(
@@ -181,10 +181,6 @@ final class TestCluster implements AutoCloseable {
 
   Path getNextMediatorDirectory() {
     return getMediatorDirectory(mediatorCount);
-  }
-
-  Mediator getLastMediator() {
-    return lastMediator;
   }
 
   Path getMediatorDirectory(int index) {

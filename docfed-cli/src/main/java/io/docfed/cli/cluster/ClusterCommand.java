@@ -57,12 +57,14 @@ public final class ClusterCommand {
     }
   }
 
-  /** Scripts for release 0.1.0 run this after a start. */
-  @Command(name = "warm-up", hidden = true, description = "Wait until all views are built.")
-  void awaitViews(@Mixin DataDirectoryOption dataDirectory)
+  @Command(
+      name = "warm-up",
+      description = "Wait until all views are built, then have every mediator compile its code.")
+  void warmUpMediators(@Mixin DataDirectoryOption dataDirectory)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       new ClusterViews(cluster).awaitOrWarn();
+      ClusterWarmUp.warmUpMediators(cluster);
     }
   }
 

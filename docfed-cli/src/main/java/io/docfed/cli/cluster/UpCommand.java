@@ -127,6 +127,10 @@ final class UpCommand implements Callable<Integer> {
       }
       if (!skipsViewWait) {
         new ClusterViews(cluster).awaitOrWarn();
+        // The mediators of a new cluster started without data to warm up on.
+        if (previous == null) {
+          ClusterWarmUp.warmUpMediators(cluster);
+        }
       }
       for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
         System.out.println(

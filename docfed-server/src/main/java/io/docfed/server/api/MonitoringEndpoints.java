@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.access.Role;
@@ -30,12 +31,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Health, metrics, and the list and cancellation of running queries. */
 public final class MonitoringEndpoints {
   private static final String READY = "ready";
+  private static final String WARMING_UP = "warming up";
+  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_LISTED_QUERIES = 1000;
   private static final int MAX_LISTED_TEXT_LENGTH = 4096;
@@ -48,6 +52,7 @@ public final class MonitoringEndpoints {
   private final Supplier<String> logStatus;
 
   private final ViewMonitor views;
+  private volatile boolean isWarm;
   private final RequestTracker tracker;
   private final ServerMetrics metrics;
 
@@ -93,12 +98,28 @@ public final class MonitoringEndpoints {
     return getStatus().equals(READY);
   }
 
+  /** Runs the warm-up as soon as only that keeps the mediator from being healthy. Blocks. */
+  public void warmUpWhenReady(LongSupplier warmUp) {
+    while (!tracker.isDraining() && !getStatus().equals(WARMING_UP)) {
+      Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
+    }
+    try {
+      if (!tracker.isDraining()) {
+        var _ = warmUp.getAsLong();
+      }
+    } finally {
+      isWarm = true;
+    }
+  }
+
   private String getStatus() {
     if (tracker.isDraining()) {
       return "draining";
     }
     String status = tracker.canAudit() ? logStatus.get() : "audit log unavailable";
-    return status.equals(READY) && !views.isReady() ? "opening views" : status;
+    return !status.equals(READY)
+        ? status
+        : !views.isReady() ? "opening views" : isWarm ? READY : WARMING_UP;
   }
 
   private void reportHealth(Exchange exchange) {

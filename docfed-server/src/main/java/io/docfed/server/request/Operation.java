@@ -16,6 +16,7 @@ public enum Operation {
   IMPORT,
   ACCOUNTS,
   CANCEL,
+  WARM_UP,
 
   /** Opens a session of the PostgreSQL protocol. */
   LOGIN,

@@ -60,6 +60,7 @@ public final class Slice implements AutoCloseable {
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
   private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
   private volatile long byteCount;
+  private volatile long measuredVersion = -1;
   private LogPosition savedPosition = LogPosition.START;
 
   /** Creates an empty slice, to be filled by {@link #beginLoad} and {@link #completeBuild}. */
@@ -218,8 +219,13 @@ public final class Slice implements AutoCloseable {
     }
   }
 
-  /** Samples the rows and measures the files. */
+  /** Samples the rows and measures the files, unless nothing was written since the last time. */
   public void measureContent() {
+    long version = versions.getPosition();
+    if (version == measuredVersion) {
+      return;
+    }
+    measuredVersion = version;
     statistics =
         SourceStatistics.of(
             view.source(), execute(new Subquery.Statistics(SAMPLE_SIZE), 0, Deadline.unlimited()));

@@ -1,0 +1,2 @@
+/** Compiles the query path before clients arrive. */
+package io.docfed.server.warmup;
