@@ -64,3 +64,10 @@ The cached view of failed inspections has 10,600 dossiers, which is under the bo
 In one profile each, the filter fell from 53% of the mediator's CPU to 9%, its share before the change.
 
 A read-only partition leaked existence during an outage: only an id that it returned was probed at the other partitions. Under a row filter, absent ids are now probed too.
+
+## The row filter always leads
+
+The bound of 16,384 candidates left a channel that repeated searches could narrow to one document, and it made the plan depend on an estimate. It is gone: `RowFilterRewriter` puts each user predicate into the row filter's own subquery if one source accepts both, and behind a barrier node otherwise.
+The ids of `id = 1 OR (id = 2 AND ...)` lead too, so that form does not list every visible document. The rejected cost is now paid without views: in `BoundedWorkTest`, a search for a rare item binds all 150,000 visible ids. A view is one source, so there everything shares the subquery.
+
+The probes for absent ids are gone as well. The id check no longer fails on an outage, so it has no outcome that could tell a hidden id from an absent one.

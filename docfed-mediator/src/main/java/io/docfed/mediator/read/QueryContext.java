@@ -76,7 +76,7 @@ public final class QueryContext {
     }
   }
 
-  /** Records ids that were sent to or received from a source or a cached view. */
+  /** Records ids that were sent to or received from a source or a materialized view. */
   public synchronized void recordProcessedIds(int idCount) {
     processedIdCount += idCount;
   }
