@@ -96,7 +96,7 @@ class HttpApiTest extends ClusterTestBase {
         .assertError(ErrorCode.INVALID_REQUEST, "\"pagesize\" is unknown");
     admin.query("x", "page_size", 0).assertError(ErrorCode.INVALID_REQUEST, "\"page_size\"");
     admin
-        .query("x", "parameters", List.of(1, List.of()))
+        .query("x", "parameters", List.of(1, List.of(List.of())))
         .assertError(ErrorCode.INVALID_REQUEST, "parameters[1]");
     admin.query("x", "cursor", "y").assertError(ErrorCode.INVALID_REQUEST, "cannot be sent with");
     admin.query("x".repeat(2 << 20)).assertError(ErrorCode.LIMIT_EXCEEDED, "larger than");

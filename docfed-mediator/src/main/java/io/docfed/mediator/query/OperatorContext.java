@@ -40,6 +40,11 @@ final class OperatorContext implements AutoCloseable {
             this::changeMemory);
   }
 
+  /** Returns a context of the same query that tolerates no unreachable source. */
+  OperatorContext createStrictChild() {
+    return new OperatorContext(query, settings, false);
+  }
+
   WorkMeter meter() {
     return meter;
   }

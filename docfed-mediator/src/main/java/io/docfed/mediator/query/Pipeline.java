@@ -2,6 +2,7 @@ package io.docfed.mediator.query;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
@@ -14,22 +15,23 @@ import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Comparison;
 import io.docfed.model.expression.Expression.HeaderField;
+import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Interpreter;
-import io.docfed.model.expression.RowValue;
-import io.docfed.model.expression.SqlValues;
-import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Field;
+import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.SelectPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +41,14 @@ final class Pipeline {
   /** Beyond this, one scan and an external sort cost less than the reader's repeated top-k. */
   private static final long MAX_FIELD_ORDER_ROW_COUNT = 20_000;
 
-  private static final int MAX_ROW_BYTES = 32 << 20;
-
   private final PreparedQuery query;
   private final SelectPlan plan;
   private final QueryRequest request;
   private final DocumentReader reader;
   private final OperatorContext context;
-  private final @Nullable Object[] slots;
-  private final EvaluationContext values;
+  private final Environment environment;
+  private final DocumentAggregates aggregates;
+  private final RowEvaluator evaluator;
   private final @Nullable Object @Nullable [] resumeKey;
   private final long offset;
   private final long remainingCount;
@@ -57,22 +58,27 @@ final class Pipeline {
 
   private final ScanOrder scanOrder;
 
-  /** What a pipeline reads from and runs in. The pipeline writes group values into its slots. */
+  /** What a pipeline reads from and runs in. It writes only to its own copy of the slots. */
   record Environment(DocumentReader reader, OperatorContext context, @Nullable Object[] slots) {}
 
   /** The position is null for the first page. */
   Pipeline(
-      PreparedQuery query,
+      PreparedQuery original,
       QueryRequest request,
       Cursor.@Nullable Position position,
       Environment environment) {
-    this.query = query;
+    int slotCount = environment.slots().length;
+    this.aggregates = new DocumentAggregates(original, environment.reader(), slotCount);
+    this.query = aggregates.rewrite(original);
+    this.environment = environment;
     this.plan = query.plan();
     this.request = request;
     this.reader = environment.reader();
     this.context = environment.context();
-    this.slots = environment.slots();
-    this.values = new EvaluationContext(slots);
+    @Nullable Object[] slots =
+        Arrays.copyOf(environment.slots(), slotCount + aggregates.aggregates().size());
+    EvaluationContext values = new EvaluationContext(slots);
+    this.evaluator = new RowEvaluator(slots, values, context);
     this.resumeKey = position == null ? null : position.lastSortKey();
     query.fallibleConstants().forEach(constant -> Interpreter.evaluate(constant, values));
     long limit = evaluateRowCount("LIMIT", plan.limit(), Long.MAX_VALUE);
@@ -88,6 +94,19 @@ final class Pipeline {
     boolean isTopKTooLarge =
         query.scanOrder().order().field() != null && neededCount > MAX_FIELD_ORDER_ROW_COUNT;
     scanOrder = isTopKTooLarge ? ScanOrder.UNSORTED : query.scanOrder();
+  }
+
+  PreparedQuery query() {
+    return query;
+  }
+
+  Environment environment() {
+    return environment;
+  }
+
+  /** Returns the aggregates that the sources compute, which follow the environment's slots. */
+  List<ItemAggregate> getPushedAggregates() {
+    return aggregates.aggregates();
   }
 
   /** Returns whether the limit allows rows beyond this page. */
@@ -115,6 +134,7 @@ final class Pipeline {
   boolean loadsDocumentsLast() {
     return plan.documentId() != null
         && (needsSort()
+            || plan.input() != null
             || offset > 0
             || !plan.groupings().isEmpty()
             || !query.rowProjection().collections().isEmpty());
@@ -150,14 +170,42 @@ final class Pipeline {
     long outputCount = neededCount - offset;
     tuples =
         new DocumentLoader(
-            tuples, reader, projection, Objects.requireNonNull(plan.filter()), outputCount);
+            tuples,
+            reader,
+            projection,
+            Objects.requireNonNullElse(plan.filter(), query.access().rowFilter()),
+            outputCount);
     return refillsPage()
         ? slice(
             Iterators.filter(tuples, tuple -> !DocumentLoader.lacksDocument(tuple)), 0, outputCount)
         : tuples;
   }
 
-  /** Returns the scan of the documents that may hold rows of this page. Only with a FROM clause. */
+  /** Like {@link #open}, but returns only the columns, which must all be scalar. */
+  Iterator<List<@Nullable Object>> openColumns() {
+    int keyCount = plan.sortKeys().size();
+    return Iterators.transform(
+        open(), tuple -> Arrays.asList(tuple).subList(keyCount, tuple.length));
+  }
+
+  /** Returns the pipeline of a branch of the derived input, sized for the rows that are needed. */
+  Pipeline createBranch(PreparedQuery branch) {
+    boolean passesRowsThrough =
+        !needsSort()
+            && !refillsPage()
+            && plan.groupings().isEmpty()
+            && Objects.requireNonNull(plan.input()).condition().equals(Expression.TRUE);
+    long skippedCount =
+        resumeKey != null && passesRowsThrough ? (Long) Objects.requireNonNull(resumeKey[0]) : 0;
+
+    long pageSize =
+        passesRowsThrough
+            ? Math.max(1, LongMath.saturatedAdd(skippedCount, neededCount))
+            : QueryRequest.UNPAGED;
+    return new Pipeline(branch, request.withPageSize(pageSize), null, environment);
+  }
+
+  /** Returns the scan of the documents that may hold rows of this page. Not for a derived input. */
   Scan createScan() {
     Expression filter = Objects.requireNonNull(plan.filter());
     Scan.Position after = null;
@@ -204,8 +252,16 @@ final class Pipeline {
         : query.rowProjection();
   }
 
-  private Iterator<AssembledDocument> scanDocuments() {
+  private JoinedRows joinDocuments() {
     Scan scan = createScan();
+    return new JoinedRows(
+        aggregates.attach(scanDocuments(scan), scan, evaluator.slots()),
+        plan.joins(),
+        evaluator.values(),
+        context);
+  }
+
+  private Iterator<AssembledDocument> scanDocuments(Scan scan) {
     if (resumeKey == null
         || scan.after() == null
         || plan.sortKeys().size() == scanOrder.getDocumentKeyCount()) {
@@ -248,15 +304,15 @@ final class Pipeline {
 
   private Iterator<@Nullable Object[]> projectDocuments() {
     if (!showsScannedDocuments()) {
-      return project(openJoinedRows(), query.tupleExpressions(), plan.sortKeys().size());
+      return evaluator.project(openJoinedRows(), query.tupleExpressions(), plan.sortKeys().size());
     }
-    JoinedRows rows = new JoinedRows(scanDocuments(), plan.joins(), values, context);
+    JoinedRows rows = joinDocuments();
     // The common search: one page of whole documents in scan order needs no value of its own.
     boolean needsValues = !plan.wholeDocuments() || isPaged() || resumeKey != null;
     Iterator<@Nullable Object[]> tuples =
         needsValues
-            ? project(rows::advance, query.tupleExpressions(), plan.sortKeys().size())
-            : project(rows::advance, List.of(Expression.TRUE), 0);
+            ? evaluator.project(rows::advance, query.tupleExpressions(), plan.sortKeys().size())
+            : evaluator.project(rows::advance, List.of(Expression.TRUE), 0);
     return Iterators.transform(
         tuples,
         tuple -> {
@@ -266,11 +322,30 @@ final class Pipeline {
   }
 
   private BooleanSupplier openJoinedRows() {
-    if (plan.filter() == null) {
-      AtomicBoolean isFirst = new AtomicBoolean(true);
-      return () -> isFirst.getAndSet(false);
+    DerivedInput input = plan.input();
+    if (input == null) {
+      return joinDocuments()::advance;
     }
-    return new JoinedRows(scanDocuments(), plan.joins(), values, context)::advance;
+    Iterator<List<@Nullable Object>> rows =
+        Iterators.concat(
+            Iterators.transform(
+                input.rows().iterator(), row -> Lists.transform(row, evaluator::evaluate)),
+            Iterators.concat(
+                Iterators.transform(
+                    query.branches().iterator(), branch -> createBranch(branch).openColumns())));
+    AtomicLong ordinal = new AtomicLong();
+    List<Parameter> targets = new ArrayList<>(input.slots());
+    targets.add(input.ordinal());
+    return evaluator.bind(
+        Iterators.transform(
+            rows,
+            row -> {
+              @Nullable Object[] tuple = row.toArray(new Object[targets.size()]);
+              tuple[row.size()] = ordinal.incrementAndGet();
+              return tuple;
+            }),
+        targets,
+        input.condition());
   }
 
   private Iterator<@Nullable Object[]> projectGroups() {
@@ -281,9 +356,10 @@ final class Pipeline {
           rows == null && sourceGrouping != null
               ? sourceGrouping.computeGroups(context)
               : group(rows == null ? openJoinedRows() : rows, grouping);
-      rows = bindGroups(groups, grouping);
+      rows = evaluator.bind(groups, grouping.getSlots(), grouping.having());
     }
-    return project(Objects.requireNonNull(rows), query.tupleExpressions(), plan.sortKeys().size());
+    return evaluator.project(
+        Objects.requireNonNull(rows), query.tupleExpressions(), plan.sortKeys().size());
   }
 
   private Iterator<@Nullable Object[]> group(BooleanSupplier rows, Grouping grouping) {
@@ -294,76 +370,10 @@ final class Pipeline {
           input.forEachRemaining(table::add);
           return table.finish();
         };
-    Iterator<@Nullable Object[]> input = project(rows, grouping.getInputs(), keyCount);
+    Iterator<@Nullable Object[]> input = evaluator.project(rows, grouping.getInputs(), keyCount);
     return ScanOrder.isPerDocument(grouping, plan)
         ? TupleOrder.ascending(1).mapRuns(input, aggregation)
         : aggregation.apply(input);
-  }
-
-  /**
-   * Returns a source of rows that writes each group that passes HAVING into the grouping's slots.
-   */
-  private BooleanSupplier bindGroups(Iterator<@Nullable Object[]> groups, Grouping grouping) {
-    List<Parameter> groupSlots = grouping.getSlots();
-    return () -> {
-      while (groups.hasNext()) {
-        @Nullable Object[] group = groups.next();
-        for (int i = 0; i < group.length; i++) {
-          slots[groupSlots.get(i).index()] = group[i];
-        }
-        if (Interpreter.isTrue(grouping.having(), values)) {
-          return true;
-        }
-      }
-      return false;
-    };
-  }
-
-  /**
-   * Evaluates the expressions for each row. In a partial answer an unknown value is a {@link
-   * UnknownValue}, and a row is omitted if one of its first keyCount values is unknown.
-   */
-  private Iterator<@Nullable Object[]> project(
-      BooleanSupplier rows, List<Expression> expressions, int keyCount) {
-    return new AbstractIterator<>() {
-      private long textBytes;
-
-      @Override
-      protected @Nullable Object @Nullable [] computeNext() {
-        while (rows.getAsBoolean()) {
-          context.changeMemory(-textBytes);
-          textBytes = 0;
-          @Nullable Object[] tuple = new Object[expressions.size()];
-          boolean hasKeys = true;
-          for (int i = 0; i < tuple.length && hasKeys; i++) {
-            try {
-              tuple[i] = Interpreter.evaluate(expressions.get(i), values);
-              if (tuple[i] instanceof String || tuple[i] instanceof RowValue) {
-                charge(SqlValues.estimateBytes(tuple[i]));
-              }
-            } catch (DocfedException e) {
-              tuple[i] = context.tolerate(e);
-              hasKeys = i >= keyCount;
-            }
-          }
-          if (hasKeys) {
-            return tuple;
-          }
-        }
-        return endOfData();
-      }
-
-      private void charge(long byteCount) {
-        textBytes += byteCount;
-        if (textBytes > MAX_ROW_BYTES) {
-          throw new DocfedException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "the columns and keys of one row exceed " + MAX_ROW_BYTES / 2 + " characters");
-        }
-        context.changeMemory(byteCount);
-        context.meter().addWork(byteCount);
-      }
-    };
   }
 
   private Iterator<@Nullable Object[]> sort(Iterator<@Nullable Object[]> tuples, TupleOrder order) {
@@ -392,7 +402,9 @@ final class Pipeline {
 
   private long evaluateRowCount(String clause, Expression expression, long defaultCount) {
     long count =
-        Interpreter.evaluate(expression, values) instanceof Long value ? value : defaultCount;
+        Interpreter.evaluate(expression, evaluator.values()) instanceof Long value
+            ? value
+            : defaultCount;
     if (count < 0) {
       throw new DocfedException(
           ErrorCode.INVALID_QUERY, clause + " must not be negative, but is " + count);

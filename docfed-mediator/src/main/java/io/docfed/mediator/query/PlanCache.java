@@ -11,8 +11,11 @@ import io.docfed.model.schema.Schema;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import io.docfed.planner.sql.StatementTemplate;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +44,21 @@ final class PlanCache {
   /**
    * A plan for a statement.
    *
-   * @param literalSlots if the plan is that of the statement's template: its slots, bound to the
-   *     statement's literals
+   * @param literals if the plan is that of the statement's template: the values of its parameters
    */
-  record Entry(PreparedQuery query, @Nullable Object @Nullable [] literalSlots) {
+  record Entry(CompiledStatement statement, @Nullable List<@Nullable Object> literals) {
     List<DataType> getParameterTypes() {
-      return literalSlots == null ? query.statement().parameterTypes() : List.of();
+      return literals == null ? statement.analysis().parameterTypes() : List.of();
     }
 
-    /** Returns a new array of the slots' values. */
-    @Nullable Object[] bind(List<@Nullable Object> parameters) {
-      return literalSlots == null ? query.statement().bind(parameters) : literalSlots.clone();
+    /** Returns a new array of the slots' values. The time must have its current time set. */
+    @Nullable Object[] bind(List<@Nullable Object> parameters, SessionTime time) {
+      return statement
+          .analysis()
+          .bind(
+              literals == null ? parameters : literals,
+              time.zone(),
+              Objects.requireNonNull(time.now()));
     }
   }
 
@@ -88,7 +95,7 @@ final class PlanCache {
 
   private static int estimateBytes(Key key, Entry entry) {
     return Ints.saturatedCast(
-        entry.query().estimatedBytes() + (long) BYTES_PER_CHARACTER * key.sql().length());
+        entry.statement().estimatedBytes() + (long) BYTES_PER_CHARACTER * key.sql().length());
   }
 
   private Entry prepareLarge(
@@ -108,7 +115,8 @@ final class PlanCache {
     }
     DocumentAccess access = getAccess(policy);
     return new Entry(
-        new PreparedQuery(AnalyzedStatement.analyze(sql, parameterTypes, access), access), null);
+        CompiledStatement.create(AnalyzedStatement.analyze(sql, parameterTypes, access), access),
+        null);
   }
 
   private @Nullable Entry findTemplateEntry(String sql, AccessPolicy policy) {
@@ -118,7 +126,9 @@ final class PlanCache {
         return null;
       }
       Entry shared = get(template.sql(), getLiteralTypes(template.parameters()), policy);
-      return new Entry(shared.query(), shared.bind(template.parameters()));
+      // Binding once checks that the literals fit their types.
+      var _ = shared.bind(template.parameters(), new SessionTime(ZoneOffset.UTC, Instant.EPOCH));
+      return new Entry(shared.statement(), template.parameters());
     } catch (DocfedException _) {
       // The original text either needs its literals, or fails again with the right position.
       return null;

@@ -1,16 +1,20 @@
 package io.docfed.mediator.query;
 
+import com.google.common.base.Ascii;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.ExpressionFormatter;
 import io.docfed.model.expression.SqlValues;
+import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.logical.SortKey;
+import io.docfed.planner.sql.UncorrelatedSubquery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,19 +31,43 @@ final class PlanDescriber {
   private final ExpressionFormatter formatter;
   private final Map<Integer, String> computedSlots = new HashMap<>();
 
-  PlanDescriber(PreparedQuery query, Pipeline pipeline, @Nullable Object[] slots) {
-    this.query = query;
+  PlanDescriber(Pipeline pipeline) {
+    this.query = pipeline.query();
     this.pipeline = pipeline;
+    @Nullable Object[] slots = pipeline.environment().slots();
     this.formatter =
         new ExpressionFormatter(
             query.access().schema(),
-            index -> computedSlots.getOrDefault(index, SqlValues.formatLiteral(slots[index])));
+            index ->
+                computedSlots.containsKey(index)
+                    ? computedSlots.get(index)
+                    : SqlValues.formatLiteral(slots[index]));
+    int slot = slots.length;
+    for (ItemAggregate aggregate : pipeline.getPushedAggregates()) {
+      computedSlots.put(slot++, formatter.format(aggregate));
+    }
   }
 
-  PlanStep describe(DocumentReader reader) {
+  /** The steps are those of the uncorrelated subqueries. */
+  PlanStep describeStatement(List<PlanStep> subqueries) {
+    List<PlanStep> steps = new ArrayList<>(subqueries);
+    steps.add(describe());
+    return subqueries.isEmpty() ? steps.getFirst() : createStep("sequence", "", steps);
+  }
+
+  PlanStep describeSubquery(UncorrelatedSubquery.Kind kind) {
+    return stack(describe(), "run first", Ascii.toLowerCase(kind.name()));
+  }
+
+  private PlanStep describe() {
     SelectPlan plan = query.plan();
+    DerivedInput input = plan.input();
     PlanStep step =
-        plan.filter() == null ? createStep("one row", "", List.of()) : describeScan(reader);
+        input == null ? describeScan(pipeline.environment().reader()) : describeInput(input);
+    if (!pipeline.getPushedAggregates().isEmpty()) {
+      step =
+          stack(step, "aggregate at sources", formatter.formatList(pipeline.getPushedAggregates()));
+    }
     for (ItemJoin join : plan.joins()) {
       step =
           stack(
@@ -76,6 +104,23 @@ final class PlanDescriber {
               describeProjection(query.getOutputProjection(Integer.MAX_VALUE, false)));
     }
     return step;
+  }
+
+  private PlanStep describeInput(DerivedInput input) {
+    computedSlots.put(input.ordinal().index(), "row number");
+    for (int i = 0; i < input.slots().size(); i++) {
+      computedSlots.put(input.slots().get(i).index(), "column" + (i + 1));
+    }
+    String condition = formatClause("where ", input.condition());
+    if (input.branches().isEmpty()) {
+      return createStep(input.rows().size() == 1 ? "one row" : "values", condition, List.of());
+    }
+    return createStep(
+        "append",
+        condition,
+        query.branches().stream()
+            .map(branch -> new PlanDescriber(pipeline.createBranch(branch)).describe())
+            .toList());
   }
 
   private PlanStep describeScan(DocumentReader reader) {

@@ -2,37 +2,35 @@ package io.docfed.mediator.query;
 
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.ItemField;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Fragment;
+import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
-import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import io.docfed.planner.sql.SecurityBarrier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything about a statement's execution that does not depend on the request. Immutable.
+ * Everything about a plan's execution that does not depend on the request. Immutable.
  *
  * <p>Rows pass between the last operators as tuples: the sort keys, the scalar columns (none for
  * whole documents), and last the document, if the row shows one.
  */
 final class PreparedQuery {
-  private static final int BYTES_PER_PLAN = 3000;
-  private static final int BYTES_PER_COLUMN = 200;
-  private static final int BYTES_PER_NODE = 64;
-
-  private final AnalyzedStatement statement;
-  private final long estimatedBytes;
+  private final SelectPlan plan;
+  private final List<PreparedQuery> branches;
+  private final List<ItemAggregate> rowAggregates;
   private final DocumentAccess access;
   private final List<Expression> tupleExpressions;
   private final List<ResultColumn> columns;
@@ -42,10 +40,21 @@ final class PreparedQuery {
   private final RowFormat rowFormat;
   private final List<Expression> fallibleConstants;
 
-  PreparedQuery(AnalyzedStatement statement, DocumentAccess access) {
-    this.statement = statement;
+  private final Predicate<Expression.Parameter> isConstantSlot;
+
+  /** Only a slot that passes isConstantSlot has a value by which a fetch can filter. */
+  PreparedQuery(
+      SelectPlan plan, DocumentAccess access, Predicate<Expression.Parameter> isConstantSlot) {
+    this.isConstantSlot = isConstantSlot;
+    this.plan = plan;
     this.access = access;
-    SelectPlan plan = statement.plan();
+    DerivedInput input = plan.input();
+    branches =
+        input == null
+            ? List.of()
+            : input.branches().stream()
+                .map(branch -> new PreparedQuery(branch, access, isConstantSlot))
+                .toList();
     List<Expression> expressions = new ArrayList<>();
     plan.sortKeys().forEach(key -> expressions.add(key.expression()));
     for (OutputColumn column : plan.columns()) {
@@ -72,16 +81,12 @@ final class PreparedQuery {
         plan.wholeDocuments() ? projectWholeDocument(access) : projectColumns(plan, access);
     scanOrder = ScanOrder.choose(plan);
     rowFormat = new RowFormat(plan);
-    long nodeCount =
-        Stream.of(
-                listRowExpressions().stream(),
-                tupleExpressions.stream(),
-                Stream.ofNullable(plan.filter()))
-            .flatMap(part -> part)
-            .mapToLong(Expressions::countNodes)
-            .sum();
-    estimatedBytes =
-        BYTES_PER_PLAN + (long) BYTES_PER_COLUMN * columns.size() + BYTES_PER_NODE * nodeCount;
+    rowAggregates =
+        listRowNodes().stream()
+            .filter(ItemAggregate.class::isInstance)
+            .map(ItemAggregate.class::cast)
+            .distinct()
+            .toList();
     fallibleConstants =
         access.restrictsRows() && plan.filter() != null
             ? SecurityBarrier.listFallibleConstants(plan.filter())
@@ -94,16 +99,24 @@ final class PreparedQuery {
         projectItems(access.getVisibleCollections(), access));
   }
 
-  AnalyzedStatement statement() {
-    return statement;
-  }
-
-  long estimatedBytes() {
-    return estimatedBytes;
+  /** Returns the query of a rewritten plan, whose slots from firstRowSlot on vary by row. */
+  PreparedQuery withPlan(SelectPlan rewritten, int firstRowSlot) {
+    return new PreparedQuery(
+        rewritten, access, slot -> slot.index() < firstRowSlot && isConstantSlot.test(slot));
   }
 
   SelectPlan plan() {
-    return statement.plan();
+    return plan;
+  }
+
+  /** Returns the queries of the derived input's branches. */
+  List<PreparedQuery> branches() {
+    return branches;
+  }
+
+  /** Returns the aggregates over a document's items that are evaluated on joined rows. */
+  List<ItemAggregate> rowAggregates() {
+    return rowAggregates;
   }
 
   DocumentAccess access() {
@@ -133,11 +146,17 @@ final class PreparedQuery {
 
   /** Returns everything that the statement may read. */
   List<Projection> listProjections() {
-    Expression filter = plan().filter();
-    return List.of(
-        Projection.readBy(access.schema(), filter == null ? List.of() : List.of(filter)),
-        rowProjection,
-        outputProjection);
+    List<Projection> projections = new ArrayList<>();
+    branches.forEach(branch -> projections.addAll(branch.listProjections()));
+    Expression filter = plan.filter();
+    if (filter != null) {
+      projections.addAll(
+          List.of(Projection.readBy(access.schema(), List.of(filter)), rowProjection));
+    }
+    if (plan.documentId() != null) {
+      projections.add(outputProjection);
+    }
+    return projections;
   }
 
   /** Returns what the joins, keys and scalar columns read. */
@@ -202,8 +221,7 @@ final class PreparedQuery {
   }
 
   /** Returns the expressions that are evaluated on joined rows. */
-  private List<Expression> listRowExpressions() {
-    SelectPlan plan = plan();
+  List<Expression> listRowExpressions() {
     List<Expression> expressions =
         new ArrayList<>(
             plan.groupings().isEmpty()
@@ -214,6 +232,12 @@ final class PreparedQuery {
           List.of(Expressions.getKey(join.variable()), join.condition(), join.postFilter()));
     }
     return expressions;
+  }
+
+  private List<Expression> listRowNodes() {
+    return listRowExpressions().stream()
+        .flatMap(expression -> Expressions.flatten(expression).stream())
+        .toList();
   }
 
   private Projection createRowProjection() {
@@ -231,21 +255,31 @@ final class PreparedQuery {
             .toList());
   }
 
-  /** Returns the part of a join's condition that the fetch of the collection can apply. */
+  /** Returns the part of its only reader's condition that the fetch of a collection can apply. */
   private Expression findItemFilter(Fragment collection) {
-    for (ItemJoin join : plan().joins()) {
-      Variable variable = join.variable();
-      if (variable.collection().equals(collection) && isOnlyReader(variable)) {
-        Predicate<Expression> readsOtherData =
-            node -> Expressions.readsDocument(node) && !variable.equals(findVariable(node));
-        return Expressions.and(
-            Expressions.getConjuncts(join.condition()).stream()
-                .filter(conjunct -> Expressions.readsVariable(conjunct, variable))
-                .filter(conjunct -> !Expressions.contains(conjunct, readsOtherData))
-                .toList());
+    Set<Map.Entry<Variable, Expression>> readers = new HashSet<>();
+    plan.joins().forEach(join -> readers.add(Map.entry(join.variable(), join.condition())));
+    for (Expression node : listRowNodes()) {
+      Variable variable = Expressions.getBoundVariable(node);
+      if (variable != null) {
+        readers.add(Map.entry(variable, node.children().getLast()));
       }
     }
-    return Expression.TRUE;
+    readers.removeIf(reader -> !reader.getKey().collection().equals(collection));
+    if (readers.size() != 1) {
+      return Expression.TRUE;
+    }
+    Map.Entry<Variable, Expression> reader = readers.iterator().next();
+    Variable variable = reader.getKey();
+    Predicate<Expression> readsOtherData =
+        node ->
+            (Expressions.readsDocument(node) && !variable.equals(findVariable(node)))
+                || (node instanceof Expression.Parameter slot && !isConstantSlot.test(slot));
+    return Expressions.and(
+        Expressions.getConjuncts(reader.getValue()).stream()
+            .filter(conjunct -> Expressions.readsVariable(conjunct, variable))
+            .filter(conjunct -> !Expressions.contains(conjunct, readsOtherData))
+            .toList());
   }
 
   private static @Nullable Variable findVariable(Expression node) {

@@ -67,9 +67,10 @@ public final class QueryEngine implements QueryService {
   public StatementDescription describe(
       String sql, List<@Nullable DataType> parameterTypes, Principal user) {
     PlanCache.Entry entry = plans.get(sql, parameterTypes, user.policy());
-    boolean isExplain = entry.query().statement().mode() != AnalyzedStatement.Mode.EXECUTE;
+    boolean isExplain = entry.statement().analysis().mode() != AnalyzedStatement.Mode.EXECUTE;
     return new StatementDescription(
-        entry.getParameterTypes(), isExplain ? ExplainResult.COLUMNS : entry.query().columns());
+        entry.getParameterTypes(),
+        isExplain ? ExplainResult.COLUMNS : entry.statement().query().columns());
   }
 
   @Override
@@ -155,36 +156,26 @@ public final class QueryEngine implements QueryService {
             ? PlanCache.getLiteralTypes(original.parameters())
             : original.parameterTypes();
     PlanCache.Entry entry = plans.get(original.sql(), types, user.policy());
-    PreparedQuery query = entry.query();
+    CompiledStatement statement = entry.statement();
     if (position != null
         && position.lastSortKey() != null
-        && position.lastSortKey().length != query.plan().sortKeys().size()) {
+        && position.lastSortKey().length != statement.analysis().plan().sortKeys().size()) {
       throw CursorCodec.createInvalidError();
     }
-    @Nullable Object[] slots = entry.bind(original.parameters());
-    AnalyzedStatement.Mode mode = query.statement().mode();
+    @Nullable Object[] slots = entry.bind(original.parameters(), original.time());
+    AnalyzedStatement.Mode mode = statement.analysis().mode();
     boolean isAnalyze = mode == AnalyzedStatement.Mode.EXPLAIN_ANALYZE;
-    boolean isTraced = isAnalyze && !query.access().restrictsRows();
+    boolean isTraced = isAnalyze && !statement.query().access().restrictsRows();
     QueryRequest request =
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
             : original.withPageSize(QueryRequest.UNPAGED);
     Snapshot snapshot = readSnapshot(request.snapshot(), context);
-    DocumentReader reader =
-        readers.open(
-            context,
-            snapshot,
-            new ReaderOptions(
-                slots.clone(),
-                request.allowPartial(),
-                request.useViews(),
-                isTraced,
-                query.access().rowFilter()));
-    if (query.access().restrictsRows() && query.plan().filter() != null) {
-      // Which sources the search reaches depends on hidden documents.
-      query.listProjections().forEach(reader::recordUnversionedSources);
-    }
-
+    QueryReaders pageReaders =
+        new QueryReaders(readers, context, snapshot, request.useViews(), isTraced);
+    StatementBinder binder = new StatementBinder(statement, request, pageReaders, operators, slots);
+    PreparedQuery query = binder.bind();
+    DocumentReader reader = pageReaders.open(query, slots, request.allowPartial());
     Pipeline pipeline =
         new Pipeline(query, request, position, new Pipeline.Environment(reader, operators, slots));
     PageResult.Summarizer summarizer =
@@ -211,14 +202,12 @@ public final class QueryEngine implements QueryService {
     }
     try (page) {
       QueryPlan.Execution execution = null;
-      PlanStep root = new PlanDescriber(query, pipeline, slots).describe(reader);
+      PlanStep root = new PlanDescriber(pipeline).describeStatement(binder.getSteps());
       if (isAnalyze) {
         long rowCount = ExplainResult.consume(page);
         execution =
             new QueryPlan.Execution(
-                rowCount,
-                (System.nanoTime() - startNanos) / 1e6,
-                isTraced ? reader.getTrace() : List.of());
+                rowCount, (System.nanoTime() - startNanos) / 1e6, pageReaders.getTrace());
       }
       return new ExplainResult(new QueryPlan(root, execution), page.getSummary());
     }

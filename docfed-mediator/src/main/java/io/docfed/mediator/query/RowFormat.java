@@ -5,6 +5,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.HeaderField;
+import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.io.ByteWriter;
@@ -101,9 +102,14 @@ final class RowFormat {
   }
 
   private static void writeScalar(ByteWriter output, Object value, boolean numbersAsStrings) {
-    if (value instanceof BigDecimal number && !numbersAsStrings) {
-      output.writeBytes(number.toPlainString().getBytes(StandardCharsets.US_ASCII));
-    } else if (value instanceof BigDecimal || value instanceof String) {
+    boolean isInexact = value instanceof Double || value instanceof Float;
+    // JSON has no number for NaN and the infinities.
+    boolean isNumber =
+        value instanceof BigDecimal
+            || (isInexact && Double.isFinite(((Number) value).doubleValue()));
+    if (isNumber && !numbersAsStrings) {
+      output.writeBytes(SqlValues.format(value).getBytes(StandardCharsets.US_ASCII));
+    } else if (isNumber || isInexact || value instanceof String || value instanceof Interval) {
       JsonValues.writeString(output, SqlValues.format(value));
     } else {
       DataType type = Objects.requireNonNull(AnalyzedStatement.findLiteralType(value));

@@ -8,6 +8,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Order;
+import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
@@ -29,6 +30,11 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
 
   static ScanOrder choose(SelectPlan plan) {
     List<SortKey> keys = plan.sortKeys();
+    DerivedInput input = plan.input();
+    if (input != null) {
+      boolean keepsInputOrder = keys.equals(List.of(SortKey.of(input.ordinal(), false)));
+      return keepsInputOrder ? new ScanOrder(Order.IDENTITY_DESCENDING, 1, false) : UNSORTED;
+    }
     if (keys.isEmpty()
         || !plan.groupings().stream().allMatch(grouping -> isPerDocument(grouping, plan))) {
       return UNSORTED;

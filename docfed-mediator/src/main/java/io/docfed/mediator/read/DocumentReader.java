@@ -2,8 +2,10 @@ package io.docfed.mediator.read;
 
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads documents across sources at one snapshot, for one query.
@@ -38,6 +40,23 @@ public interface DocumentReader {
 
   /** Computes an aggregation for which {@link #canAggregateItems} is true. */
   void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink);
+
+  /**
+   * Returns whether the sources compute an aggregate for each document that matches the filter.
+   *
+   * @param reads all that the query reads of such a document, which a read-only source must return
+   *     together to be consistent
+   */
+  boolean canAggregateDocuments(
+      Expression filter, Expression.ItemAggregate aggregate, Expression reads);
+
+  /**
+   * Computes aggregates for which {@link #canAggregateDocuments} is true.
+   *
+   * @return for each aggregate, its SQL value for each id
+   */
+  List<@Nullable Object[]> aggregateDocuments(
+      Expression filter, List<Expression.ItemAggregate> aggregates, IdList ids);
 
   /** Describes how a scan would start, without running it. */
   PlanStep explain(Scan scan);

@@ -27,6 +27,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.rewrite.ReadOnlyReads;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -152,6 +153,20 @@ final class FederatedReader implements DocumentReader {
     } else {
       views.aggregateItems(aggregation, condition, sink);
     }
+  }
+
+  @Override
+  public boolean canAggregateDocuments(
+      Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
+    return canAggregateItems(new ItemAggregation(filter, List.of(), List.of(aggregate)))
+        && !ReadOnlyReads.sharesSource(aggregate, reads, runner.federation());
+  }
+
+  @Override
+  public List<@Nullable Object[]> aggregateDocuments(
+      Expression filter, List<Expression.ItemAggregate> aggregates, IdList ids) {
+    return sources.aggregateDocuments(
+        new ItemAggregation(filter, List.of(), aggregates), normalize(filter), ids);
   }
 
   @Override

@@ -15,6 +15,8 @@ import io.docfed.planner.rewrite.ViewRewriter;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Searches the sources by semijoin reduction. For one thread. */
 public final class FederatedSearch implements DocumentSearch {
@@ -104,6 +106,15 @@ public final class FederatedSearch implements DocumentSearch {
   public boolean canAggregateItems(ItemAggregation aggregation, Condition condition) {
     return !context.runner().options().allowPartial()
         && ItemAggregator.pushAggregates(aggregation, condition, context) != null;
+  }
+
+  /** Returns the values of each aggregate for the ids, whose documents satisfy the condition. */
+  List<@Nullable Object[]> aggregateDocuments(
+      ItemAggregation aggregation, Condition condition, IdList ids) {
+    return ItemAggregator.computeColumns(
+        ids,
+        Objects.requireNonNull(ItemAggregator.pushAggregates(aggregation, condition, context)),
+        context);
   }
 
   public void aggregateItems(

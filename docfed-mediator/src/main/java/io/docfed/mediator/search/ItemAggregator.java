@@ -67,7 +67,7 @@ final class ItemAggregator {
     assembler.release();
   }
 
-  private static List<@Nullable Object[]> computeColumns(
+  static List<@Nullable Object[]> computeColumns(
       IdList ids, List<PushedAggregate> aggregates, SearchContext context) {
     List<BindJoin.Answer<FindResult>> answers =
         context

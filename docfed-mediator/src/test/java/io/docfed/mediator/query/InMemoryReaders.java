@@ -25,6 +25,7 @@ import io.docfed.model.expression.Expression.ItemField;
 import io.docfed.model.expression.ExpressionFormatter;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.Field;
@@ -162,6 +163,18 @@ final class InMemoryReaders implements DocumentReaderFactory {
     @Override
     public void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink) {
       throw new UnsupportedOperationException("canAggregateItems is false");
+    }
+
+    @Override
+    public boolean canAggregateDocuments(
+        Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
+      return false;
+    }
+
+    @Override
+    public List<Object[]> aggregateDocuments(
+        Expression filter, List<Expression.ItemAggregate> aggregates, IdList ids) {
+      throw new UnsupportedOperationException("canAggregateDocuments is false");
     }
 
     @Override

@@ -42,14 +42,14 @@ class ResultFormatTest {
   @Test
   void inlineLiteralsShareAPlanButNotTheirValuesOrTypes() {
     PlanCache plans = new PlanCache(OrdersFixture.SCHEMA);
-    Function<String, PreparedQuery> prepare =
+    Function<String, CompiledStatement> prepare =
         filter ->
             plans
                 .get(
                     "SELECT id FROM orders WHERE " + filter + " ORDER BY 1",
                     List.of(),
                     AccessPolicy.UNRESTRICTED)
-                .query();
+                .statement();
 
     assertThat(prepare.apply("region IN ('a', 'b') AND id BETWEEN 5 AND 7"))
         .isSameAs(prepare.apply("region IN ('c','d')  AND id BETWEEN 8 AND 9"));

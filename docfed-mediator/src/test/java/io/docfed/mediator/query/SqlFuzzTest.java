@@ -24,7 +24,11 @@ class SqlFuzzTest {
           "EXPLAIN ANALYZE SELECT coalesce ( ( SELECT sum ( price ) FILTER ( WHERE number BETWEEN 1 AND 2 ) FROM o . lines ) , 0 ) :: decimal ( 9 , 1 ) FROM orders o",
           "SELECT substring ( body FROM 2 FOR 3 ) || author , date_trunc ( 'week' , placed_on ) , extract ( year FROM placed_on ) FROM notes JOIN orders USING ( id ) WHERE body ILIKE '%n!_' ESCAPE '!'",
           "SELECT o . * FROM orders o , o . notes WHERE o . id IN ( SELECT id FROM lines GROUP BY id HAVING count ( * ) > 1 ) GROUP BY o . id ORDER BY code NULLS FIRST",
-          "SELECT nullif ( 1 , 2 ) , round ( 1.5 , 3 ) , 'a' COLLATE \"C\" , 1 IS DISTINCT FROM 2 WHERE NOT true OR 3 % 2 <> 0 FETCH FIRST 2 ROWS ONLY");
+          "SELECT nullif ( 1 , 2 ) , round ( 1.5 , 3 ) , 'a' COLLATE \"C\" , 1 IS DISTINCT FROM 2 WHERE NOT true OR 3 % 2 <> 0 FETCH FIRST 2 ROWS ONLY",
+          "WITH t ( a , b ) AS ( SELECT region , count ( * ) FROM orders GROUP BY 1 ) SELECT * FROM t WHERE b > ( SELECT min ( b ) FROM t ) UNION ALL VALUES ( 'x' , 1 ) ORDER BY 1",
+          "SELECT * FROM ( SELECT * FROM orders ORDER BY amount LIMIT 5 ) o WHERE ( region , id ) IN ( SELECT region , id FROM orders ) UNION SELECT * FROM orders WHERE id = ANY ( '{1,2}' :: int [ ] )",
+          "SELECT w . n , t . s , ( SELECT body FROM o . notes ORDER BY author LIMIT 1 ) FROM orders o JOIN ( VALUES ( 'r1' , 1 ) , ( 'r2' , 2.5 ) ) w ( region , n ) USING ( region ) LEFT JOIN ( SELECT id , sum ( price ) AS s FROM lines GROUP BY id ) t ON t . id = o . id",
+          "SELECT to_char ( placed_on AT TIME ZONE 'CET' + id * INTERVAL '1 hour' , 'YYYY' ) , sqrt ( amount :: float8 ) ^ 2 , string_agg ( left ( code , 2 ) , ',' ORDER BY id ) , stddev ( id :: real ) FROM orders WHERE code ~ ANY ( ARRAY [ '^c' ] ) AND placed_on < current_date GROUP BY 1 , 2");
   private static final List<String> EXTRA_TOKENS =
       List.of(
           "$1",

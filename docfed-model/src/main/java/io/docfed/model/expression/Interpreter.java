@@ -267,7 +267,9 @@ public final class Interpreter {
       return countResult(
           switch (function) {
             case ROW ->
-                new RowValue(Arrays.asList(values).subList(1, values.length), (Long) values[0]);
+                new RowValue(
+                    Arrays.<@Nullable Object>asList(values).subList(1, values.length),
+                    (Long) values[0]);
             case CONCAT_WS ->
                 TextFunctions.join(
                     (String) values[0], Arrays.asList(values).subList(1, values.length));

@@ -127,6 +127,7 @@ public final class SqlValues {
               + String.join(", ", row.values().stream().map(SqlValues::formatLiteral).toList())
               + ")";
       case List<?> _ -> "an array";
+      case UnknownValue _ -> "unknown";
       default -> format(value).toUpperCase(Locale.ROOT);
     };
   }

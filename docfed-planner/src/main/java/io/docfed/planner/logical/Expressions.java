@@ -176,6 +176,29 @@ public final class Expressions {
     return function.apply(expression.mapChildren(child -> transform(child, function)));
   }
 
+  /**
+   * Returns whether ordinary values can make the expression fail, as zero does a division. Such an
+   * expression must not move to where it sees rows that the query excludes first.
+   */
+  static boolean hasUndefinedInputs(Expression expression) {
+    return contains(
+        expression,
+        node ->
+            switch (node) {
+              case Call call ->
+                  switch (call.function()) {
+                    case DIVIDE, MODULO -> !(call.children().getLast() instanceof Literal);
+                    case CAST, CAST_IN_ZONE ->
+                        call.children().getFirst().type().isText()
+                            && !(call.children().getFirst() instanceof Literal);
+                    case SQRT, POWER, TO_TIMESTAMP -> true;
+                    default -> false;
+                  };
+              case ItemAggregate aggregate -> aggregate.function() == AggregateFunction.ONLY_VALUE;
+              default -> false;
+            });
+  }
+
   static boolean isNull(Expression expression) {
     return expression instanceof Literal literal && literal.value() == null;
   }

@@ -4,6 +4,7 @@ import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Parameter;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -37,5 +38,20 @@ public record Grouping(List<Key> keys, List<Aggregate> aggregates, Expression ha
   public List<Parameter> getSlots() {
     return Stream.concat(keys.stream().map(Key::slot), aggregates.stream().map(Aggregate::slot))
         .toList();
+  }
+
+  Grouping mapExpressions(UnaryOperator<Expression> mapper) {
+    return new Grouping(
+        keys.stream().map(key -> new Key(mapper.apply(key.expression()), key.slot())).toList(),
+        aggregates.stream()
+            .map(
+                aggregate ->
+                    new Aggregate(
+                        aggregate.function(),
+                        aggregate.distinct(),
+                        mapper.apply(aggregate.argument()),
+                        aggregate.slot()))
+            .toList(),
+        mapper.apply(having));
   }
 }

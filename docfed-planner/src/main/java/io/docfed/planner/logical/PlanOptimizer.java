@@ -6,137 +6,48 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.schema.Schema;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/** Removes stages that cannot change a plan's result, and completes its order. */
+/** Plans a block: removes stages that cannot change its result, and completes its order. */
 public final class PlanOptimizer {
   private final Expression identity;
-  private final List<Grouping> groupings;
-  private List<ItemJoin> joins;
-  private List<SortKey> sortKeys;
-  private List<OutputColumn> columns;
-  private @Nullable Expression documentId;
+  private final UnaryOperator<Expression> policy;
 
-  private PlanOptimizer(SelectPlan plan, Schema schema) {
-    identity = new Identity(schema.identityType());
-    groupings = new ArrayList<>(plan.groupings());
-    joins = plan.joins();
-    sortKeys = plan.sortKeys();
-    columns = plan.columns();
-    documentId = plan.documentId();
+  /** The policy restricts the filter of every plan that reads documents. */
+  public PlanOptimizer(Schema schema, UnaryOperator<Expression> policy) {
+    this.identity = new Identity(schema.identityType());
+    this.policy = policy;
   }
 
-  /** The sort keys of the given plan are those of ORDER BY alone. */
-  public static SelectPlan optimize(SelectPlan plan, Schema schema) {
-    PlanOptimizer optimizer = new PlanOptimizer(plan, schema);
-    optimizer.removeJoins();
-    optimizer.removeDistinctDocuments();
-    return new SelectPlan(
-        plan.filter(),
-        optimizer.joins,
-        List.copyOf(optimizer.groupings),
-        plan.filter() == null ? List.of() : optimizer.completeOrder(),
-        optimizer.columns,
-        plan.wholeDocuments(),
-        optimizer.documentId,
-        plan.limit(),
-        plan.offset());
-  }
-
-  /**
-   * The filter already proves that a document has a joined row, so the joins are needless if the
-   * first grouping neither reads their items nor counts their rows.
-   */
-  private void removeJoins() {
-    if (groupings.isEmpty()) {
-      return;
-    }
-    Grouping grouping = groupings.getFirst();
-    if (grouping.aggregates().stream().allMatch(Grouping.Aggregate::ignoresDuplicates)
-        && grouping.getInputs().stream()
-            .noneMatch(
-                input ->
-                    joins.stream()
-                        .anyMatch(join -> Expressions.readsVariable(input, join.variable())))) {
+  /** With wholeDocuments, the block's columns must read the document, whatever its groupings. */
+  public SelectPlan optimize(QueryBlock original, boolean wholeDocuments) {
+    QueryBlock block = DocumentGrouping.inlineIfCheaper(original);
+    QueryBlock.Source source = block.source();
+    QueryBlock.Input input = source.input();
+    JoinNormalizer normalizer = new JoinNormalizer(source.joins(), source.condition());
+    List<Grouping> groupings = new ArrayList<>(block.groupings());
+    List<ItemJoin> joins = normalizer.getJoins();
+    if (input == null && !groupings.isEmpty() && !needsJoins(groupings.getFirst(), joins)) {
       joins = List.of();
+      groupings.addFirst(countRowsInsteadOfIds(groupings.removeFirst()));
     }
-    if (joins.isEmpty()) {
-      groupings.set(
-          0,
-          new Grouping(
-              grouping.keys(),
-              grouping.aggregates().stream().map(this::countRowsInsteadOfIds).toList(),
-              grouping.having()));
-    }
-  }
-
-  private Grouping.Aggregate countRowsInsteadOfIds(Grouping.Aggregate aggregate) {
-    return aggregate.function() == AggregateFunction.COUNT && aggregate.argument().equals(identity)
-        ? new Grouping.Aggregate(AggregateFunction.COUNT, false, Expression.TRUE, aggregate.slot())
-        : aggregate;
-  }
-
-  /** Without joins there is one row for each document, so making them distinct changes nothing. */
-  private void removeDistinctDocuments() {
-    if (!joins.isEmpty() || groupings.size() != 1) {
-      return;
-    }
-    Grouping grouping = groupings.getFirst();
-    if (!grouping.aggregates().isEmpty()
-        || !grouping.having().equals(Expression.TRUE)
-        || !grouping.getInputs().contains(identity)) {
-      return;
-    }
-    Map<Expression, Expression> definitions = new HashMap<>();
-    grouping.keys().forEach(key -> definitions.put(key.slot(), key.expression()));
-    UnaryOperator<Expression> inline = expression -> Expressions.replace(expression, definitions);
-    groupings.clear();
-    sortKeys =
-        sortKeys.stream()
-            .map(
-                key ->
-                    new SortKey(inline.apply(key.expression()), key.descending(), key.nullsFirst()))
-            .toList();
-    columns =
-        columns.stream()
-            .map(
-                column ->
-                    column instanceof OutputColumn.Scalar(String name, Expression value)
-                        ? new OutputColumn.Scalar(name, inline.apply(value))
-                        : column)
-            .toList();
-    documentId = documentId == null ? null : identity;
-  }
-
-  /** Appends the keys that identify a row, and drops the keys that follow all of those. */
-  private List<SortKey> completeOrder() {
-    List<SortKey> tieBreakers = new ArrayList<>();
-    if (groupings.isEmpty()) {
-      tieBreakers.add(SortKey.of(identity, true));
-      joins.forEach(
-          join -> tieBreakers.add(SortKey.of(Expressions.getKey(join.variable()), false)));
-    } else {
-      for (Grouping.Key key : groupings.getLast().keys()) {
-        tieBreakers.add(
-            SortKey.of(key.slot(), resolveSlot(key.slot(), groupings).equals(identity)));
-      }
-    }
-    Set<Expression> missing = new HashSet<>(tieBreakers.stream().map(SortKey::expression).toList());
-    Set<Expression> seen = new HashSet<>();
-    List<SortKey> order = new ArrayList<>();
-    for (SortKey key : Iterables.concat(sortKeys, tieBreakers)) {
-      if (!missing.isEmpty() && seen.add(key.expression())) {
-        order.add(key);
-        missing.remove(key.expression());
-      }
-    }
-    return List.copyOf(order);
+    boolean showsCollections =
+        wholeDocuments || block.columns().stream().anyMatch(OutputColumn.Items.class::isInstance);
+    return new SelectPlan(
+        input == null ? policy.apply(normalizer.buildFilter()) : null,
+        input == null ? null : planInput(input, source.condition()),
+        joins,
+        List.copyOf(groupings),
+        completeOrder(block.output().sortKeys(), listTieBreakers(block, joins)),
+        block.columns(),
+        wholeDocuments,
+        showsCollections ? Objects.requireNonNull(block.identity()) : null,
+        block.output().limit(),
+        block.output().offset());
   }
 
   /**
@@ -153,5 +64,80 @@ public final class PlanOptimizer {
       }
     }
     return resolved;
+  }
+
+  /** Each branch without a limit also applies the condition, so that it reaches the sources. */
+  private DerivedInput planInput(QueryBlock.Input input, Expression condition) {
+    List<SelectPlan> branches = new ArrayList<>();
+    for (QueryBlock branch : input.branches()) {
+      List<Expression> values = branch.listValues();
+      List<Expression> conjuncts =
+          Expressions.getConjuncts(branch.hasLimit() ? Expression.TRUE : condition).stream()
+              .map(conjunct -> QueryBlock.substitute(conjunct, input.slots(), values))
+              .filter(Objects::nonNull)
+              .toList();
+      branches.add(optimize(branch.filter(Expressions.and(conjuncts)), false));
+    }
+    return new DerivedInput(
+        input.rows(), List.copyOf(branches), input.slots(), input.ordinal(), condition);
+  }
+
+  /**
+   * The filter already proves that a document has a joined row, so the joins are needless if the
+   * first grouping neither reads their items nor counts their rows.
+   */
+  private static boolean needsJoins(Grouping grouping, List<ItemJoin> joins) {
+    return joins.stream()
+        .anyMatch(
+            join ->
+                !grouping.aggregates().stream().allMatch(Grouping.Aggregate::ignoresDuplicates)
+                    || grouping.getInputs().stream()
+                        .anyMatch(input -> Expressions.readsVariable(input, join.variable())));
+  }
+
+  private Grouping countRowsInsteadOfIds(Grouping grouping) {
+    return new Grouping(
+        grouping.keys(),
+        grouping.aggregates().stream()
+            .map(
+                aggregate ->
+                    aggregate.function() == AggregateFunction.COUNT
+                            && aggregate.argument().equals(identity)
+                        ? new Grouping.Aggregate(
+                            AggregateFunction.COUNT, false, Expression.TRUE, aggregate.slot())
+                        : aggregate)
+            .toList(),
+        grouping.having());
+  }
+
+  /** Returns the keys that identify a row. */
+  private List<SortKey> listTieBreakers(QueryBlock block, List<ItemJoin> joins) {
+    QueryBlock.Input input = block.source().input();
+    List<SortKey> keys = new ArrayList<>();
+    if (!block.groupings().isEmpty()) {
+      for (Grouping.Key key : block.groupings().getLast().keys()) {
+        keys.add(SortKey.of(key.slot(), key.slot().equals(block.identity())));
+      }
+    } else if (input != null) {
+      keys.add(SortKey.of(input.ordinal(), false));
+    } else {
+      keys.add(SortKey.of(identity, true));
+      joins.forEach(join -> keys.add(SortKey.of(Expressions.getKey(join.variable()), false)));
+    }
+    return keys;
+  }
+
+  /** Appends the tie-breakers, and drops the keys that follow all of those. */
+  private static List<SortKey> completeOrder(List<SortKey> sortKeys, List<SortKey> tieBreakers) {
+    Set<Expression> missing = new HashSet<>(tieBreakers.stream().map(SortKey::expression).toList());
+    Set<Expression> seen = new HashSet<>();
+    List<SortKey> order = new ArrayList<>();
+    for (SortKey key : Iterables.concat(sortKeys, tieBreakers)) {
+      if (!missing.isEmpty() && seen.add(key.expression())) {
+        order.add(key);
+        missing.remove(key.expression());
+      }
+    }
+    return List.copyOf(order);
   }
 }

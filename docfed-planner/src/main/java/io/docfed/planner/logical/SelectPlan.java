@@ -1,18 +1,20 @@
 package io.docfed.planner.logical;
 
 import io.docfed.model.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement as a pipeline: the documents that match filter, the joins with their items, the
- * groupings, the sort, the offset and limit, and the columns.
+ * A query as a pipeline: the documents that match filter and the joins with their items, or else
+ * the rows of input; then the groupings, the sort, the offset and limit, and the columns.
  *
  * <p>A grouping publishes its keys and aggregates in parameter slots, and every later expression
  * reads only those.
  *
- * @param filter true exactly for the documents that yield a joined row. Null without a FROM clause
- * @param groupings GROUP BY or the aggregation of all rows, then DISTINCT
+ * @param filter true exactly for the documents that yield a joined row. Null if there is an input
+ * @param groupings each GROUP BY, aggregation of all rows and DISTINCT, innermost first
  * @param sortKeys ORDER BY followed by tie-breakers, so that no two rows are equal
  * @param wholeDocuments whether each row is a document. The values of its columns then read that
  *     document, even after a grouping
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SelectPlan(
     @Nullable Expression filter,
+    @Nullable DerivedInput input,
     List<ItemJoin> joins,
     List<Grouping> groupings,
     List<SortKey> sortKeys,
@@ -28,4 +31,44 @@ public record SelectPlan(
     boolean wholeDocuments,
     @Nullable Expression documentId,
     Expression limit,
-    Expression offset) {}
+    Expression offset) {
+  /**
+   * Returns the plan with its expressions and those of its branches mapped.
+   *
+   * @param filters maps the document filters, and mapper all other expressions
+   */
+  public SelectPlan mapExpressions(
+      UnaryOperator<Expression> mapper, UnaryOperator<Expression> filters) {
+    return new SelectPlan(
+        filter == null ? null : filters.apply(filter),
+        input == null ? null : input.mapExpressions(mapper, filters),
+        joins.stream()
+            .map(
+                join ->
+                    new ItemJoin(
+                        join.variable(),
+                        join.outer(),
+                        mapper.apply(join.condition()),
+                        mapper.apply(join.postFilter())))
+            .toList(),
+        groupings.stream().map(grouping -> grouping.mapExpressions(mapper)).toList(),
+        sortKeys.stream().map(key -> key.mapExpression(mapper)).toList(),
+        OutputColumn.mapValues(columns, mapper),
+        wholeDocuments,
+        documentId,
+        mapper.apply(limit),
+        mapper.apply(offset));
+  }
+
+  /** Returns the expressions of the plan and of its branches. */
+  public List<Expression> listExpressions() {
+    List<Expression> expressions = new ArrayList<>();
+    UnaryOperator<Expression> collector =
+        expression -> {
+          expressions.add(expression);
+          return expression;
+        };
+    SelectPlan _ = mapExpressions(collector, collector);
+    return expressions;
+  }
+}

@@ -34,7 +34,12 @@ public final class Simplifier {
 
   /** Returns a condition that is true exactly where the given one is. NULL and false may swap. */
   public static Expression simplifyFilter(Expression condition) {
-    return simplify(Expressions.transform(condition, Simplifier::foldNode), true);
+    return simplify(foldConstants(condition), true);
+  }
+
+  /** Returns an expression with the same value, in which operations on literals are evaluated. */
+  public static Expression foldConstants(Expression expression) {
+    return Expressions.transform(expression, Simplifier::foldNode);
   }
 
   /** Preserves where the condition has the given value. */

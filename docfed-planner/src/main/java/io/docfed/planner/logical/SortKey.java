@@ -2,6 +2,7 @@ package io.docfed.planner.logical;
 
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValues;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a sort. */
@@ -15,5 +16,9 @@ public record SortKey(Expression expression, boolean descending, boolean nullsFi
   public int compare(@Nullable Object left, @Nullable Object right) {
     int comparison = SqlValues.compare(left, right);
     return ((left == null || right == null) ? nullsFirst : descending) ? -comparison : comparison;
+  }
+
+  public SortKey mapExpression(UnaryOperator<Expression> mapper) {
+    return new SortKey(mapper.apply(expression), descending, nullsFirst);
   }
 }

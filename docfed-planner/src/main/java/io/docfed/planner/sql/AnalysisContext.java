@@ -3,18 +3,27 @@ package io.docfed.planner.sql;
 import com.google.common.primitives.Ints;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.PlanOptimizer;
+import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.logical.SelectPlan;
+import io.docfed.planner.sql.AnalyzedStatement.Origin;
 import io.docfed.planner.sql.AnalyzedStatement.Slot;
 import io.docfed.planner.sql.grammar.SqlParser.ParameterContext;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +38,28 @@ final class AnalysisContext {
 
   private static final int MAX_COPIED_NODE_COUNT = 100_000;
 
+  /** PostgreSQL's limit on a select list, also applied to GROUP BY and ORDER BY. */
+  private static final int MAX_LIST_SIZE = 1664;
+
+  /** Bounds the recursion over expressions that derived tables substitute into each other. */
+  private static final int MAX_COLUMN_DEPTH = 400;
+
   private final DocumentAccess access;
+  private final boolean isPolicy;
+  private final List<UncorrelatedSubquery> subqueries = new ArrayList<>();
   private final List<@Nullable DataType> declaredTypes;
   private final List<Slot> slots = new ArrayList<>();
   private final Map<Slot, Parameter> parametersBySlot = new HashMap<>();
   private final Map<Integer, DataType> firstUsedTypes = new HashMap<>();
   private int parameterCount;
   private int relationCount;
+  private int variableCount;
   private int outerJoinCount;
   private long copiedNodeCount;
 
-  AnalysisContext(DocumentAccess access, List<@Nullable DataType> declaredTypes) {
+  /** With isPolicy, the text is a row filter, which is always read in UTC. */
+  AnalysisContext(DocumentAccess access, List<@Nullable DataType> declaredTypes, boolean isPolicy) {
+    this.isPolicy = isPolicy;
     this.access = access;
     this.declaredTypes = declaredTypes;
   }
@@ -54,32 +74,84 @@ final class AnalysisContext {
 
   /** An untyped result holds the parameter's index until {@link #bindParameter} gives it a slot. */
   Expression resolveParameter(ParameterContext node) {
-    Integer number = Ints.tryParse(node.getText().substring(1));
-    if (number == null || number < 1 || number > MAX_PARAMETER_COUNT) {
-      throw SqlException.invalid(node, "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
-    }
-    parameterCount = Math.max(parameterCount, number);
-    DataType declared = findDeclaredType(number - 1);
-    return declared == null || declared.isText()
-        ? new Parameter(number - 1, TypeRules.UNTYPED)
-        : bindParameter(number - 1, declared);
+    int index = countParameter(node);
+    DataType declared = index < declaredTypes.size() ? declaredTypes.get(index) : null;
+    return declared == null || declared.isText() || declared.kind() == DataType.Kind.ARRAY
+        ? new Parameter(index, TypeRules.UNTYPED)
+        : bindParameter(index, declared);
   }
 
   Parameter bindParameter(int parameterIndex, DataType type) {
     firstUsedTypes.putIfAbsent(parameterIndex, type);
-    return parametersBySlot.computeIfAbsent(new Slot(parameterIndex, type), this::addSlot);
+    return parametersBySlot.computeIfAbsent(
+        new Slot(Origin.PARAMETER, parameterIndex, type), this::addSlot);
   }
 
-  /** Returns a slot for a value that a grouping computes. */
+  Parameter bindArray(ParameterContext node, DataType elementType) {
+    return bindParameter(countParameter(node), DataType.arrayOf(elementType));
+  }
+
+  Expression getCurrentTime() {
+    return parametersBySlot.computeIfAbsent(
+        new Slot(Origin.CURRENT_TIME, -1, DataType.TIMESTAMPTZ), this::addSlot);
+  }
+
+  /** Returns the id of the session's time zone. */
+  Expression getTimeZone() {
+    return isPolicy
+        ? new Literal(ZoneOffset.UTC.getId(), DataType.VARCHAR)
+        : parametersBySlot.computeIfAbsent(
+            new Slot(Origin.TIME_ZONE, -1, DataType.VARCHAR), this::addSlot);
+  }
+
+  /** Returns a slot for a value of a grouping's or a derived input's current row. */
   Parameter allocateSlot(DataType type) {
-    return addSlot(new Slot(-1, type));
+    return addSlot(new Slot(Origin.ROW, -1, type));
   }
 
-  /** Returns a relation with a variable of its own if the fragment is a collection. */
-  Relation createRelation(String alias, Fragment fragment, ParserRuleContext node) {
+  boolean isRowSlot(Expression node) {
+    return node instanceof Parameter slot && slots.get(slot.index()).origin() == Origin.ROW;
+  }
+
+  /** Plans a block under the user's policy. */
+  SelectPlan optimize(QueryBlock block, boolean wholeDocuments) {
+    return new PlanOptimizer(schema(), access::restrictFilter).optimize(block, wholeDocuments);
+  }
+
+  /** Plans a block that has only scalar columns, and returns the slots of its result. */
+  List<Parameter> addSubquery(UncorrelatedSubquery.Kind kind, QueryBlock block) {
+    List<DataType> types =
+        switch (kind) {
+          case ROW -> block.listValues().stream().map(Expression::type).toList();
+          case EXISTS -> List.of(DataType.BOOLEAN);
+          case SET -> List.of(DataType.arrayOf(DataType.ROW));
+        };
+    List<Parameter> results =
+        types.stream().map(type -> addSlot(new Slot(Origin.SUBQUERY, -1, type))).toList();
+
+    subqueries.add(new UncorrelatedSubquery(kind, optimize(block, false), results));
+    return results;
+  }
+
+  /** Returns the subqueries that the plan needs, each after those that it needs itself. */
+  List<UncorrelatedSubquery> listSubqueries(SelectPlan plan) {
+    List<UncorrelatedSubquery> needed = new ArrayList<>();
+    Set<Expression> readSlots = new HashSet<>(subqueries.isEmpty() ? List.of() : listSlots(plan));
+    for (UncorrelatedSubquery subquery : subqueries.reversed()) {
+      if (!Collections.disjoint(readSlots, subquery.slots())) {
+        needed.addFirst(subquery);
+        readSlots.addAll(listSlots(subquery.plan()));
+      }
+    }
+    return List.copyOf(needed);
+  }
+
+  void countTable(ParserRuleContext node) {
     checkLimit(++relationCount, MAX_RELATION_COUNT, "tables", node);
-    return new Relation(
-        alias, fragment, fragment.isHeader() ? null : new Variable(relationCount - 1, fragment));
+  }
+
+  Variable createVariable(Fragment collection) {
+    return new Variable(variableCount++, collection);
   }
 
   void countOuterJoin(ParserRuleContext node) {
@@ -90,7 +162,11 @@ final class AnalysisContext {
    * Bounds the growth from constructs that repeat an operand, which is exponential if they nest.
    */
   void countCopies(Expression operand, int copyCount, ParserRuleContext node) {
-    copiedNodeCount += Expressions.countNodes(operand) * copyCount;
+    countCopiedNodes(Expressions.countNodes(operand) * copyCount, node);
+  }
+
+  void countCopiedNodes(long nodeCount, ParserRuleContext node) {
+    copiedNodeCount += nodeCount;
     checkLimit(copiedNodeCount, MAX_COPIED_NODE_COUNT, "repeated subexpressions", node);
   }
 
@@ -105,13 +181,46 @@ final class AnalysisContext {
         .toList();
   }
 
-  private @Nullable DataType findDeclaredType(int index) {
-    return index < declaredTypes.size() ? declaredTypes.get(index) : null;
+  private static List<Expression> listSlots(SelectPlan plan) {
+    return plan.listExpressions().stream()
+        .flatMap(expression -> Expressions.flatten(expression).stream())
+        .filter(Parameter.class::isInstance)
+        .toList();
+  }
+
+  /** Returns the parameter's index. */
+  private int countParameter(ParameterContext node) {
+    Integer number = Ints.tryParse(node.getText().substring(1));
+    if (number == null || number < 1 || number > MAX_PARAMETER_COUNT) {
+      throw SqlException.invalid(node, "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
+    }
+    parameterCount = Math.max(parameterCount, number);
+    return number - 1;
   }
 
   private Parameter addSlot(Slot slot) {
     slots.add(slot);
     return new Parameter(slots.size() - 1, slot.type());
+  }
+
+  static void checkColumnCount(int count, ParserRuleContext node) {
+    checkLimit(count, MAX_LIST_SIZE, "columns", node);
+  }
+
+  static void checkKeyCount(int count, ParserRuleContext node) {
+    checkLimit(count, MAX_LIST_SIZE, "keys in a clause", node);
+  }
+
+  static void checkDepth(Expression column, ParserRuleContext node) {
+    checkLimit(getDepth(column), MAX_COLUMN_DEPTH, "nested operators in a derived column", node);
+  }
+
+  private static int getDepth(Expression expression) {
+    int childDepth = 0;
+    for (Expression child : expression.children()) {
+      childDepth = Math.max(childDepth, getDepth(child));
+    }
+    return childDepth + 1;
   }
 
   static void checkLimit(long count, int limit, String subject, ParserRuleContext node) {

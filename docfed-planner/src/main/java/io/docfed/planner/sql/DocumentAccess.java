@@ -108,9 +108,9 @@ public final class DocumentAccess {
   private static Expression analyzeRowFilter(Schema schema, String text) {
     ExpressionContext node =
         StatementParser.parse(text, SqlParser::standaloneExpression).expression();
-    AnalysisContext context = new AnalysisContext(unrestricted(schema), List.of());
-    Scope scope = new Scope(context, null);
-    scope.add(new Relation(schema.name(), schema.header(), null), node);
+    AnalysisContext context = new AnalysisContext(unrestricted(schema), List.of(), true);
+    Scope scope = new Scope(context).createChild();
+    scope.add(Relation.createStored(schema.name(), null, context.access()), node);
     Expression filter = new ExpressionAnalyzer(scope, null).analyzeCondition(node);
     if (Expressions.contains(
         filter,

@@ -1,19 +1,16 @@
 package io.docfed.planner.sql;
 
 import io.docfed.model.DocfedException;
-import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
-import io.docfed.model.expression.Expression.Comparison;
-import io.docfed.model.expression.Expression.InList;
 import io.docfed.model.expression.Expression.IsNull;
-import io.docfed.model.expression.Expression.Like;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.grammar.SqlParser;
-import io.docfed.planner.sql.grammar.SqlParser.BetweenContext;
+import io.docfed.planner.sql.grammar.SqlParser.ArrayContext;
+import io.docfed.planner.sql.grammar.SqlParser.AtTimeZoneContext;
 import io.docfed.planner.sql.grammar.SqlParser.BinaryContext;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
 import io.docfed.planner.sql.grammar.SqlParser.CaseContext;
@@ -21,39 +18,30 @@ import io.docfed.planner.sql.grammar.SqlParser.CastContext;
 import io.docfed.planner.sql.grammar.SqlParser.CollateContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ComparisonContext;
-import io.docfed.planner.sql.grammar.SqlParser.ConditionContext;
 import io.docfed.planner.sql.grammar.SqlParser.ConjunctionContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExistsContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
-import io.docfed.planner.sql.grammar.SqlParser.InListContext;
-import io.docfed.planner.sql.grammar.SqlParser.InSubqueryContext;
-import io.docfed.planner.sql.grammar.SqlParser.LikeContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.NegationContext;
 import io.docfed.planner.sql.grammar.SqlParser.ParameterContext;
+import io.docfed.planner.sql.grammar.SqlParser.ParenthesizedContext;
+import io.docfed.planner.sql.grammar.SqlParser.PositionContext;
 import io.docfed.planner.sql.grammar.SqlParser.PostfixCastContext;
 import io.docfed.planner.sql.grammar.SqlParser.PredicateContext;
+import io.docfed.planner.sql.grammar.SqlParser.QuantifiedMatchContext;
+import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.SignContext;
-import io.docfed.planner.sql.grammar.SqlParser.SubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.TestContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
-import io.docfed.planner.sql.grammar.SqlParser.ValueContext;
 import io.docfed.planner.sql.grammar.SqlParser.WhenContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the parse tree of an expression into a typed {@link Expression}. */
 final class ExpressionAnalyzer {
-  private static final Map<String, ComparisonOperator> COMPARISONS =
-      Arrays.stream(ComparisonOperator.values())
-          .collect(Collectors.toUnmodifiableMap(ComparisonOperator::symbol, operator -> operator));
-
   private final Scope scope;
   private final AnalysisContext context;
   private final TypeRules types;
@@ -93,11 +81,8 @@ final class ExpressionAnalyzer {
     return analyzeUnwrapped(Syntax.unwrap(node));
   }
 
-  Expression compare(
-      ComparisonOperator operator, Expression left, Expression right, ParserRuleContext node) {
-    List<Expression> operands =
-        types.resolveAll(List.of(left, right), "the operator " + operator.symbol(), node);
-    return new Comparison(operator, operands.getFirst(), operands.getLast());
+  private Expression testEquality(Expression left, Expression right, ParserRuleContext node) {
+    return new PredicateAnalyzer(this).compare("=", left, right, node);
   }
 
   private Expression analyzeUnwrapped(ParserRuleContext node) {
@@ -113,40 +98,47 @@ final class ExpressionAnalyzer {
         yield tested.test().NOT() == null ? test : Expressions.not(test);
       }
       case ComparisonContext comparison ->
-          compare(
-              COMPARISONS.getOrDefault(comparison.operator.getText(), ComparisonOperator.NOT_EQUAL),
-              analyze(comparison.predicate(0)),
-              analyze(comparison.predicate(1)),
-              comparison);
-      case PredicateContext predicate -> {
-        Expression test = analyzePredicate(predicate.value(), predicate.condition());
-        yield predicate.NOT() == null ? test : Expressions.not(test);
-      }
+          new PredicateAnalyzer(this).analyzeComparison(comparison);
+      case PredicateContext predicate ->
+          new PredicateAnalyzer(this)
+              .analyzeCondition(predicate.value(), predicate.NOT() != null, predicate.condition());
+      case QuantifiedMatchContext match ->
+          new PredicateAnalyzer(this)
+              .analyzeQuantified(match.operator.getText(), match.value(), match.quantified());
+      case AtTimeZoneContext zoned ->
+          TimeFunctionAnalyzer.convertZone(
+              types, analyze(zoned.value(0)), analyze(zoned.value(1)), zoned);
+      case PositionContext position ->
+          new Call(
+              ScalarFunction.STRPOS,
+              position.value().reversed().stream()
+                  .map(
+                      text ->
+                          types.convert(
+                              analyze(text), DataType.VARCHAR, "each argument of position", text))
+                  .toList(),
+              DataType.INTEGER);
+      case ArrayContext array ->
+          throw SqlException.unsupported(array, "an array outside ANY and ALL");
+      case ParenthesizedContext row ->
+          throw SqlException.unsupported(row, "row constructors, except in comparisons and IN");
       case SignContext sign -> new OperatorAnalyzer(this).analyzeSign(sign);
       case BinaryContext binary -> new OperatorAnalyzer(this).analyzeBinary(binary);
       case CollateContext collate -> analyzeCollate(collate);
       case PostfixCastContext cast -> types.cast(analyze(cast.value()), cast.type());
       case CastContext cast -> types.cast(analyze(cast.expression()), cast.type());
-      case TypedLiteralContext literal
-          when literal.unit != null && !Syntax.getName(literal.type().name).equals("interval") ->
-          throw SqlException.invalid(
-              literal.unit,
-              "only an INTERVAL literal takes a unit; write AS before a column alias");
-      case TypedLiteralContext literal ->
-          types.cast(
-              new Literal(Syntax.unquote(literal.STRING().getText()), TypeRules.UNTYPED),
-              literal.type());
+      case TypedLiteralContext literal -> analyzeTypedLiteral(literal);
       case LiteralContext literal -> analyzeLiteral(literal);
       case ParameterContext parameter -> context.resolveParameter(parameter);
-      case ColumnContext column -> scope.toExpression(scope.resolve(column), column);
+      case ColumnContext column -> analyzeColumn(column);
       case CaseContext choice -> analyzeCase(choice);
-      case CallContext call -> new FunctionAnalyzer(this, call).analyze();
+      case CallContext call -> FunctionAnalyzer.analyze(this, call);
       case ExistsContext exists ->
           scope.memoizeSubquery(
-              exists, () -> new SubqueryAnalyzer(scope, exists.select()).analyzeExists());
-      case SubqueryContext scalar ->
+              exists, () -> new SubqueryAnalyzer(scope, exists.subquery()).analyzeExists());
+      case ScalarSubqueryContext scalar ->
           scope.memoizeSubquery(
-              scalar, () -> new SubqueryAnalyzer(scope, scalar.select()).analyzeScalar());
+              scalar, () -> new SubqueryAnalyzer(scope, scalar.subquery()).analyzeScalar());
       default -> throw new IllegalArgumentException("not an expression: " + node.getClass());
     };
   }
@@ -175,8 +167,7 @@ final class ExpressionAnalyzer {
 
   private Expression analyzeTest(ComparisonContext operand, TestContext test) {
     if (test.comparison() != null) {
-      Expression equality =
-          compare(ComparisonOperator.EQUAL, analyze(operand), analyze(test.comparison()), test);
+      Expression equality = testEquality(analyze(operand), analyze(test.comparison()), test);
       context.countCopies(equality, 1, test);
       Expression bothNull =
           Expressions.and(equality.children().stream().<Expression>map(IsNull::new).toList());
@@ -190,60 +181,32 @@ final class ExpressionAnalyzer {
     };
   }
 
-  private Expression analyzePredicate(ValueContext operandNode, ConditionContext condition) {
-    if (condition instanceof InSubqueryContext in) {
-      return scope.memoizeSubquery(
-          in.getParent(),
-          () -> new SubqueryAnalyzer(scope, in.select()).analyzeIn(this, operandNode));
+  private Expression analyzeColumn(ColumnContext node) {
+    Scope.Reference reference = scope.findColumn(node);
+    Expression value =
+        reference != null
+            ? scope.toExpression(reference, node)
+            : TimeFunctionAnalyzer.findSessionValue(this, node);
+    if (value == null) {
+      throw scope.createColumnError(node);
     }
-    Expression operand = analyze(operandNode);
-    return switch (condition) {
-      case BetweenContext between -> {
-        context.countCopies(operand, 1, between);
-        yield Expressions.and(
-            compare(
-                ComparisonOperator.GREATER_OR_EQUAL,
-                operand,
-                analyze(between.lower),
-                between.lower),
-            compare(
-                ComparisonOperator.LESS_OR_EQUAL, operand, analyze(between.upper), between.upper));
-      }
-      case InListContext in -> {
-        List<Expression> operands = new ArrayList<>(List.of(operand));
-        in.expression().forEach(element -> operands.add(analyze(element)));
-        List<Expression> resolved = types.resolveAll(operands, "IN", in);
-        yield new InList(resolved.getFirst(), resolved.subList(1, resolved.size()));
-      }
-      case LikeContext like ->
-          new Like(
-              types.convert(operand, DataType.VARCHAR, "the operand of LIKE", operandNode),
-              analyzePattern(like),
-              like.ILIKE() != null);
-      default -> throw new IllegalArgumentException("not a condition: " + condition.getClass());
-    };
+    return value;
   }
 
-  /** Returns the pattern with the backslash as its escape character. */
-  private Expression analyzePattern(LikeContext like) {
-    Expression pattern =
-        types.convert(analyze(like.pattern), DataType.VARCHAR, "the pattern of LIKE", like.pattern);
-    String escape = like.escape == null ? "\\" : Syntax.unquote(like.escape.getText());
-    if (escape.equals("\\")) {
-      return pattern;
+  private Expression analyzeTypedLiteral(TypedLiteralContext node) {
+    String text = Syntax.unquote(node.STRING().getText());
+    if (node.unit != null) {
+      if (!Syntax.getName(node.type().name).equals("interval")) {
+        throw SqlException.invalid(
+            node.unit, "only an INTERVAL literal takes a unit; write AS before a column alias");
+      }
+      // PostgreSQL truncates any other text to the unit.
+      if (!text.strip().matches("[+-]?\\d+")) {
+        throw SqlException.unsupported(node, "a unit after an INTERVAL that is not a whole number");
+      }
+      text += " " + node.unit.getText();
     }
-    if (escape.length() > 1 || !(pattern instanceof Literal(String text, DataType _))) {
-      throw SqlException.unsupported(like, "ESCAPE, except of one character in a literal pattern");
-    }
-    StringBuilder translated = new StringBuilder();
-    boolean isEscaped = false;
-    for (int i = 0; i < text.length(); i++) {
-      char symbol = text.charAt(i);
-      boolean isEscape = !isEscaped && escape.indexOf(symbol) == 0;
-      translated.append(isEscape ? "\\" : symbol == '\\' && !isEscaped ? "\\\\" : symbol);
-      isEscaped = isEscape;
-    }
-    return new Literal(translated.toString(), DataType.VARCHAR);
+    return types.cast(createLiteral(text), node.type());
   }
 
   private Expression analyzeCollate(CollateContext node) {
@@ -267,9 +230,7 @@ final class ExpressionAnalyzer {
     for (int i = 0; i < branches.size(); i++) {
       ExpressionContext test = branches.get(i).expression(0);
       arguments.add(
-          operand == null
-              ? analyzeCondition(test)
-              : compare(ComparisonOperator.EQUAL, operand, analyze(test), test));
+          operand == null ? analyzeCondition(test) : testEquality(operand, analyze(test), test));
       arguments.add(types.convert(results.get(i), type, "a result of CASE", branches.get(i)));
     }
     arguments.add(types.convert(results.getLast(), type, "a result of CASE", node));

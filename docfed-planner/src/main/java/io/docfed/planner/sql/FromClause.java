@@ -1,29 +1,23 @@
 package io.docfed.planner.sql;
 
-import com.google.common.collect.Iterables;
-import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
-import com.google.common.graph.MutableGraph;
-import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.SqlValues;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.schema.Schema;
+import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Variable;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.ItemJoin;
-import io.docfed.planner.logical.JoinNormalizer;
+import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.Simplifier;
+import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.grammar.SqlParser.ComparisonContext;
 import io.docfed.planner.sql.grammar.SqlParser.ConjunctionContext;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.JoinContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
-import io.docfed.planner.sql.grammar.SqlParser.TableContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -31,82 +25,204 @@ import org.jspecify.annotations.Nullable;
 /**
  * The FROM and WHERE clauses of one SELECT.
  *
- * <p>All expressions are evaluated within one document. That equals the relational meaning only if
- * paths or equalities of identities link every table to the others, and a subquery's tables to the
- * enclosing query. Any other join is refused.
+ * <p>Stored tables, and derived tables whose rows lie within one document, are joined within each
+ * document. Any other derived table must be the only table, and the SELECT then continues its
+ * pipeline.
  */
 final class FromClause {
-  /** Stands for every relation of the enclosing queries in the graph of links. */
-  private static final Object ENCLOSING_QUERY = new Object();
-
   private final Scope scope;
-  private final Schema schema;
-  private final MutableGraph<Object> links =
-      GraphBuilder.undirected().allowsSelfLoops(true).build();
-  private final Map<Relation, TableContext> tables = new LinkedHashMap<>();
+  private final AnalysisContext context;
+  private final ParserRuleContext node;
+  private final TableLinks links;
   private final List<ItemJoin> joins = new ArrayList<>();
   private final List<Expression> conditions = new ArrayList<>();
+  private final Map<Relation, FromTable> valuesTables = new LinkedHashMap<>();
+  private final List<Expression> outerConditions = new ArrayList<>();
+  private @Nullable QueryBlock pipeline;
+  private List<SortKey> order = List.of();
 
-  /** Adds the tables of select to scope. */
-  FromClause(Scope scope, SelectContext select) {
-    this.scope = scope;
-    this.schema = scope.context().schema();
-    links.addNode(ENCLOSING_QUERY);
+  /** With isProjection, the SELECT returns one row for each row of its only table, in order. */
+  FromClause(Scope scope, SelectContext select, boolean isProjection) {
+    this(scope, select);
+    FromTable.Resolver resolver = new FromTable.Resolver(scope);
     if (select.table() != null) {
-      addTable(select.table(), null);
+      addTable(
+          select.join().isEmpty()
+              ? resolver.resolveOnlyTable(select.table(), isProjection)
+              : resolver.resolve(select.table()),
+          null);
     }
-    select.join().forEach(join -> addTable(join.table(), join));
+    for (JoinContext join : select.join()) {
+      order = List.of();
+      addTable(resolver.resolve(join.table()), join);
+    }
     if (select.where != null) {
       conditions.add(new ExpressionAnalyzer(scope, null).analyzeCondition(select.where));
-      findEqualities(select.where).forEach(pair -> link(pair.getFirst(), pair.getLast()));
+      findEqualities(select.where).forEach(pair -> links.link(pair.getFirst(), pair.getLast()));
     }
-    countOuterJoinCopies(select);
+    valuesTables.forEach(this::resolveValues);
+    countOuterJoinCopies();
+  }
+
+  /** Reads the rows of an analyzed query. */
+  FromClause(Scope scope, QueryBlock block, boolean isProjection, ParserRuleContext node) {
+    this(scope, node);
+    addTable(new FromTable.Resolver(scope).resolveOnlyBlock("", block, isProjection, node), null);
+    valuesTables.forEach(this::resolveValues);
+  }
+
+  private FromClause(Scope scope, ParserRuleContext node) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.node = node;
+    this.links = new TableLinks(context.schema());
+  }
+
+  TableLinks links() {
+    return links;
   }
 
   List<ItemJoin> joins() {
     return joins;
   }
 
+  /** Returns whether the rows come from another query's grouping, limit or list. */
+  boolean continuesPipeline() {
+    return pipeline != null;
+  }
+
   Expression getCondition() {
     return Expressions.and(conditions);
   }
 
-  JoinNormalizer normalize(Expression extraCondition) {
-    return new JoinNormalizer(joins, Expressions.and(getCondition(), extraCondition));
+  /** Returns the rows in the order that a derived table gives them. Its columns are arbitrary. */
+  QueryBlock toBlock() {
+    if (pipeline != null || links.isEmpty()) {
+      return (pipeline != null ? pipeline : new DerivedTables(context, node).createOneRow())
+          .filter(getCondition());
+    }
+    return new QueryBlock(
+        new QueryBlock.Source(null, List.copyOf(joins), getCondition()),
+        List.of(),
+        new Identity(context.schema().identityType()),
+        new QueryBlock.Output(
+            List.of(), false, order, QueryBlock.NO_ROW_COUNT, QueryBlock.NO_ROW_COUNT));
   }
 
-  /** Records that two relations have equal identities in every row. */
-  void link(Relation left, Relation right) {
-    links.putEdge(
-        tables.containsKey(left) ? left : ENCLOSING_QUERY,
-        tables.containsKey(right) ? right : ENCLOSING_QUERY);
+  private void addTable(FromTable table, @Nullable JoinContext join) {
+    Relation relation = table.relation();
+    QueryBlock block = table.block();
+    boolean isOuter = join != null && join.LEFT() != null;
+    if (isOuter && links.isEmpty()) {
+      throw SqlException.unsupported(table.node(), "LEFT JOIN after only constants or VALUES");
+    }
+    List<Relation> linked = new ArrayList<>();
+    List<Expression> joinConditions = new ArrayList<>();
+    Relation parent = table.pathParent();
+    if (parent != null) {
+      linked.add(parent);
+      joinConditions.add(parent.presence());
+      context.countCopies(parent.presence(), 1, table.node());
+    }
+    List<IdentifierContext> usingNames =
+        join == null || join.columnNames() == null ? List.of() : join.columnNames().identifier();
+    List<Scope.Reference> usingColumns =
+        usingNames.stream().map(name -> scope.resolveLocal(null, name)).toList();
+    scope.add(relation, table.node());
+    switch (table.kind()) {
+      case PER_DOCUMENT -> links.add(relation, table.node());
+      case VALUES -> valuesTables.put(relation, table);
+      case PIPELINE -> pipeline = block;
+      case CONSTANT -> {}
+    }
+    for (int i = 0; i < usingNames.size(); i++) {
+      joinConditions.add(analyzeUsing(usingColumns.get(i), relation, usingNames.get(i), linked));
+    }
+    if (join != null && join.expression() != null) {
+      joinConditions.add(new ExpressionAnalyzer(scope, null).analyzeCondition(join.expression()));
+      for (List<Relation> pair : findEqualities(join.expression())) {
+        if (!isOuter) {
+          links.link(pair.getFirst(), pair.getLast());
+        } else if (pair.contains(relation)) {
+          pair.stream().filter(other -> !other.equals(relation)).forEach(linked::add);
+        }
+      }
+    }
+    // An outer join keeps every row to its left, so it cannot link two of those tables.
+    linked.stream()
+        .limit(isOuter ? 1 : linked.size())
+        .forEach(other -> links.link(relation, other));
+    List<ItemJoin> tableJoins = List.of();
+    if (table.kind() == FromTable.Kind.PER_DOCUMENT) {
+      order = join == null ? block.output().sortKeys() : order;
+      tableJoins = block.source().joins();
+      joinConditions.add(block.source().condition());
+    }
+    if (isOuter) {
+      addOuterJoin(table, tableJoins, Expressions.and(joinConditions));
+    } else {
+      joins.addAll(tableJoins);
+      conditions.addAll(joinConditions);
+    }
   }
 
-  void checkLinks(boolean isSubquery) {
-    Object root =
-        isSubquery
-            ? ENCLOSING_QUERY
-            : Iterables.getFirst(
-                links.nodes().stream().filter(tables::containsKey).toList(), ENCLOSING_QUERY);
-    Set<Object> linked = Graphs.reachableNodes(links, root);
-    tables.forEach(
-        (relation, table) -> {
-          if (!linked.contains(relation)) {
-            throw SqlException.unsupported(
-                table,
-                (isSubquery ? "a subquery that is not correlated" : "a join that is not")
-                    + " on %s; compare %s.%s with = to that of %s"
-                        .formatted(
-                            schema.identityName(),
-                            relation.alias(),
-                            schema.identityName(),
-                            isSubquery ? "the enclosing query" : "another table"));
-          }
-        });
+  private Expression analyzeUsing(
+      Scope.Reference left, Relation relation, IdentifierContext name, List<Relation> linked) {
+    Scope.Reference right = scope.resolveLocal(relation, name);
+    relation.markMerged(Syntax.getName(name));
+    if (left.isIdentity() && right.isIdentity()) {
+      linked.add(left.relation());
+    }
+    return new PredicateAnalyzer(new ExpressionAnalyzer(scope, null))
+        .compare("=", scope.toExpression(left, name), scope.toExpression(right, name), name);
+  }
+
+  private void addOuterJoin(FromTable table, List<ItemJoin> tableJoins, Expression condition) {
+    if (tableJoins.size() > 1 || tableJoins.stream().anyMatch(ItemJoin::outer)) {
+      throw SqlException.unsupported(
+          table.node(), "LEFT JOIN of a derived table that has a LEFT JOIN or two collections");
+    }
+    Variable variable = tableJoins.isEmpty() ? null : tableJoins.getFirst().variable();
+    context.countOuterJoin(table.node());
+    table.relation().markOuterJoined(Simplifier.simplifyFilter(condition), variable);
+    scope.forgetSubqueries();
+    if (table.kind() != FromTable.Kind.VALUES) {
+      outerConditions.add(condition);
+    }
+    if (variable != null) {
+      joins.add(new ItemJoin(variable, true, condition, Expression.TRUE));
+    }
+  }
+
+  /** A list is a pipeline if it is all that the SELECT reads, and otherwise a look-up. */
+  private void resolveValues(Relation relation, FromTable table) {
+    if (scope.relations().size() == 1 && scope.outerReferenceCount() == 0) {
+      pipeline = table.block();
+      return;
+    }
+    ValuesJoin join =
+        new ValuesJoin(
+            Objects.requireNonNull(table.block().source().input()),
+            relation.isPadded() ? relation.presence() : getCondition(),
+            table.node());
+    if (valuesTables.size() > 1
+        || (join.isKeyedByItem() && outerConditions.stream().anyMatch(join::isReadBy))) {
+      throw SqlException.unsupported(
+          table.node(), "a join with two VALUES lists, or a LEFT JOIN on one that an item selects");
+    }
+    scope.addReplacements(join.getReplacements(context));
+    conditions.replaceAll(scope::substitute);
+    joins.replaceAll(
+        item ->
+            new ItemJoin(
+                item.variable(),
+                item.outer(),
+                scope.substitute(item.condition()),
+                item.postFilter()));
   }
 
   /** Each outer join can repeat, in the document filter, the conditions that read padded items. */
-  private void countOuterJoinCopies(SelectContext select) {
+  private void countOuterJoinCopies() {
     List<ItemJoin> outerJoins = joins.stream().filter(ItemJoin::outer).toList();
     Stream.concat(
             Expressions.getConjuncts(getCondition()).stream(),
@@ -115,121 +231,7 @@ final class FromClause {
             condition ->
                 outerJoins.stream()
                     .anyMatch(join -> Expressions.readsVariable(condition, join.variable())))
-        .forEach(
-            condition ->
-                scope.context().countCopies(condition, (1 << outerJoins.size()) - 1, select));
-  }
-
-  private void addTable(TableContext table, @Nullable JoinContext join) {
-    Relation parent = findPathParent(table);
-    Relation relation =
-        scope
-            .context()
-            .createRelation(
-                Syntax.getName(table.alias != null ? table.alias : table.name),
-                resolveFragment(table, parent != null),
-                table);
-    List<Relation> linked = new ArrayList<>();
-    List<Expression> joinConditions = new ArrayList<>();
-    if (parent != null) {
-      linked.add(parent);
-      joinConditions.add(parent.presence());
-      scope.context().countCopies(parent.presence(), 1, table);
-    }
-    if (join != null && join.USING() != null) {
-      Relation other = resolveUsing(join.identifier());
-      linked.add(other);
-      joinConditions.add(other.presence());
-      scope.context().countCopies(other.presence(), 1, table);
-      scope.mergeIdentity(relation);
-    }
-    scope.add(relation, table);
-    tables.put(relation, table);
-    links.addNode(relation);
-    boolean isOuter = join != null && join.LEFT() != null;
-    if (join != null && join.expression() != null) {
-      joinConditions.add(new ExpressionAnalyzer(scope, null).analyzeCondition(join.expression()));
-      for (List<Relation> pair : findEqualities(join.expression())) {
-        if (!isOuter) {
-          link(pair.getFirst(), pair.getLast());
-        } else if (pair.contains(relation)) {
-          pair.stream().filter(other -> !other.equals(relation)).forEach(linked::add);
-        }
-      }
-    }
-    // An outer join keeps every row to its left, so it cannot link two of those tables.
-    linked.stream().limit(isOuter ? 1 : linked.size()).forEach(other -> link(relation, other));
-    addJoin(relation, isOuter, Expressions.and(joinConditions), table);
-  }
-
-  private void addJoin(
-      Relation relation, boolean isOuter, Expression condition, TableContext table) {
-    if (isOuter) {
-      scope.context().countOuterJoin(table);
-      relation.markOuterJoined(Simplifier.simplifyFilter(condition));
-      scope.forgetSubqueries();
-    } else {
-      conditions.add(condition);
-    }
-    if (relation.variable() != null) {
-      joins.add(
-          new ItemJoin(
-              relation.variable(),
-              isOuter,
-              isOuter ? condition : Expression.TRUE,
-              Expression.TRUE));
-    }
-  }
-
-  /** Returns the document that a path such as {@code d.items} starts from. */
-  private @Nullable Relation findPathParent(TableContext table) {
-    if (table.qualifier == null
-        || (Syntax.getName(table.qualifier).equals("public")
-            && scope.findRelation("public") == null)) {
-      return null;
-    }
-    Relation parent = scope.getRelation(table.qualifier);
-    if (!parent.fragment().isHeader()) {
-      throw SqlException.invalid(
-          table, parent.alias() + " is a collection, and holds no collections");
-    }
-    return parent;
-  }
-
-  private Fragment resolveFragment(TableContext table, boolean isPath) {
-    String name = Syntax.getName(table.name);
-    DocumentAccess access = scope.context().access();
-    List<Fragment> fragments = isPath ? schema.collections() : schema.fragments();
-    for (Fragment fragment : fragments) {
-      if (fragment.name().equals(name)) {
-        if (!access.isVisible(fragment)) {
-          throw Scope.createForbiddenError(table.name, name);
-        }
-        return fragment;
-      }
-    }
-    throw SqlException.invalid(
-        table.name,
-        (isPath ? "the collection " : "the table ")
-            + SqlValues.quote(name)
-            + " does not exist"
-            + Suggestions.forName(
-                name, fragments.stream().filter(access::isVisible).map(Fragment::name).toList()));
-  }
-
-  private Relation resolveUsing(IdentifierContext column) {
-    if (!Syntax.getName(column).equals(schema.identityName())) {
-      throw SqlException.unsupported(
-          column, "USING with a column other than " + schema.identityName());
-    }
-    List<Relation> candidates =
-        scope.relations().stream().filter(relation -> !scope.isIdentityMerged(relation)).toList();
-    if (candidates.size() > 1) {
-      throw SqlException.invalid(
-          column,
-          "the column " + schema.identityName() + " is ambiguous to the left of USING; use ON");
-    }
-    return candidates.getFirst();
+        .forEach(condition -> context.countCopies(condition, (1 << outerJoins.size()) - 1, node));
   }
 
   /** Returns the pairs of relations whose identities the conjuncts of a condition equate. */
@@ -237,7 +239,8 @@ final class FromClause {
     return switch (Syntax.unwrap(condition)) {
       case ConjunctionContext conjunction ->
           conjunction.negation().stream().flatMap(part -> findEqualities(part).stream()).toList();
-      case ComparisonContext comparison when comparison.operator.getText().equals("=") -> {
+      case ComparisonContext comparison
+          when comparison.operator.getText().equals("=") && comparison.quantified() == null -> {
         Relation left = scope.findIdentityRelation(comparison.predicate(0));
         Relation right = scope.findIdentityRelation(comparison.predicate(1));
         yield left == null || right == null ? List.of() : List.of(List.of(left, right));

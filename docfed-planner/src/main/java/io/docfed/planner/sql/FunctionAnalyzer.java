@@ -1,12 +1,14 @@
 package io.docfed.planner.sql;
 
-import com.google.common.base.Ascii;
+import static io.docfed.model.schema.DataType.BOOLEAN;
+import static io.docfed.model.schema.DataType.INTEGER;
+import static io.docfed.model.schema.DataType.NUMERIC;
+import static io.docfed.model.schema.DataType.VARCHAR;
+
+import com.google.common.collect.ImmutableMap;
 import io.docfed.model.Suggestions;
-import io.docfed.model.expression.AggregateFunction;
-import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
-import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
@@ -14,266 +16,233 @@ import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
-import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
-import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Types one call of a scalar or aggregate function. */
+/** Types the calls of scalar functions. */
 final class FunctionAnalyzer {
-  private static final Map<String, AggregateFunction> AGGREGATES =
-      Arrays.stream(AggregateFunction.values())
-          .limit(5)
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  function -> Ascii.toLowerCase(function.name()), function -> function));
-  private static final List<String> SCALAR_NAMES =
-      List.of(
-          "abs",
-          "ceil",
-          "ceiling",
-          "char_length",
-          "coalesce",
-          "date_trunc",
-          "extract",
-          "floor",
-          "greatest",
-          "least",
-          "length",
-          "lower",
-          "nullif",
-          "round",
-          "substr",
-          "substring",
-          "trim",
-          "upper");
+  private static final ImmutableMap<String, Function<CallArguments, Expression>> FUNCTIONS =
+      ImmutableMap.<String, Function<CallArguments, Expression>>builder()
+          .put("lower", declare(ScalarFunction.LOWER, VARCHAR, 1, VARCHAR))
+          .put("upper", declare(ScalarFunction.UPPER, VARCHAR, 1, VARCHAR))
+          .put("btrim", declare(ScalarFunction.TRIM, VARCHAR, 1, VARCHAR, VARCHAR))
+          .put("ltrim", declare(ScalarFunction.LTRIM, VARCHAR, 1, VARCHAR, VARCHAR))
+          .put("rtrim", declare(ScalarFunction.RTRIM, VARCHAR, 1, VARCHAR, VARCHAR))
+          .put("trim", FunctionAnalyzer::analyzeTrim)
+          .put("length", declare(ScalarFunction.LENGTH, INTEGER, 1, VARCHAR))
+          .put("char_length", declare(ScalarFunction.LENGTH, INTEGER, 1, VARCHAR))
+          .put("left", declare(ScalarFunction.LEFT, VARCHAR, 2, VARCHAR, INTEGER))
+          .put("right", declare(ScalarFunction.RIGHT, VARCHAR, 2, VARCHAR, INTEGER))
+          .put("replace", declare(ScalarFunction.REPLACE, VARCHAR, 3, VARCHAR, VARCHAR, VARCHAR))
+          .put("strpos", declare(ScalarFunction.STRPOS, INTEGER, 2, VARCHAR, VARCHAR))
+          .put(
+              "split_part",
+              declare(ScalarFunction.SPLIT_PART, VARCHAR, 3, VARCHAR, VARCHAR, INTEGER))
+          .put("substr", FunctionAnalyzer::analyzeSubstring)
+          .put("substring", FunctionAnalyzer::analyzeSubstring)
+          .put("concat", arguments -> analyzeConcatenation(arguments, false))
+          .put("concat_ws", arguments -> analyzeConcatenation(arguments, true))
+          .put("regexp_like", FunctionAnalyzer::analyzeRegexMatch)
+          .put("abs", FunctionAnalyzer::analyzeAbsoluteValue)
+          .put("floor", arguments -> analyzeRounding(arguments, ScalarFunction.FLOOR, 1))
+          .put("ceil", arguments -> analyzeRounding(arguments, ScalarFunction.CEIL, 1))
+          .put("ceiling", arguments -> analyzeRounding(arguments, ScalarFunction.CEIL, 1))
+          .put("round", arguments -> analyzeRounding(arguments, ScalarFunction.ROUND, 2))
+          .put("trunc", arguments -> analyzeRounding(arguments, ScalarFunction.TRUNC, 2))
+          .put("sqrt", arguments -> analyzeInexact(arguments, ScalarFunction.SQRT, 1))
+          .put("power", arguments -> analyzeInexact(arguments, ScalarFunction.POWER, 2))
+          .put("pow", arguments -> analyzeInexact(arguments, ScalarFunction.POWER, 2))
+          .put("mod", FunctionAnalyzer::analyzeModulo)
+          .put("coalesce", arguments -> analyzeVariadic(arguments, ScalarFunction.COALESCE))
+          .put("greatest", arguments -> analyzeVariadic(arguments, ScalarFunction.GREATEST))
+          .put("least", arguments -> analyzeVariadic(arguments, ScalarFunction.LEAST))
+          .put("nullif", FunctionAnalyzer::analyzeNullIf)
+          .putAll(TimeFunctionAnalyzer.FUNCTIONS)
+          .buildOrThrow();
 
-  private final ExpressionAnalyzer analyzer;
-  private final TypeRules types;
-  private final CallContext call;
-  private final String name;
-  private final List<ExpressionContext> arguments;
-
-  FunctionAnalyzer(ExpressionAnalyzer analyzer, CallContext call) {
-    this.analyzer = analyzer;
-    this.types = analyzer.types();
-    this.call = call;
-    this.name = Syntax.getName(call.identifier());
-    this.arguments = call.arguments() == null ? List.of() : call.arguments().expression();
-  }
+  private FunctionAnalyzer() {}
 
   static List<String> listNames() {
-    return Stream.concat(SCALAR_NAMES.stream(), AGGREGATES.keySet().stream()).toList();
+    return Stream.concat(FUNCTIONS.keySet().stream(), AggregateAnalyzer.FUNCTIONS.keySet().stream())
+        .toList();
   }
 
-  Expression analyze() {
-    AggregateFunction aggregate = AGGREGATES.get(name);
-    if (aggregate == null && !SCALAR_NAMES.contains(name)) {
+  static Expression analyze(ExpressionAnalyzer analyzer, CallContext call) {
+    CallArguments arguments = new CallArguments(analyzer, call);
+    String name = arguments.getName();
+    Syntax.checkCatalogSchema(call.qualifier());
+    Function<CallArguments, Expression> function = FUNCTIONS.get(name);
+    if (function == null && !AggregateAnalyzer.FUNCTIONS.containsKey(name)) {
       throw SqlException.unsupported(
-          call, "the function " + SqlValues.quote(name) + Suggestions.forName(name, listNames()));
+          call,
+          name.equals("row")
+              ? "row constructors, except in comparisons and IN"
+              : "the function " + SqlValues.quote(name) + Suggestions.forName(name, listNames()));
     }
-    if (hasToken(SqlParser.FROM) || hasToken(SqlParser.FOR)) {
-      if (!name.equals("substring") && !(name.equals("extract") && !hasToken(SqlParser.FOR))) {
-        throw SqlException.unsupported(call, "FROM or FOR among the arguments of " + name);
-      }
+    if ((arguments.hasToken(SqlParser.FROM)
+            && !Set.of("substring", "extract", "trim").contains(name))
+        || (arguments.hasToken(SqlParser.FOR) && !name.equals("substring"))
+        || (call.arguments() != null && call.arguments().side != null && !name.equals("trim"))) {
+      throw SqlException.unsupported(call, "FROM or FOR among the arguments of " + name);
     }
-    if (aggregate != null) {
-      return analyzeAggregate(aggregate);
+    if (function == null) {
+      return new AggregateAnalyzer(analyzer, call).analyze();
     }
-    if (hasToken(SqlParser.DISTINCT) || call.filter != null) {
+    if (arguments.hasToken(SqlParser.DISTINCT)
+        || arguments.hasToken(SqlParser.ORDER)
+        || call.filter != null
+        || call.star != null) {
       throw SqlException.invalid(
-          call, "DISTINCT and FILTER need an aggregate, which " + name + " is not");
+          call, "*, DISTINCT, ORDER BY and FILTER need an aggregate, which " + name + " is not");
     }
-    return analyzeScalar();
+    return function.apply(arguments);
   }
 
-  private Expression analyzeScalar() {
-    DataType text = DataType.VARCHAR;
-    DataType number = DataType.NUMERIC;
-    return switch (name) {
-      case "lower" -> createCall(ScalarFunction.LOWER, text, 1, text);
-      case "upper" -> createCall(ScalarFunction.UPPER, text, 1, text);
-      case "trim" -> createCall(ScalarFunction.TRIM, text, 1, text);
-      case "length", "char_length" -> createCall(ScalarFunction.LENGTH, DataType.INTEGER, 1, text);
-      case "floor" -> createCall(ScalarFunction.FLOOR, number, 1, number);
-      case "ceil", "ceiling" -> createCall(ScalarFunction.CEIL, number, 1, number);
-      case "round" -> createCall(ScalarFunction.ROUND, number, 1, number, DataType.INTEGER);
-      case "date_trunc" ->
-          createCall(ScalarFunction.DATE_TRUNC, DataType.TIMESTAMP, 2, text, DataType.TIMESTAMP);
-      case "coalesce" -> createVariadicCall(ScalarFunction.COALESCE);
-      case "greatest" -> createVariadicCall(ScalarFunction.GREATEST);
-      case "least" -> createVariadicCall(ScalarFunction.LEAST);
-      case "abs" -> {
-        checkArgumentCount(1, 1);
-        Expression operand = analyzeNumber(analyzer);
-        yield new Call(ScalarFunction.ABS, List.of(operand), TypeRules.unconstrain(operand.type()));
-      }
-      case "nullif" -> analyzeNullIf();
-      case "extract" -> analyzeExtract();
-      default -> analyzeSubstring();
+  /** Declares a function whose first requiredCount parameters are required. */
+  private static Function<CallArguments, Expression> declare(
+      ScalarFunction function, DataType resultType, int requiredCount, DataType... parameterTypes) {
+    return arguments -> {
+      arguments.checkCount(requiredCount, parameterTypes.length);
+      return new Call(
+          function,
+          IntStream.range(0, arguments.size())
+              .mapToObj(i -> arguments.convert(i, parameterTypes[i]))
+              .toList(),
+          resultType);
     };
   }
 
-  private Expression createCall(
-      ScalarFunction function, DataType resultType, int requiredCount, DataType... parameterTypes) {
-    checkArgumentCount(requiredCount, parameterTypes.length);
-    return new Call(
-        function,
-        IntStream.range(0, arguments.size())
-            .mapToObj(i -> convertArgument(i, parameterTypes[i]))
-            .toList(),
-        resultType);
+  /** With FROM, the characters to remove precede the text. */
+  private static Expression analyzeTrim(CallArguments arguments) {
+    ScalarFunction function =
+        arguments.hasToken(SqlParser.LEADING)
+            ? ScalarFunction.LTRIM
+            : arguments.hasToken(SqlParser.TRAILING) ? ScalarFunction.RTRIM : ScalarFunction.TRIM;
+    Expression call = declare(function, VARCHAR, 1, VARCHAR, VARCHAR).apply(arguments);
+    return arguments.hasToken(SqlParser.FROM)
+        ? new Call(function, call.children().reversed(), VARCHAR)
+        : call;
   }
 
-  private Expression createVariadicCall(ScalarFunction function) {
-    checkArgumentCount(1, Integer.MAX_VALUE);
-    List<Expression> operands = arguments.stream().map(analyzer::analyze).toList();
-    DataType type = TypeRules.getCommonType(operands, name, call);
-    return new Call(
-        function,
-        operands.stream().map(operand -> types.convert(operand, type, name, call)).toList(),
-        type);
-  }
-
-  private Expression analyzeSubstring() {
-    checkArgumentCount(2, 3);
-    if (name.equals("substring")
-        && Syntax.unwrap(arguments.get(1)) instanceof LiteralContext literal
+  private static Expression analyzeSubstring(CallArguments arguments) {
+    arguments.checkCount(2, 3);
+    if (arguments.getName().equals("substring")
+        && Syntax.unwrap(arguments.getNodes().get(1)) instanceof LiteralContext literal
         && literal.STRING() != null) {
       throw SqlException.unsupported(literal, "substring with a regular expression");
     }
-    List<Expression> operands = new ArrayList<>(List.of(convertArgument(0, DataType.VARCHAR)));
-    if (hasToken(SqlParser.FOR) && !hasToken(SqlParser.FROM)) {
-      operands.add(new Literal(1L, DataType.INTEGER));
+    List<Expression> operands = new ArrayList<>(List.of(arguments.convert(0, VARCHAR)));
+    if (arguments.hasToken(SqlParser.FOR) && !arguments.hasToken(SqlParser.FROM)) {
+      operands.add(new Literal(1L, INTEGER));
     }
     for (int i = 1; i < arguments.size(); i++) {
-      operands.add(convertArgument(i, DataType.INTEGER));
+      operands.add(arguments.convert(i, INTEGER));
     }
-    return new Call(ScalarFunction.SUBSTRING, List.copyOf(operands), DataType.VARCHAR);
+    return new Call(ScalarFunction.SUBSTRING, List.copyOf(operands), VARCHAR);
   }
 
-  private Expression analyzeExtract() {
-    if (!hasToken(SqlParser.FROM)
-        || !(Syntax.unwrap(arguments.getFirst()) instanceof ColumnContext unit)) {
-      throw SqlException.invalid(call, "expected extract(unit FROM time)");
+  private static Expression analyzeConcatenation(CallArguments arguments, boolean hasSeparator) {
+    arguments.checkCount(hasSeparator ? 2 : 1, Integer.MAX_VALUE);
+    List<Expression> operands =
+        new ArrayList<>(
+            List.of(hasSeparator ? arguments.convert(0, VARCHAR) : new Literal("", VARCHAR)));
+    for (int i = hasSeparator ? 1 : 0; i < arguments.size(); i++) {
+      Expression value = arguments.analyze(i);
+      operands.add(
+          value.type().equals(BOOLEAN)
+              ? value
+              : arguments.analyzer().types().cast(value, VARCHAR, arguments.call()));
     }
-    Expression time = types.resolve(analyzer.analyze(arguments.get(1)), DataType.TIMESTAMP, call);
-    String unitName = Syntax.getName(unit);
-    Expression result =
-        new Call(
-            ScalarFunction.EXTRACT,
-            List.of(
-                new Literal(unitName, DataType.VARCHAR),
-                types.convert(time, DataType.TIMESTAMP, "the argument of extract", call)),
-            DataType.NUMERIC);
-    // The epoch of a DATE has no fractional digits.
-    return time.type().equals(DataType.DATE) && unitName.equals("epoch")
-        ? new Call(ScalarFunction.ROUND, List.of(result), DataType.NUMERIC)
-        : result;
+    return new Call(ScalarFunction.CONCAT_WS, List.copyOf(operands), VARCHAR);
   }
 
-  private Expression analyzeNullIf() {
-    checkArgumentCount(2, 2);
+  private static Expression analyzeRegexMatch(CallArguments arguments) {
+    arguments.checkCount(2, 3);
+    if (arguments.size() == 3 && !arguments.convert(2, VARCHAR).equals(new Literal("i", VARCHAR))) {
+      throw SqlException.unsupported(arguments.call(), "flags of regexp_like other than 'i'");
+    }
+    return new PredicateAnalyzer(arguments.analyzer())
+        .compare(
+            arguments.size() == 3 ? "~*" : "~",
+            arguments.analyze(0),
+            arguments.analyze(1),
+            arguments.call());
+  }
+
+  private static Expression analyzeAbsoluteValue(CallArguments arguments) {
+    arguments.checkCount(1, 1);
+    Expression operand = arguments.analyzeNumber(0);
+    return new Call(ScalarFunction.ABS, List.of(operand), TypeRules.unconstrain(operand.type()));
+  }
+
+  private static Expression analyzeRounding(
+      CallArguments arguments, ScalarFunction function, int maxCount) {
+    arguments.checkCount(1, maxCount);
+    Expression number = arguments.analyzeNumber(0);
+    DataType type =
+        arguments.size() == 1 && number.type().isFloatingPoint() ? DataType.DOUBLE : NUMERIC;
+    Expression converted = arguments.convert(0, number, type);
+    return new Call(
+        function,
+        arguments.size() == 1
+            ? List.of(converted)
+            : List.of(converted, arguments.convert(1, INTEGER)),
+        type);
+  }
+
+  private static Expression analyzeInexact(
+      CallArguments arguments, ScalarFunction function, int count) {
+    arguments.checkCount(count, count);
+    return new OperatorAnalyzer(arguments.analyzer())
+        .createInexactCall(
+            function,
+            IntStream.range(0, count).mapToObj(arguments::analyze).toList(),
+            arguments.call());
+  }
+
+  private static Expression analyzeModulo(CallArguments arguments) {
+    arguments.checkCount(2, 2);
+    return new OperatorAnalyzer(arguments.analyzer())
+        .createArithmetic("%", arguments.analyze(0), arguments.analyze(1), arguments.call());
+  }
+
+  private static Expression analyzeVariadic(CallArguments arguments, ScalarFunction function) {
+    arguments.checkCount(1, Integer.MAX_VALUE);
+    List<Expression> operands =
+        arguments.getNodes().stream().map(arguments.analyzer()::analyze).toList();
+    String name = arguments.getName();
+    DataType type = TypeRules.getCommonType(operands, name, arguments.call());
+    TypeRules types = arguments.analyzer().types();
+    return new Call(
+        function,
+        operands.stream()
+            .map(operand -> types.convert(operand, type, name, arguments.call()))
+            .toList(),
+        type);
+  }
+
+  private static Expression analyzeNullIf(CallArguments arguments) {
+    arguments.checkCount(2, 2);
+    TypeRules types = arguments.analyzer().types();
+    List<Expression> operands = List.of(arguments.analyze(0), arguments.analyze(1));
+    DataType common = TypeRules.getCommonType(operands, "nullif", arguments.call());
+    Expression value = types.resolve(operands.getFirst(), common, arguments.call());
     Expression equality =
-        analyzer.compare(
-            ComparisonOperator.EQUAL,
-            analyzer.analyze(arguments.get(0)),
-            analyzer.analyze(arguments.get(1)),
-            call);
-    Expression value = equality.children().getFirst();
-    if (equality.children().getLast().type().kind() == DataType.Kind.DECIMAL) {
-      value = types.convert(value, DataType.NUMERIC, name, call);
+        new PredicateAnalyzer(arguments.analyzer())
+            .compare("=", value, operands.getLast(), arguments.call());
+    // The result has the type that the comparison's operator takes.
+    if (common.equals(NUMERIC) || (common.isFloatingPoint() && !value.type().isFloatingPoint())) {
+      value = arguments.convert(0, value, common.equals(NUMERIC) ? NUMERIC : DataType.DOUBLE);
     }
-    analyzer.scope().context().countCopies(value, 1, call);
+    arguments.analyzer().scope().context().countCopies(value, 1, arguments.call());
     return new Call(
         ScalarFunction.CASE,
         List.of(equality, Expressions.createNull(value.type()), value),
         value.type());
-  }
-
-  private Expression analyzeAggregate(AggregateFunction function) {
-    AggregateHandler handler = analyzer.aggregates();
-    if (handler == null) {
-      throw SqlException.invalid(
-          call,
-          "the aggregate "
-              + name
-              + " is allowed only in the select list, HAVING and ORDER BY, and not within another aggregate");
-    }
-    Scope scope = analyzer.scope();
-    int localReferenceCount = scope.localReferenceCount();
-    int outerReferenceCount = scope.outerReferenceCount();
-    ExpressionAnalyzer inner = new ExpressionAnalyzer(scope, null);
-    Expression argument = Expression.TRUE;
-    if (function != AggregateFunction.COUNT || call.star == null) {
-      checkArgumentCount(1, 1);
-      argument =
-          function == AggregateFunction.SUM || function == AggregateFunction.AVG
-              ? analyzeNumber(inner)
-              : inner.analyzeTyped(arguments.getFirst());
-    }
-    if (call.filter != null) {
-      argument = Expressions.when(inner.analyzeCondition(call.filter), argument);
-    }
-    // In PostgreSQL, such a call aggregates the rows of the enclosing query.
-    if (scope.localReferenceCount() == localReferenceCount
-        && scope.outerReferenceCount() > outerReferenceCount) {
-      throw SqlException.unsupported(
-          call, "an aggregate that reads only the enclosing query's columns");
-    }
-    DataType type =
-        switch (function) {
-          case COUNT -> DataType.BIGINT;
-          case SUM -> argument.type().equals(DataType.INTEGER) ? DataType.BIGINT : DataType.NUMERIC;
-          case AVG -> DataType.NUMERIC;
-          default -> TypeRules.unconstrain(argument.type());
-        };
-    boolean distinct = hasToken(SqlParser.DISTINCT);
-    if (function == AggregateFunction.COUNT && !distinct && isConstantOrIdentity(argument)) {
-      argument = Expression.TRUE;
-    }
-    return handler.handleAggregate(
-        new AggregateHandler.AggregateCall(function, distinct, argument, type), call);
-  }
-
-  private static boolean isConstantOrIdentity(Expression argument) {
-    return argument instanceof Identity
-        || (argument instanceof Literal literal && literal.value() != null);
-  }
-
-  private Expression analyzeNumber(ExpressionAnalyzer argumentAnalyzer) {
-    Expression operand =
-        types.resolve(argumentAnalyzer.analyze(arguments.getFirst()), DataType.NUMERIC, call);
-    if (!operand.type().isNumeric()) {
-      throw SqlException.invalid(call, name + " needs a number, not " + operand.type());
-    }
-    return operand;
-  }
-
-  private Expression convertArgument(int index, DataType type) {
-    ExpressionContext node = arguments.get(index);
-    return types.convert(
-        analyzer.analyze(node), type, "argument " + (index + 1) + " of " + name, node);
-  }
-
-  private void checkArgumentCount(int minimum, int maximum) {
-    if (arguments.size() < minimum || arguments.size() > maximum) {
-      String expected =
-          minimum == maximum
-              ? "" + minimum
-              : maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " or " + maximum;
-      throw SqlException.invalid(
-          call, name + " takes " + expected + " argument(s), not " + arguments.size());
-    }
-  }
-
-  private boolean hasToken(int tokenType) {
-    return call.arguments() != null && call.arguments().getToken(tokenType, 0) != null;
   }
 }

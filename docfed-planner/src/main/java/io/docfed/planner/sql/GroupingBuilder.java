@@ -2,6 +2,7 @@ package io.docfed.planner.sql;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
@@ -18,12 +19,9 @@ final class GroupingBuilder {
   private final AnalysisContext context;
   private final Map<Expression, Parameter> keys = new LinkedHashMap<>();
   private final Map<AggregateHandler.AggregateCall, Parameter> aggregates = new LinkedHashMap<>();
-  private final Expression identity;
 
-  /** The expression is how the grouping's input provides the document's identity. */
-  GroupingBuilder(AnalysisContext context, Expression identity) {
+  GroupingBuilder(AnalysisContext context) {
     this.context = context;
-    this.identity = identity;
   }
 
   @CanIgnoreReturnValue
@@ -35,8 +33,8 @@ final class GroupingBuilder {
     return aggregates.computeIfAbsent(call, _ -> context.allocateSlot(call.type()));
   }
 
-  boolean hasAggregates() {
-    return !aggregates.isEmpty();
+  boolean isEmpty() {
+    return keys.isEmpty() && aggregates.isEmpty();
   }
 
   boolean isAggregateSlot(Expression node) {
@@ -56,11 +54,14 @@ final class GroupingBuilder {
     if (slot != null) {
       return slot;
     }
+    if (context.isRowSlot(expression) && !isAggregateSlot(expression)) {
+      throw SelectAnalyzer.createUngroupedError(node);
+    }
     if (!Expressions.readsDocument(expression)) {
       return expression.mapChildren(child -> rewrite(child, joins, node));
     }
     boolean isDetermined =
-        keys.containsKey(identity)
+        keys.containsKey(new Identity(context.schema().identityType()))
             && joins.stream()
                 .map(ItemJoin::variable)
                 .filter(variable -> Expressions.readsVariable(expression, variable))
@@ -71,7 +72,8 @@ final class GroupingBuilder {
     return addKey(expression);
   }
 
-  Grouping build(Expression having) {
+  /** The identity is how the grouping's input provides it, if it does. */
+  Grouping build(Expression having, @Nullable Expression identity) {
     return new Grouping(
         keys.entrySet().stream()
             .sorted(Comparator.comparing(entry -> !entry.getKey().equals(identity)))

@@ -1,32 +1,20 @@
 package io.docfed.planner.sql;
 
-import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
-import io.docfed.model.expression.Expression.Literal;
-import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
+import io.docfed.planner.logical.Simplifier;
 import io.docfed.planner.sql.grammar.SqlParser.BinaryContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.SignContext;
-import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** Types the arithmetic and concatenation operators. */
 final class OperatorAnalyzer {
-  private static final Pattern INTERVAL_PART =
-      Pattern.compile(
-          "\\G\\s*([+-]?\\d{1,7})\\s*(year|month|week|day|hour|minute|second)s?\\s*",
-          Pattern.CASE_INSENSITIVE);
-  private static final int MAX_INTERVAL_LENGTH = 100;
-
   private final ExpressionAnalyzer analyzer;
   private final TypeRules types;
 
@@ -37,7 +25,7 @@ final class OperatorAnalyzer {
 
   Expression analyzeSign(SignContext node) {
     Expression operand = types.resolve(analyzer.analyze(node.value()), DataType.NUMERIC, node);
-    if (!operand.type().isNumeric()) {
+    if (!operand.type().isNumeric() && !operand.type().equals(DataType.INTERVAL)) {
       throw SqlException.invalid(node, "a sign needs a number, not " + operand.type());
     }
     if (node.operator.getText().equals("+")) {
@@ -47,113 +35,149 @@ final class OperatorAnalyzer {
     if (Syntax.unwrap(node.value()) instanceof LiteralContext literal && literal.NUMBER() != null) {
       return ExpressionAnalyzer.createLiteral(Syntax.parseNumber("-" + literal.getText()));
     }
-    return new Call(ScalarFunction.NEGATE, List.of(operand), TypeRules.unconstrain(operand.type()));
+    return negate(operand);
   }
 
   Expression analyzeBinary(BinaryContext node) {
+    String operator = node.operator.getText();
+    Expression left = analyzer.analyze(node.value(0));
+    Expression right = analyzer.analyze(node.value(1));
+    if (operator.contains("~")) {
+      return new PredicateAnalyzer(analyzer).compare(operator, left, right, node);
+    }
+    if (operator.equals("^")) {
+      return createInexactCall(ScalarFunction.POWER, List.of(left, right), node);
+    }
+    if (!operator.equals("||")) {
+      return createArithmetic(operator, left, right, node);
+    }
+    if (!left.type().isText() && !right.type().isText()) {
+      throw createOperatorError(operator, left, right, node);
+    }
+    return new Call(
+        ScalarFunction.CONCATENATE,
+        List.of(
+            types.cast(left, DataType.VARCHAR, node), types.cast(right, DataType.VARCHAR, node)),
+        DataType.VARCHAR);
+  }
+
+  /** Roots and powers are DECIMAL if that is their operands' common type, and otherwise DOUBLE. */
+  Expression createInexactCall(
+      ScalarFunction function, List<Expression> operands, ParserRuleContext node) {
+    boolean isDecimal = TypeRules.getCommonType(operands, "a power", node).equals(DataType.NUMERIC);
+    DataType type = isDecimal ? DataType.NUMERIC : DataType.DOUBLE;
+    return new Call(
+        function,
+        operands.stream()
+            .map(operand -> types.convert(operand, type, "each operand of a root or power", node))
+            .toList(),
+        type);
+  }
+
+  /** The operator is one of + - * / %, and the operands may be untyped. */
+  Expression createArithmetic(
+      String operator, Expression first, Expression second, ParserRuleContext node) {
     ScalarFunction function =
-        switch (node.operator.getText()) {
+        switch (operator) {
           case "+" -> ScalarFunction.ADD;
           case "-" -> ScalarFunction.SUBTRACT;
           case "*" -> ScalarFunction.MULTIPLY;
           case "/" -> ScalarFunction.DIVIDE;
-          case "%" -> ScalarFunction.MODULO;
-          default -> ScalarFunction.CONCATENATE;
+          default -> ScalarFunction.MODULO;
         };
-    boolean isAdditive = function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT;
-    Expression left = analyzer.analyze(node.value(0));
-    if (isAdditive
-        && Syntax.unwrap(node.value(1)) instanceof TypedLiteralContext literal
-        && Syntax.getName(literal.type().name).equals("interval")) {
-      return addInterval(left, literal, function == ScalarFunction.ADD ? 1 : -1);
+    Expression left = types.resolve(first, inferOperandType(second, function), node);
+    Expression right = types.resolve(second, inferOperandType(first, function), node);
+    Expression result = applyToNumbers(function, left, right, node);
+    if (result == null) {
+      result = applyToTimes(function, left, right, node);
     }
-    Expression right = analyzer.analyze(node.value(1));
-    if (function == ScalarFunction.CONCATENATE && (left.type().isText() || right.type().isText())) {
-      return new Call(
-          function,
-          List.of(
-              types.cast(left, DataType.VARCHAR, node), types.cast(right, DataType.VARCHAR, node)),
-          DataType.VARCHAR);
+    if (result == null && (function == ScalarFunction.ADD || function == ScalarFunction.MULTIPLY)) {
+      result = applyToTimes(function, right, left, node);
     }
-    DataType leftType = inferOperandType(left, right, function);
-    DataType rightType = inferOperandType(right, left, function);
-    List<Expression> operands =
-        List.of(types.resolve(left, leftType, node), types.resolve(right, rightType, node));
-    if (leftType.isNumeric() && rightType.isNumeric() && function != ScalarFunction.CONCATENATE) {
-      return new Call(function, operands, TypeRules.getCommonType(operands, "arithmetic", node));
+    if (result == null) {
+      throw createOperatorError(operator, left, right, node);
     }
-    List<DataType> signature = List.of(leftType, rightType);
-    if ((isAdditive && signature.equals(List.of(DataType.DATE, DataType.INTEGER)))
-        || (function == ScalarFunction.ADD
-            && signature.equals(List.of(DataType.INTEGER, DataType.DATE)))) {
-      return new Call(function, operands, DataType.DATE);
-    }
-    if (function == ScalarFunction.SUBTRACT
-        && signature.equals(List.of(DataType.DATE, DataType.DATE))) {
-      return new Call(function, operands, DataType.INTEGER);
-    }
-    if (isAdditive && TypeRules.isTemporal(leftType) && TypeRules.isTemporal(rightType)) {
-      throw SqlException.unsupported(
-          node.operator, "INTERVAL values; subtract two DATE values instead");
-    }
-    throw new SqlException(
-        ErrorCode.INVALID_QUERY,
-        node.operator,
-        "the operator does not exist: "
-            + leftType
-            + " "
-            + node.operator.getText()
-            + " "
-            + rightType);
+    return result;
   }
 
-  private static DataType inferOperandType(
-      Expression operand, Expression other, ScalarFunction function) {
-    if (!TypeRules.isUntyped(operand)) {
-      return operand.type();
-    }
+  /** Returns the type of an untyped operand, given the other one. */
+  private static DataType inferOperandType(Expression other, ScalarFunction function) {
+    DataType type = other.type();
     if (TypeRules.isUntyped(other)) {
       return DataType.NUMERIC;
     }
-    return function == ScalarFunction.ADD && other.type().equals(DataType.DATE)
-        ? DataType.INTEGER
-        : other.type();
+    if (function == ScalarFunction.ADD && TypeRules.isTemporal(type)) {
+      return type.isTimestamp() ? DataType.INTERVAL : DataType.INTEGER;
+    }
+    boolean isScaling = function == ScalarFunction.MULTIPLY || function == ScalarFunction.DIVIDE;
+    return isScaling && type.equals(DataType.INTERVAL) ? DataType.DOUBLE : type;
   }
 
-  private Expression addInterval(Expression time, TypedLiteralContext interval, int sign) {
-    String amounts = Syntax.unquote(interval.STRING().getText());
-    // PostgreSQL truncates INTERVAL '1 day 1 hour' DAY to the unit. Only a bare number parses here.
-    String text = interval.unit == null ? amounts : amounts + " " + interval.unit.getText();
-    long monthCount = 0;
-    Duration duration = Duration.ZERO;
-    int end = 0;
-    Matcher part = INTERVAL_PART.matcher(text);
-    while (text.length() <= MAX_INTERVAL_LENGTH && part.find()) {
-      long amount = sign * Long.parseLong(part.group(1));
-      ChronoUnit unit = ChronoUnit.valueOf(Ascii.toUpperCase(part.group(2)) + "S");
-      if (unit == ChronoUnit.YEARS || unit == ChronoUnit.MONTHS) {
-        monthCount += unit == ChronoUnit.YEARS ? amount * 12 : amount;
-      } else {
-        duration = duration.plus(unit.getDuration().multipliedBy(amount));
-      }
-      end = part.end();
+  private static @Nullable Expression applyToNumbers(
+      ScalarFunction function, Expression left, Expression right, ParserRuleContext node) {
+    if (!left.type().isNumeric() || !right.type().isNumeric()) {
+      return null;
     }
+    List<Expression> operands = List.of(left, right);
+    DataType type = TypeRules.getCommonType(operands, "arithmetic", node);
+    if (!type.isFloatingPoint()) {
+      return new Call(function, operands, type);
+    }
+    return function == ScalarFunction.MODULO
+        ? null
+        : new Call(function, operands, left.type().equals(right.type()) ? type : DataType.DOUBLE);
+  }
 
-    if (end == 0
-        || end < text.length()
-        || interval.type().getChildCount() > 1
-        || (interval.unit != null && amounts.chars().anyMatch(Character::isLetter))) {
-      throw SqlException.unsupported(
-          interval,
-          "an INTERVAL that is not whole years, months, weeks, days, hours, minutes and seconds");
+  private @Nullable Expression applyToTimes(
+      ScalarFunction function, Expression left, Expression right, ParserRuleContext node) {
+    List<Expression> operands = List.of(left, right);
+    boolean isSubtraction = function == ScalarFunction.SUBTRACT;
+    boolean isAdditive = isSubtraction || function == ScalarFunction.ADD;
+    if (left.type().equals(DataType.INTERVAL)) {
+      boolean exists =
+          isAdditive
+              ? right.type().equals(DataType.INTERVAL)
+              : function != ScalarFunction.MODULO && right.type().isNumeric();
+      return exists ? new Call(function, operands, DataType.INTERVAL) : null;
     }
+    if (!isAdditive || !TypeRules.isTemporal(left.type())) {
+      return null;
+    }
+    boolean isDate = left.type().equals(DataType.DATE);
+    if (right.type().equals(DataType.INTERVAL)) {
+      Expression interval = isSubtraction ? Simplifier.foldConstants(negate(right)) : right;
+      return left.type().equals(DataType.TIMESTAMPTZ)
+          ? new Call(
+              ScalarFunction.ADD_INTERVAL,
+              List.of(left, interval, analyzer.scope().context().getTimeZone()),
+              DataType.TIMESTAMPTZ)
+          : new Call(
+              ScalarFunction.ADD_INTERVAL,
+              List.of(types.cast(left, DataType.TIMESTAMP, node), interval),
+              DataType.TIMESTAMP);
+    }
+    if (isDate && right.type().equals(DataType.INTEGER)) {
+      return new Call(function, operands, DataType.DATE);
+    }
+    if (!isSubtraction || !TypeRules.isTemporal(right.type())) {
+      return null;
+    }
+    DataType common = TypeRules.getCommonType(operands, "-", node);
     return new Call(
-        ScalarFunction.ADD_INTERVAL,
-        List.of(
-            types.convert(time, DataType.TIMESTAMP, "the value before an INTERVAL", interval),
-            new Literal(
-                new Interval((int) monthCount, 0, TimeUnit.MICROSECONDS.convert(duration)),
-                DataType.INTERVAL)),
-        DataType.TIMESTAMP);
+        function,
+        operands.stream().map(operand -> types.cast(operand, common, node)).toList(),
+        common.equals(DataType.DATE) ? DataType.INTEGER : DataType.INTERVAL);
+  }
+
+  private static Expression negate(Expression operand) {
+    return new Call(ScalarFunction.NEGATE, List.of(operand), TypeRules.unconstrain(operand.type()));
+  }
+
+  private static SqlException createOperatorError(
+      String operator, Expression left, Expression right, ParserRuleContext node) {
+    return new SqlException(
+        ErrorCode.INVALID_QUERY,
+        node instanceof BinaryContext binary ? binary.operator : node.getStart(),
+        "the operator does not exist: " + left.type() + " " + operator + " " + right.type());
   }
 }

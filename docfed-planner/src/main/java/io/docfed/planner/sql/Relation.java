@@ -10,32 +10,90 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.OutputColumn;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One table of a FROM clause. Two relations are never equal. */
+/** One table of a FROM clause, stored or derived. Two relations are never equal. */
 final class Relation {
   private final String alias;
-  private final Fragment fragment;
-  private final @Nullable Variable variable;
-  private Expression presence = Expression.TRUE;
+  private final List<OutputColumn> columns;
+  private final Set<String> hiddenNames;
+  private final boolean isDocument;
 
-  /** The variable is null for the header. */
-  Relation(String alias, Fragment fragment, @Nullable Variable variable) {
+  /** Columns that USING has merged into those of an earlier relation. */
+  private final Set<String> mergedNames = new HashSet<>();
+
+  private Expression presence = Expression.TRUE;
+  private @Nullable Variable paddedVariable;
+
+  /** The columns' values are as they are before an outer join pads this relation. */
+  Relation(String alias, List<OutputColumn> columns, Set<String> hiddenNames, boolean isDocument) {
     this.alias = alias;
-    this.fragment = fragment;
-    this.variable = variable;
+    this.columns = columns;
+    this.hiddenNames = hiddenNames;
+    this.isDocument = isDocument;
+  }
+
+  /** Returns the document type if variable is null, and else the variable's collection. */
+  static Relation createStored(String alias, @Nullable Variable variable, DocumentAccess access) {
+    Schema schema = access.schema();
+    List<OutputColumn> columns = new ArrayList<>();
+    Set<String> hiddenNames = new HashSet<>();
+    columns.add(
+        new OutputColumn.Scalar(schema.identityName(), new Identity(schema.identityType())));
+    for (Field field :
+        (variable == null ? schema.header() : variable.collection()).declaredFields()) {
+      if (access.isVisible(field)) {
+        columns.add(
+            new OutputColumn.Scalar(
+                field.name(),
+                variable == null ? new HeaderField(field) : new ItemField(variable, field)));
+      } else {
+        hiddenNames.add(field.name());
+      }
+    }
+    if (variable == null) {
+      for (Fragment collection : schema.collections()) {
+        if (access.isVisible(collection)) {
+          columns.add(new OutputColumn.Items(collection.name(), collection));
+        } else {
+          hiddenNames.add(collection.name());
+        }
+      }
+      Field version = Schema.VERSION_FIELD;
+      columns.add(new OutputColumn.Scalar(version.name(), new HeaderField(version)));
+    }
+    return new Relation(alias, List.copyOf(columns), hiddenNames, variable == null);
   }
 
   String alias() {
     return alias;
   }
 
-  Fragment fragment() {
-    return fragment;
+  /** Returns the columns that {@code *} stands for, without those that the user may not read. */
+  List<OutputColumn> columns() {
+    return columns;
   }
 
-  @Nullable Variable variable() {
-    return variable;
+  /** Returns whether the columns are those of the document type. */
+  boolean isDocument() {
+    return isDocument;
+  }
+
+  boolean isHidden(String name) {
+    return hiddenNames.contains(name);
+  }
+
+  void markMerged(String name) {
+    mergedNames.add(name);
+  }
+
+  boolean isMerged(String name) {
+    return mergedNames.contains(name);
   }
 
   /** Returns the condition that an outer join has not padded this relation. */
@@ -47,19 +105,21 @@ final class Relation {
     return !presence.equals(Expression.TRUE);
   }
 
-  /** Records an outer join, for the references that follow its ON clause. */
-  void markOuterJoined(Expression condition) {
+  /**
+   * Records an outer join, for the references that follow its ON clause.
+   *
+   * @param variable of the items that are the relation's rows, or null if it has at most one row
+   */
+  void markOuterJoined(Expression condition, @Nullable Variable variable) {
+    paddedVariable = variable;
     presence =
         variable == null ? condition : Expressions.not(new IsNull(Expressions.getKey(variable)));
   }
 
-  Expression getIdentity(Schema schema) {
-    return Expressions.when(presence, new Identity(schema.identityType()));
-  }
-
-  Expression getField(Field field) {
-    return variable == null
-        ? Expressions.when(presence, new HeaderField(field))
-        : new ItemField(variable, field);
+  /** Returns the value of a column, which is NULL where the relation is padded. */
+  Expression getValue(OutputColumn.Scalar column) {
+    return column.value() instanceof ItemField field && field.variable().equals(paddedVariable)
+        ? field
+        : Expressions.when(presence, column.value());
   }
 }

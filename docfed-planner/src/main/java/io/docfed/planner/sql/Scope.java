@@ -1,52 +1,66 @@
 package io.docfed.planner.sql;
 
-import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.SqlValues;
-import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.schema.Schema;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves names against the relations of one SELECT and of those that enclose it. */
+/** Resolves names against the tables of one SELECT or WITH, and of those that enclose it. */
 final class Scope {
-  private static final Set<String> SESSION_VALUES =
-      Set.of("current_date", "current_time", "current_timestamp", "localtimestamp", "current_user");
-
   private final AnalysisContext context;
   private final @Nullable Scope parent;
   private final List<Relation> relations = new ArrayList<>();
+  private final Map<String, Supplier<QueryBlock>> commonTables = new HashMap<>();
   private final Map<String, Expression> subqueriesByText = new HashMap<>();
-
-  /** Relations whose identity USING has merged into that of an earlier relation. */
-  private final Set<Relation> mergedRelations = new HashSet<>();
-
+  private final Map<Expression, Expression> replacements = new HashMap<>();
   private int localReferenceCount;
   private int outerReferenceCount;
 
-  /** A column of a relation. It is the identity if field and collection are both null. */
-  record Reference(Relation relation, @Nullable Field field, @Nullable Fragment collection) {
+  /** A column of a relation. */
+  record Reference(Relation relation, OutputColumn column) {
     boolean isIdentity() {
-      return field == null && collection == null;
+      return column instanceof OutputColumn.Scalar scalar && scalar.value() instanceof Identity;
     }
   }
 
-  Scope(AnalysisContext context, @Nullable Scope parent) {
+  Scope(AnalysisContext context) {
+    this(context, null);
+  }
+
+  private Scope(AnalysisContext context, @Nullable Scope parent) {
     this.context = context;
     this.parent = parent;
+  }
+
+  Scope createChild() {
+    return new Scope(context, this);
+  }
+
+  /** Returns a child in which a name denotes a table of WITH. */
+  Scope defineTable(String name, Supplier<QueryBlock> analysis) {
+    Scope child = createChild();
+    child.commonTables.put(name, analysis);
+    return child;
+  }
+
+  Scope parent() {
+    return Objects.requireNonNull(parent);
   }
 
   AnalysisContext context() {
@@ -61,16 +75,9 @@ final class Scope {
     return localReferenceCount;
   }
 
+  /** Returns how many names within this scope have denoted a table of an enclosing one. */
   int outerReferenceCount() {
     return outerReferenceCount;
-  }
-
-  void mergeIdentity(Relation relation) {
-    mergedRelations.add(relation);
-  }
-
-  boolean isIdentityMerged(Relation relation) {
-    return mergedRelations.contains(relation);
   }
 
   void add(Relation relation, ParserRuleContext node) {
@@ -81,6 +88,18 @@ final class Scope {
     }
     relations.add(relation);
     subqueriesByText.clear();
+  }
+
+  /** Replaces subexpressions in the values of this scope's columns from now on. */
+  void addReplacements(Map<Expression, Expression> added) {
+    replacements.putAll(added);
+    subqueriesByText.clear();
+  }
+
+  Expression substitute(Expression expression) {
+    Expression local =
+        replacements.isEmpty() ? expression : Expressions.replace(expression, replacements);
+    return parent == null ? local : parent.substitute(local);
   }
 
   /**
@@ -105,6 +124,12 @@ final class Scope {
     subqueriesByText.clear();
   }
 
+  /** Analyzes the table that WITH gives the name, or returns null if there is none. */
+  @Nullable QueryBlock findCommonTable(String name) {
+    Supplier<QueryBlock> analysis = commonTables.get(name);
+    return analysis != null ? analysis.get() : parent == null ? null : parent.findCommonTable(name);
+  }
+
   @Nullable Relation findRelation(String alias) {
     return getVisibleRelations()
         .filter(relation -> relation.alias().equals(alias))
@@ -112,98 +137,84 @@ final class Scope {
         .orElse(null);
   }
 
-  Relation getRelation(IdentifierContext node) {
-    String alias = Syntax.getName(node);
+  /** Returns the table that a qualifier such as {@code d.} or {@code public.d.} names. */
+  Relation getRelation(QualifierContext qualifier) {
+    List<IdentifierContext> names = qualifier.identifier();
+    Syntax.checkSchema(names.subList(0, names.size() - 1));
+    String alias = Syntax.getName(names.getLast());
     Relation relation = findRelation(alias);
     if (relation == null) {
       throw SqlException.invalid(
-          node,
+          names.getLast(),
           "the table "
               + SqlValues.quote(alias)
               + " is not in the FROM clause"
               + Suggestions.forName(alias, getVisibleRelations().map(Relation::alias).toList()));
     }
+    countReference(relation);
     return relation;
   }
 
   boolean hasColumn(String name) {
-    return relations.stream().anyMatch(relation -> findColumn(relation, name) != null);
+    return listColumnNames(relations.stream()).contains(name);
   }
 
-  Reference resolve(ColumnContext node) {
-    String name = Syntax.getName(node.name);
-    Relation qualifier = node.qualifier == null ? null : getRelation(node.qualifier);
+  /** Returns null if no table has the column. */
+  @Nullable Reference findColumn(ColumnContext node) {
+    Relation qualifier = node.qualifier() == null ? null : getRelation(node.qualifier());
     for (Scope scope = this; scope != null; scope = scope.parent) {
-      Reference reference = scope.findLocalColumn(qualifier, name, node);
+      Reference reference = scope.findLocalColumn(qualifier, Syntax.getName(node.name), node);
       if (reference != null) {
-        scope.localReferenceCount++;
-        checkVisible(reference, name, node);
+        countReference(reference.relation());
         return reference;
       }
-      scope.outerReferenceCount++;
     }
-    if (qualifier == null && (SESSION_VALUES.contains(name) || findRelation(name) != null)) {
-      throw SqlException.unsupported(
-          node, SESSION_VALUES.contains(name) ? Ascii.toUpperCase(name) : "a table as a value");
+    return null;
+  }
+
+  SqlException createColumnError(ColumnContext node) {
+    String name = Syntax.getName(node.name);
+    if (node.qualifier() == null && findRelation(name) != null) {
+      return SqlException.unsupported(node, "a table as a value");
     }
-    List<String> candidates =
-        (qualifier == null ? getVisibleRelations() : Stream.of(qualifier))
-            .flatMap(relation -> listColumns(relation).stream())
-            .map(this::getColumnName)
-            .toList();
-    throw SqlException.invalid(
+    return createColumnError(
         node,
-        "the column "
-            + SqlValues.quote(node.getText())
-            + " does not exist"
-            + Suggestions.forName(name, candidates));
+        name,
+        node.qualifier() == null
+            ? getVisibleRelations()
+            : Stream.of(getRelation(node.qualifier())));
+  }
+
+  /** Resolves a column of the given relation or, if that is null, of any in this scope. */
+  Reference resolveLocal(@Nullable Relation relation, IdentifierContext node) {
+    Reference reference = findLocalColumn(relation, Syntax.getName(node), node);
+    if (reference == null) {
+      throw createColumnError(
+          node, Syntax.getName(node), relation == null ? relations.stream() : Stream.of(relation));
+    }
+    return reference;
   }
 
   /** Returns the relation whose identity column the expression is, or null for anything else. */
   @Nullable Relation findIdentityRelation(ParserRuleContext expression) {
     Reference reference =
-        Syntax.unwrap(expression) instanceof ColumnContext column ? resolve(column) : null;
+        Syntax.unwrap(expression) instanceof ColumnContext column ? findColumn(column) : null;
     return reference != null && reference.isIdentity() ? reference.relation() : null;
   }
 
   Expression toExpression(Reference reference, ParserRuleContext node) {
-    if (reference.collection() != null) {
+    if (!(reference.column() instanceof OutputColumn.Scalar column)) {
       throw SqlException.unsupported(
           node,
           "the collection "
-              + reference.collection()
+              + reference.column().name()
               + " as an operand; use EXISTS or an aggregate over it");
     }
-    Relation relation = reference.relation();
-    if (relation.isPadded()) {
-      context.countCopies(relation.presence(), 1, node);
+    Expression value = substitute(reference.relation().getValue(column));
+    if (!(value instanceof Expression.Leaf)) {
+      context.countCopies(value, 1, node);
     }
-    Field field = reference.field();
-    return field == null ? relation.getIdentity(context.schema()) : relation.getField(field);
-  }
-
-  /** Returns the columns that {@code *} stands for, without those that the user may not read. */
-  List<Reference> listColumns(Relation relation) {
-    DocumentAccess access = context.access();
-    List<Reference> columns = new ArrayList<>(List.of(new Reference(relation, null, null)));
-    relation.fragment().declaredFields().stream()
-        .filter(access::isVisible)
-        .forEach(field -> columns.add(new Reference(relation, field, null)));
-    if (relation.fragment().isHeader()) {
-      access
-          .getVisibleCollections()
-          .forEach(items -> columns.add(new Reference(relation, null, items)));
-      columns.add(new Reference(relation, Schema.VERSION_FIELD, null));
-    }
-    return columns;
-  }
-
-  String getColumnName(Reference reference) {
-    return reference.field() != null
-        ? reference.field().name()
-        : reference.collection() != null
-            ? reference.collection().name()
-            : context.schema().identityName();
+    return value;
   }
 
   static SqlException createForbiddenError(ParserRuleContext node, String name) {
@@ -211,11 +222,29 @@ final class Scope {
         ErrorCode.FORBIDDEN, node.getStart(), "the access policy hides " + SqlValues.quote(name));
   }
 
-  private void checkVisible(Reference reference, String name, ParserRuleContext node) {
-    DocumentAccess access = context.access();
-    if ((reference.field() != null && !access.isVisible(reference.field()))
-        || (reference.collection() != null && !access.isVisible(reference.collection()))) {
-      throw createForbiddenError(node, name);
+  private static SqlException createColumnError(
+      ParserRuleContext node, String name, Stream<Relation> candidates) {
+    return SqlException.invalid(
+        node,
+        "the column "
+            + SqlValues.quote(node.getText())
+            + " does not exist"
+            + Suggestions.forName(name, listColumnNames(candidates)));
+  }
+
+  private static List<String> listColumnNames(Stream<Relation> relations) {
+    return relations
+        .flatMap(relation -> relation.columns().stream())
+        .map(OutputColumn::name)
+        .toList();
+  }
+
+  private void countReference(Relation relation) {
+    if (relations.contains(relation)) {
+      localReferenceCount++;
+    } else {
+      outerReferenceCount++;
+      parent().countReference(relation);
     }
   }
 
@@ -223,35 +252,33 @@ final class Scope {
       @Nullable Relation qualifier, String name, ParserRuleContext node) {
     Reference result = null;
     for (Relation relation : relations) {
-      Reference reference =
-          qualifier == null || qualifier.equals(relation) ? findColumn(relation, name) : null;
-      if (reference == null
-          || (qualifier == null && reference.isIdentity() && isIdentityMerged(relation))) {
+      if (qualifier == null ? relation.isMerged(name) : !qualifier.equals(relation)) {
         continue;
       }
-      if (result != null) {
-        throw SqlException.invalid(
-            node,
-            "the column %s is ambiguous: both %s and %s have it"
-                .formatted(SqlValues.quote(name), result.relation().alias(), relation.alias()));
+      if (relation.isHidden(name)) {
+        throw createForbiddenError(node, name);
       }
-      result = reference;
+      for (OutputColumn column : relation.columns()) {
+        if (!column.name().equals(name)) {
+          continue;
+        }
+        if (result != null) {
+          throw SqlException.invalid(
+              node,
+              "the column %s is ambiguous: both %s and %s have it"
+                  .formatted(SqlValues.quote(name), result.relation().alias(), relation.alias()));
+        }
+        result = new Reference(relation, column);
+      }
     }
     return result;
   }
 
-  private @Nullable Reference findColumn(Relation relation, String name) {
-    Schema schema = context.schema();
-    Field field = relation.fragment().findField(name);
-    Fragment collection = relation.fragment().isHeader() ? schema.findCollection(name) : null;
-    return field != null || collection != null || name.equals(schema.identityName())
-        ? new Reference(relation, field, collection)
-        : null;
-  }
-
   private Stream<Relation> getVisibleRelations() {
-    return parent == null
-        ? relations.stream()
-        : Stream.concat(relations.stream(), parent.getVisibleRelations());
+    List<Relation> visible = new ArrayList<>();
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      visible.addAll(scope.relations);
+    }
+    return visible.stream();
   }
 }

@@ -1,15 +1,14 @@
 package io.docfed.planner.sql;
 
-import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.ItemField;
 import io.docfed.model.expression.Expression.Like;
 import io.docfed.model.expression.Expression.Literal;
-import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.Predicates;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -46,11 +45,18 @@ public final class SecurityBarrier {
   private static boolean canFail(Expression node) {
     return switch (node) {
       case Call call ->
-          call.function() != ScalarFunction.COALESCE && call.function() != ScalarFunction.CASE;
+          switch (call.function()) {
+            case COALESCE, CASE, ROW -> false;
+            case ANY -> !Predicates.isComparison(Predicates.getPlaceholderOperator(call));
+            default -> true;
+          };
       case ItemAggregate aggregate ->
-          (aggregate.function() == AggregateFunction.SUM
-                  || aggregate.function() == AggregateFunction.AVG)
-              && !(aggregate.argument() instanceof ItemField);
+          switch (aggregate.function()) {
+            // DISTINCT holds the values, and so may exceed the memory limit.
+            case COUNT, MIN, MAX, BOOL_OR, BOOL_AND, FIRST_VALUE -> aggregate.distinct();
+            case SUM, AVG -> aggregate.distinct() || !(aggregate.argument() instanceof ItemField);
+            default -> true;
+          };
       default -> node instanceof Like;
     };
   }

@@ -2,23 +2,23 @@ package io.docfed.planner.sql;
 
 import com.google.common.primitives.Ints;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
-import io.docfed.planner.logical.JoinNormalizer;
 import io.docfed.planner.logical.OutputColumn;
-import io.docfed.planner.logical.PlanOptimizer;
-import io.docfed.planner.logical.SelectPlan;
+import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.grammar.SqlParser.AllColumnsContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
-import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.LimitContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
+import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.QueryTailContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectItemContext;
 import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
@@ -26,40 +26,75 @@ import io.docfed.planner.sql.grammar.SqlParser.SortItemContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Analyzes the outermost SELECT into a {@link SelectPlan}. For one use. */
+/**
+ * Analyzes the clauses of one SELECT. An uncorrelated one then becomes a {@link QueryBlock}, and
+ * {@link CorrelatedSubquery} reads the clauses of any other. For one use.
+ */
 final class SelectAnalyzer {
-  /** PostgreSQL's limit on a select list, also applied to GROUP BY and ORDER BY. */
-  private static final int MAX_LIST_SIZE = 1664;
-
   private final AnalysisContext context;
-  private final SelectContext select;
   private final Scope scope;
   private final FromClause from;
+  private final ParserRuleContext node;
   private final GroupingBuilder groupBy;
   private final ExpressionAnalyzer analyzer;
   private final List<OutputColumn> columns = new ArrayList<>();
   private final List<ParserRuleContext> columnNodes = new ArrayList<>();
   private final List<SortKey> sortKeys = new ArrayList<>();
+  private final List<ParserRuleContext> sortNodes = new ArrayList<>();
   private final List<Grouping> groupings = new ArrayList<>();
-  private boolean wholeDocuments;
+  private Expression having = Expression.TRUE;
+  private @Nullable ParserRuleContext havingNode;
+  private Expression limit = QueryBlock.NO_ROW_COUNT;
+  private Expression offset = QueryBlock.NO_ROW_COUNT;
+  private boolean isDocument;
+  private boolean isDistinct;
 
-  /** How the latest stage provides the identity, or null if a grouping has dropped it. */
+  /** Whether the columns stay as they are, because each row's document is fetched last. */
+  private boolean keepsColumns;
+
+  /** How the latest stage provides the identity, or null if it does not. */
   private @Nullable Expression identity;
 
-  SelectAnalyzer(AnalysisContext context, SelectContext select) {
-    this.context = context;
-    this.select = select;
-    this.scope = new Scope(context, null);
-    this.from = new FromClause(scope, select);
-    this.identity = new Identity(context.schema().identityType());
-    this.groupBy = new GroupingBuilder(context, identity);
+  private SelectAnalyzer(Scope scope, FromClause from, ParserRuleContext node) {
+    this.context = scope.context();
+    this.scope = scope;
+    this.from = from;
+    this.node = node;
+    this.groupBy = new GroupingBuilder(context);
     this.analyzer = new ExpressionAnalyzer(scope, (call, _) -> groupBy.addAggregate(call));
+  }
+
+  /** The tail gives ORDER BY, LIMIT and OFFSET. */
+  static SelectAnalyzer create(
+      Scope enclosing, SelectContext select, @Nullable QueryTailContext tail) {
+    Scope scope = enclosing.createChild();
+    boolean isProjection =
+        select.where == null
+            && select.groupBy.isEmpty()
+            && select.having == null
+            && select.DISTINCT() == null
+            && keepsOrder(tail)
+            && select.selectItem().stream().noneMatch(AggregateAnalyzer::containsAggregate);
+    SelectAnalyzer result =
+        new SelectAnalyzer(scope, new FromClause(scope, select, isProjection), select);
+    result.analyzeClauses(select, tail);
+    return result;
+  }
+
+  /** Analyzes {@code SELECT * FROM block} with the tail. */
+  static SelectAnalyzer wrap(
+      Scope enclosing, QueryBlock block, @Nullable QueryTailContext tail, ParserRuleContext node) {
+    Scope scope = enclosing.createChild();
+    FromClause from = new FromClause(scope, block, tail != null && keepsOrder(tail), node);
+    SelectAnalyzer result = new SelectAnalyzer(scope, from, node);
+    result.addAllColumns(null, true, node);
+    result.analyzeTail(tail);
+    return result;
   }
 
   static SqlException createUngroupedError(ParserRuleContext node) {
@@ -69,129 +104,181 @@ final class SelectAnalyzer {
             + " reads a column that must appear in GROUP BY or in an aggregate");
   }
 
-  SelectPlan analyze() {
-    from.checkLinks(false);
-    AnalysisContext.checkLimit(
-        Math.max(select.groupBy.size(), select.sortItem().size()),
-        MAX_LIST_SIZE,
-        "keys in a clause",
-        select);
-    select.selectItem().forEach(this::addSelectItem);
-    select.sortItem().forEach(this::addSortKey);
-    Expression having =
-        select.having == null ? Expression.TRUE : analyzer.analyzeCondition(select.having);
-    if (groupBy.hasAggregates() || !select.groupBy.isEmpty() || select.having != null) {
-      addGrouping(having);
+  /** The analyzed clauses, in which each aggregate is a slot of the grouping. */
+  record Clauses(
+      Scope scope,
+      FromClause from,
+      @Nullable Grouping grouping,
+      boolean isDistinct,
+      QueryBlock.Output output) {}
+
+  Clauses getClauses() {
+    return new Clauses(
+        scope,
+        from,
+        isGrouped() ? groupBy.build(having, null) : null,
+        isDistinct,
+        new QueryBlock.Output(columns, isDocument, sortKeys, limit, offset));
+  }
+
+  QueryBlock toDistinctBlock() {
+    isDistinct = true;
+    return toBlock(false);
+  }
+
+  /** The outermost query's whole documents are planned as such, and not as their columns. */
+  QueryBlock toBlock(boolean isOutermost) {
+    from.links().check(false);
+    QueryBlock input = from.toBlock();
+    identity = input.identity();
+    keepsColumns = isDocument && isOutermost;
+    groupings.addAll(input.groupings());
+    if (isGrouped()) {
+      addGrouping();
     }
-    if (select.DISTINCT() != null) {
+    if (isDistinct) {
       addDistinct();
     }
-    boolean showsCollections =
-        wholeDocuments || columns.stream().anyMatch(OutputColumn.Items.class::isInstance);
-    if (showsCollections && identity == null) {
+    if (identity == null && columns.stream().anyMatch(OutputColumn.Items.class::isInstance)) {
       throw SqlException.unsupported(
-          select,
+          node,
           "a collection in a grouped or DISTINCT row without " + context.schema().identityName());
     }
-    JoinNormalizer joins = from.normalize(Expression.TRUE);
-    return PlanOptimizer.optimize(
-        new SelectPlan(
-            select.table() == null ? null : context.access().restrictFilter(joins.buildFilter()),
-            joins.getJoins(),
-            addConstantFilter(joins),
-            List.copyOf(sortKeys),
-            List.copyOf(columns),
-            wholeDocuments,
-            showsCollections ? identity : null,
-            analyzeLimit(),
-            analyzeRowCount(select.offset() == null ? null : select.offset().value())),
-        context.schema());
+    QueryBlock.Output inner = input.output();
+    boolean keepsInnerOrder = sortKeys.isEmpty() && !isGrouped() && !isDistinct;
+    return new QueryBlock(
+        input.source(),
+        List.copyOf(groupings),
+        identity,
+        new QueryBlock.Output(
+            keepsColumns
+                ? Relation.createStored("", null, context.access()).columns()
+                : List.copyOf(columns),
+            isDocument,
+            keepsInnerOrder ? inner.sortKeys() : List.copyOf(sortKeys),
+            input.hasLimit()
+                ? new Call(ScalarFunction.LEAST, List.of(inner.limit(), limit), DataType.BIGINT)
+                : limit,
+            input.hasLimit() ? inner.offset() : offset));
   }
 
-  /** Without FROM, a WHERE clause becomes the HAVING of a grouping of the only row. */
-  private List<Grouping> addConstantFilter(JoinNormalizer joins) {
-    if (select.table() == null && select.where != null) {
-      groupings.addFirst(new Grouping(List.of(), List.of(), joins.buildFilter()));
+  private static boolean keepsOrder(@Nullable QueryTailContext tail) {
+    return tail == null || (tail.sortItem().isEmpty() && tail.offset() == null);
+  }
+
+  private boolean isGrouped() {
+    return !groupBy.isEmpty() || havingNode != null;
+  }
+
+  private void analyzeClauses(SelectContext select, @Nullable QueryTailContext tail) {
+    isDistinct = select.DISTINCT() != null;
+    for (SelectItemContext item : select.selectItem()) {
+      if (item instanceof SingleColumnContext column) {
+        addSingleColumn(column);
+      } else {
+        addAllColumns(
+            ((AllColumnsContext) item).qualifier(), select.selectItem().size() == 1, item);
+      }
     }
-    return List.copyOf(groupings);
+    analyzeTail(tail);
+    havingNode = select.having;
+    having = select.having == null ? Expression.TRUE : analyzer.analyzeCondition(select.having);
+    AnalysisContext.checkKeyCount(select.groupBy.size(), select);
+    for (ExpressionContext keyNode : select.groupBy) {
+      Expression key = findOutputReference(keyNode, false);
+      if (key != null && Expressions.contains(key, groupBy::isAggregateSlot)) {
+        throw SqlException.invalid(keyNode, "aggregates are not allowed in GROUP BY");
+      }
+      groupBy.addKey(key != null ? key : new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
+    }
   }
 
-  private void addSelectItem(SelectItemContext item) {
-    if (item instanceof SingleColumnContext column) {
-      String name = Syntax.getColumnName(column);
-      addColumn(
-          Syntax.unwrap(column.expression()) instanceof ColumnContext reference
-              ? createColumn(name, scope.resolve(reference), item)
-              : new OutputColumn.Scalar(name, analyzer.analyzeTyped(column.expression())),
-          item);
+  private void analyzeTail(@Nullable QueryTailContext tail) {
+    if (tail == null) {
       return;
     }
-    IdentifierContext qualifier = ((AllColumnsContext) item).qualifier;
+    AnalysisContext.checkKeyCount(tail.sortItem().size(), tail);
+    for (SortItemContext item : tail.sortItem()) {
+      Expression key = findOutputReference(item.expression(), true);
+      sortKeys.add(
+          Syntax.createSortKey(key != null ? key : analyzer.analyzeTyped(item.expression()), item));
+      sortNodes.add(item.expression());
+    }
+    LimitContext clause = tail.limit();
+    if (clause != null && clause.ALL() == null) {
+      ParserRuleContext count = clause.FETCH() == null ? clause.value() : clause.primary();
+      limit = count == null ? new Literal(1L, DataType.BIGINT) : analyzeRowCount(count);
+    }
+    if (tail.offset() != null) {
+      offset = analyzeRowCount(tail.offset().value());
+    }
+  }
+
+  private void addSingleColumn(SingleColumnContext item) {
+    String name = Syntax.getColumnName(item);
+    Scope.Reference reference =
+        Syntax.unwrap(item.expression()) instanceof ColumnContext column
+            ? scope.findColumn(column)
+            : null;
+    addColumn(
+        reference != null
+            ? createColumn(name, reference, item)
+            : new OutputColumn.Scalar(name, analyzer.analyzeTyped(item.expression())),
+        item);
+  }
+
+  private void addAllColumns(
+      @Nullable QualifierContext qualifier, boolean isOnlyItem, ParserRuleContext item) {
     List<Relation> relations =
         qualifier == null ? scope.relations() : List.of(scope.getRelation(qualifier));
     if (relations.isEmpty()) {
       throw SqlException.invalid(item, "SELECT * needs a FROM clause");
     }
-    wholeDocuments =
-        select.selectItem().size() == 1
+    isDocument =
+        isOnlyItem
             && relations.size() == 1
-            && relations.getFirst().fragment().isHeader();
+            && relations.getFirst().isDocument()
+            && !relations.getFirst().isPadded();
     for (Relation relation : relations) {
-      for (Scope.Reference reference : scope.listColumns(relation)) {
-        if (qualifier != null || !reference.isIdentity() || !scope.isIdentityMerged(relation)) {
-          addColumn(createColumn(scope.getColumnName(reference), reference, item), item);
+      for (OutputColumn column : relation.columns()) {
+        if (qualifier != null || !relation.isMerged(column.name())) {
+          addColumn(createColumn(column.name(), new Scope.Reference(relation, column), item), item);
         }
       }
     }
-    if (wholeDocuments && relations.getFirst().isPadded()) {
-      throw createPaddedDocumentError(item);
-    }
   }
 
-  private void addColumn(OutputColumn column, ParserRuleContext node) {
+  private void addColumn(OutputColumn column, ParserRuleContext item) {
     columns.add(column);
-    columnNodes.add(node);
-    AnalysisContext.checkLimit(columns.size(), MAX_LIST_SIZE, "columns", node);
+    columnNodes.add(item);
+    AnalysisContext.checkColumnCount(columns.size(), item);
   }
 
   private OutputColumn createColumn(
-      String name, Scope.Reference reference, ParserRuleContext node) {
-    if (reference.collection() == null) {
-      return new OutputColumn.Scalar(name, scope.toExpression(reference, node));
+      String name, Scope.Reference reference, ParserRuleContext item) {
+    if (!(reference.column() instanceof OutputColumn.Items items)) {
+      return new OutputColumn.Scalar(name, scope.toExpression(reference, item));
     }
-    if (reference.relation().isPadded()) {
-      throw createPaddedDocumentError(node);
+    // EXISTS (SELECT * ...) never reads its columns.
+    if (reference.relation().isPadded() && !Syntax.isInExists(node)) {
+      throw SqlException.unsupported(
+          item, "a document or collection from the right side of LEFT JOIN");
     }
-    return new OutputColumn.Items(name, reference.collection());
-  }
-
-  private static SqlException createPaddedDocumentError(ParserRuleContext node) {
-    return SqlException.unsupported(
-        node, "a document or collection from the right side of LEFT JOIN");
-  }
-
-  private void addSortKey(SortItemContext item) {
-    Expression key = findOutputReference(item.expression(), true);
-    boolean descending = item.DESC() != null;
-    sortKeys.add(
-        new SortKey(
-            key != null ? key : analyzer.analyzeTyped(item.expression()),
-            descending,
-            item.NULLS() == null ? descending : item.FIRST() != null));
+    return new OutputColumn.Items(name, items.collection());
   }
 
   /** Resolves a position in the select list, or a bare name of an output column. */
-  private @Nullable Expression findOutputReference(ExpressionContext node, boolean prefersOutput) {
+  private @Nullable Expression findOutputReference(ExpressionContext key, boolean prefersOutput) {
     List<OutputColumn> matches = List.of();
-    ParserRuleContext inner = Syntax.unwrap(node);
+    ParserRuleContext inner = Syntax.unwrap(key);
     if (inner instanceof LiteralContext literal) {
       Integer position = Ints.tryParse(literal.getText());
       if (position == null || position < 1 || position > columns.size()) {
         throw SqlException.invalid(
-            node, "a constant key must be a column position in 1.." + columns.size());
+            key, "a constant key must be a column position in 1.." + columns.size());
       }
       matches = List.of(columns.get(position - 1));
-    } else if (inner instanceof ColumnContext column && column.qualifier == null) {
+    } else if (inner instanceof ColumnContext column && column.qualifier() == null) {
       String name = Syntax.getName(column.name);
       if (prefersOutput || !scope.hasColumn(name)) {
         matches = columns.stream().filter(output -> output.name().equals(name)).distinct().toList();
@@ -199,97 +286,70 @@ final class SelectAnalyzer {
     }
     if (matches.size() > 1) {
       throw SqlException.invalid(
-          node, "the output column " + SqlValues.quote(node.getText()) + " is ambiguous");
+          key, "the output column " + SqlValues.quote(key.getText()) + " is ambiguous");
     }
     if (matches.isEmpty()) {
       return null;
     }
     if (!(matches.getFirst() instanceof OutputColumn.Scalar scalar)) {
-      throw SqlException.unsupported(node, "a collection as a key");
+      throw SqlException.unsupported(key, "a collection as a key");
     }
-    context.countCopies(scalar.value(), 1, node);
+    context.countCopies(scalar.value(), 1, key);
     return scalar.value();
   }
 
-  private void addGrouping(Expression having) {
-    for (ExpressionContext node : select.groupBy) {
-      Expression key = findOutputReference(node, false);
-      if (key != null && Expressions.contains(key, groupBy::isAggregateSlot)) {
-        throw SqlException.invalid(node, "aggregates are not allowed in GROUP BY");
-      }
-      groupBy.addKey(key != null ? key : new ExpressionAnalyzer(scope, null).analyzeTyped(node));
-    }
-    rewriteOutputs((expression, node) -> groupBy.rewrite(expression, from.joins(), node));
+  private void addGrouping() {
+    rewriteOutputs((expression, item) -> groupBy.rewrite(expression, from.joins(), item));
     Expression groupedHaving =
-        select.having == null ? having : groupBy.rewrite(having, from.joins(), select.having);
-    identity = groupBy.findKey(Objects.requireNonNull(identity));
-    if (wholeDocuments && identity == null) {
+        havingNode == null ? having : groupBy.rewrite(having, from.joins(), havingNode);
+    groupings.add(groupBy.build(groupedHaving, identity));
+    identity = identity == null ? null : groupBy.findKey(identity);
+    if (keepsColumns && (identity == null || from.continuesPipeline())) {
       throw createUngroupedError(columnNodes.getFirst());
     }
-    groupings.add(groupBy.build(groupedHaving));
   }
 
   private void addDistinct() {
-    GroupingBuilder distinct =
-        new GroupingBuilder(context, Objects.requireNonNullElse(identity, Expression.TRUE));
-    Set<Expression> outputs = new HashSet<>();
-    for (OutputColumn column : columns) {
-      if (column instanceof OutputColumn.Scalar scalar) {
-        outputs.add(scalar.value());
-      }
+    GroupingBuilder distinct = new GroupingBuilder(context);
+    Set<Expression> outputs = new HashSet<>(OutputColumn.listValues(columns));
+    if (keepsColumns && identity != null) {
+      distinct.addKey(identity);
+      // A grouping of whole documents has keys that their columns, which are not rewritten, lack.
+      groupings.stream()
+          .flatMap(grouping -> grouping.keys().stream())
+          .filter(key -> outputs.contains(key.expression()))
+          .forEach(key -> outputs.add(key.slot()));
     }
-    if (wholeDocuments) {
-      distinct.addKey(Objects.requireNonNull(identity));
-    }
-    // A grouping of whole documents has keys that their columns, which are not rewritten, lack.
-    groupings.stream()
-        .flatMap(grouping -> grouping.keys().stream())
-        .filter(key -> wholeDocuments && outputs.contains(key.expression()))
-        .forEach(key -> outputs.add(key.slot()));
     rewriteOutputs(
-        (expression, node) -> {
+        (expression, item) -> {
           if (!outputs.contains(expression)) {
             throw SqlException.invalid(
-                node, "with SELECT DISTINCT, an ORDER BY key must be in the select list");
+                item, "with SELECT DISTINCT, an ORDER BY key must be in the select list");
           }
           return distinct.addKey(expression);
         });
+    groupings.add(distinct.build(Expression.TRUE, identity));
     identity = identity == null ? null : distinct.findKey(identity);
-    groupings.add(distinct.build(Expression.TRUE));
   }
 
   private void rewriteOutputs(BiFunction<Expression, ParserRuleContext, Expression> rewriter) {
-    for (int i = 0; i < columns.size() && !wholeDocuments; i++) {
+    for (int i = 0; i < columns.size() && !keepsColumns; i++) {
       if (columns.get(i) instanceof OutputColumn.Scalar(String name, Expression value)) {
         columns.set(i, new OutputColumn.Scalar(name, rewriter.apply(value, columnNodes.get(i))));
       }
     }
     for (int i = 0; i < sortKeys.size(); i++) {
-      SortKey key = sortKeys.get(i);
-      Expression rewritten = rewriter.apply(key.expression(), select.sortItem(i).expression());
-      sortKeys.set(i, new SortKey(rewritten, key.descending(), key.nullsFirst()));
+      ParserRuleContext item = sortNodes.get(i);
+      sortKeys.set(i, sortKeys.get(i).mapExpression(key -> rewriter.apply(key, item)));
     }
   }
 
-  private Expression analyzeLimit() {
-    LimitContext limit = select.limit();
-    if (limit == null || limit.FETCH() == null) {
-      return analyzeRowCount(limit == null ? null : limit.value());
-    }
-    return limit.primary() == null
-        ? new Literal(1L, DataType.BIGINT)
-        : analyzeRowCount(limit.primary());
-  }
-
-  private Expression analyzeRowCount(@Nullable ParserRuleContext node) {
-    if (node == null) {
-      return Expressions.createNull(DataType.BIGINT);
-    }
-    ExpressionAnalyzer constants = new ExpressionAnalyzer(new Scope(context, null), null);
-    Expression count = constants.types().resolve(constants.analyze(node), DataType.BIGINT, node);
+  private Expression analyzeRowCount(ParserRuleContext item) {
+    ExpressionAnalyzer constants = new ExpressionAnalyzer(new Scope(context), null);
+    Expression count = constants.types().resolve(constants.analyze(item), DataType.BIGINT, item);
     if (!count.type().isNumeric()) {
-      throw SqlException.invalid(node, "LIMIT and OFFSET need a number, not " + count.type());
+      throw SqlException.invalid(item, "LIMIT and OFFSET need a number, not " + count.type());
     }
-    return constants.types().cast(count, DataType.BIGINT, node);
+    return constants.types().cast(count, DataType.BIGINT, item);
   }
 }

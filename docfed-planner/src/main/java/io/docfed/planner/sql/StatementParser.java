@@ -49,7 +49,6 @@ final class StatementParser {
           "TRUNCATE",
           "UPDATE",
           "VACUUM",
-          "VALUES",
           "VERBOSE");
 
   /**
@@ -58,8 +57,6 @@ final class StatementParser {
    */
   private static final Set<String> RESERVED_WORDS =
       Set.of(
-          "any",
-          "array",
           "except",
           "full",
           "intersect",
@@ -70,12 +67,9 @@ final class StatementParser {
           "notnull",
           "over",
           "overlaps",
-          "right",
           "similar",
-          "some",
           "symmetric",
           "tablesample",
-          "union",
           "window",
           "within");
 
@@ -161,11 +155,11 @@ final class StatementParser {
     if (type == SqlParser.OTHER_OPERATOR || word.equals("[")) {
       return "the operator " + word;
     }
-    if (type == SqlParser.RESERVED_WORD) {
+    if (type == SqlParser.RESERVED_WORD || type == SqlParser.RIGHT) {
       return switch (word) {
-        case "RIGHT", "FULL", "NATURAL" ->
-            next.equals("(") ? "the function " + word : word + " JOIN";
+        case "RIGHT", "FULL", "NATURAL" -> word + " JOIN";
         case "OVER", "WINDOW" -> "window functions (" + word + ")";
+        case "WITHIN" -> "percentiles and other ordered-set aggregates (WITHIN GROUP)";
         default -> word;
       };
     }
@@ -176,37 +170,20 @@ final class StatementParser {
     if (previous.equals(";")) {
       return "more than one statement";
     }
-    if (previous.equals("AT") || word.equals("AT")) {
-      return "AT TIME ZONE";
-    }
     return switch (word) {
-      case "WITH" -> "WITH";
+      case "UNION" -> "UNION after a parenthesis in a subquery";
       case "FOR" -> "locking clauses (FOR " + next + ")";
       case "SETS" -> "GROUPING SETS";
       case "ON" -> previous.equals("DISTINCT") ? "DISTINCT ON" : null;
-      case "ALL", "LEFT" -> next.equals("(") ? word + "(...)" : null;
-      case "ORDER" ->
-          next.equals("BY") && isInList(tokens, index) ? "ORDER BY in an aggregate" : null;
-      case "," -> isInList(tokens, index) && !previous.matches("[(,]") ? "row constructors" : null;
-      case "(" ->
-          previous.matches("FROM|JOIN|,")
-              ? "subqueries and parentheses in FROM"
-              : getWord(tokens, index - 2).matches("FROM|JOIN") ? "functions in FROM" : null;
-      default -> null;
+      case "[" -> "array subscripts and arrays of arrays";
+      case "(" -> getWord(tokens, index - 2).matches("FROM|JOIN") ? "functions in FROM" : null;
+      default ->
+          previous.equals("(")
+                  && getWord(tokens, index - 2).matches("FROM|JOIN")
+                  && type == SqlParser.IDENTIFIER
+              ? "a join in parentheses"
+              : null;
     };
-  }
-
-  /** Returns whether the token is within parentheses that do not enclose a subquery. */
-  private static boolean isInList(List<Token> tokens, int index) {
-    int depth = 0;
-    for (int i = index - 1; i >= 0; i--) {
-      String word = getWord(tokens, i);
-      depth += word.equals(")") ? 1 : word.equals("(") ? -1 : 0;
-      if (depth < 0) {
-        return !getWord(tokens, i + 1).equals("SELECT");
-      }
-    }
-    return false;
   }
 
   private static String getWord(List<Token> tokens, int index) {

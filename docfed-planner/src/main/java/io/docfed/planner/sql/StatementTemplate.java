@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
   /** Longer lists stay literals, which the interpreter can test by a set look-up. */
   private static final int MAX_PARAMETER_COUNT = 64;
+
+  private static final Set<Integer> QUERY_STARTS =
+      Set.of(SqlParser.SELECT, SqlParser.WITH, SqlParser.VALUES);
 
   /** Returns null for EXPLAIN, and for a statement with parameters or without such literals. */
   public static @Nullable StatementTemplate extract(String sql) {
@@ -37,7 +41,8 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
             SqlParser.HAVING,
             SqlParser.ORDER,
             SqlParser.LIMIT,
-            SqlParser.OFFSET ->
+            SqlParser.OFFSET,
+            SqlParser.UNION ->
             isInWhere &= !listsByDepth.isEmpty();
         case SqlParser.NUMBER, SqlParser.STRING -> {
           // The simplifier turns a comparison of a count with the literal 0 or 1 into EXISTS.
@@ -57,7 +62,7 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
             listsByDepth.push(
                 i > 0
                     && tokens.get(i - 1).getType() == SqlParser.IN
-                    && tokens.get(i + 1).getType() != SqlParser.SELECT);
+                    && !QUERY_STARTS.contains(tokens.get(i + 1).getType()));
           } else if (text.equals(")")) {
             listsByDepth.poll();
           }

@@ -1,175 +1,118 @@
 package io.docfed.planner.sql;
 
-import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.Expression.IsNull;
-import io.docfed.model.expression.Expression.ItemAggregate;
-import io.docfed.model.expression.Expression.ItemField;
-import io.docfed.model.schema.DataType;
+import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.planner.logical.DocumentGrouping;
 import io.docfed.planner.logical.Expressions;
-import io.docfed.planner.logical.Simplifier;
-import io.docfed.planner.sql.grammar.SqlParser.AllColumnsContext;
-import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
+import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.Predicates;
+import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
-import io.docfed.planner.sql.grammar.SqlParser.SelectItemContext;
-import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
-import io.docfed.planner.sql.grammar.SqlParser.ValueContext;
-import org.antlr.v4.runtime.ParserRuleContext;
+import io.docfed.planner.sql.grammar.SqlParser.SubqueryContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Turns one subquery into EXISTS tests and aggregates over the items of the current document. */
+/**
+ * Analyzes a subquery in an expression. A correlated one is evaluated within the current document,
+ * and any other runs before its statement.
+ */
 final class SubqueryAnalyzer {
-  private final Scope scope;
-  private final SelectContext select;
-  private final FromClause from;
-  private final ExpressionAnalyzer analyzer;
-  private boolean hasAggregate;
+  private final AnalysisContext context;
+  private final SubqueryContext node;
+  private final @Nullable CorrelatedSubquery correlated;
+  private final @Nullable QueryBlock block;
 
-  SubqueryAnalyzer(Scope enclosingScope, SelectContext select) {
-    this.scope = new Scope(enclosingScope.context(), enclosingScope);
-    this.select = select;
-    this.from = new FromClause(scope, select);
-    this.analyzer = new ExpressionAnalyzer(scope, this::createItemAggregate);
-    if (select.offset() != null) {
-      throw SqlException.unsupported(select.offset(), "OFFSET in a subquery");
+  SubqueryAnalyzer(Scope enclosing, SubqueryContext node) {
+    this.context = enclosing.context();
+    this.node = node;
+    QuerySyntax query = QuerySyntax.of(node);
+    SelectContext select = query.findOnlySelect();
+    if (select == null) {
+      correlated = null;
+      block = QueryAnalyzer.analyzeUncorrelated(enclosing, query, false);
+      return;
     }
-    if (!select.sortItem().isEmpty()) {
-      throw SqlException.unsupported(select.sortItem(0), "ORDER BY in a subquery");
+    CommonTables tables = new CommonTables(enclosing, query.with());
+    SelectAnalyzer analyzer = SelectAnalyzer.create(tables.scope(), select, query.tail());
+    tables.checkUnusedTables();
+    SelectAnalyzer.Clauses clauses = analyzer.getClauses();
+    boolean isExpression =
+        select.table() == null && clauses.grouping() == null && query.tail().getChildCount() == 0;
+    if (isExpression || clauses.scope().outerReferenceCount() > 0) {
+      correlated = new CorrelatedSubquery(clauses, select);
+      block = null;
+    } else {
+      correlated = null;
+      block = analyzer.toBlock(false);
     }
   }
 
   Expression analyzeExists() {
-    if (select.limit() != null
-        && (select.limit().value() == null
-            || !select.limit().value().getText().matches("[1-9]\\d*"))) {
-      throw SqlException.unsupported(
-          select.limit(), "LIMIT in EXISTS, except of a positive number");
-    }
-    for (SelectItemContext item : select.selectItem()) {
-      if (item instanceof SingleColumnContext column) {
-        analyzer.analyzeTyped(column.expression());
-      } else if (item instanceof AllColumnsContext all && all.qualifier != null) {
-        scope.getRelation(all.qualifier);
-      }
-    }
-    from.checkLinks(true);
-    return testExistence(analyzeHaving(), Expression.TRUE);
+    return correlated != null
+        ? correlated.testExistence()
+        : addSubquery(UncorrelatedSubquery.Kind.EXISTS, List.of());
   }
 
   Expression analyzeScalar() {
-    Expression value = analyzer.analyzeTyped(getOnlyColumn());
-    Expression having = analyzeHaving();
-    from.checkLinks(true);
-    if (isAggregated()) {
-      checkAggregated(value);
-      return Expressions.when(testExistence(having, Expression.TRUE), value);
-    }
-    if (!from.joins().isEmpty()) {
-      throw SqlException.unsupported(
-          select, "a scalar subquery over a collection without an aggregate");
-    }
-    return Expressions.when(Simplifier.simplifyFilter(from.getCondition()), value);
+    List<Expression> values = getValues(1);
+    return correlated != null
+        ? correlated.selectValue(values.getFirst())
+        : addSubquery(UncorrelatedSubquery.Kind.ROW, values);
   }
 
-  Expression analyzeIn(ExpressionAnalyzer enclosing, ValueContext operandNode) {
-    ExpressionContext column = getOnlyColumn();
-    Expression operand = enclosing.analyze(operandNode);
-    Expression equality =
-        analyzer.compare(
-            ComparisonOperator.EQUAL, operand, analyzer.analyzeTyped(column), operandNode);
-    Expression having = analyzeHaving();
-    Relation outer = enclosing.scope().findIdentityRelation(operandNode);
-    Relation inner = scope.findIdentityRelation(column);
+  /** Returns {@code operands operator ANY (subquery)}. The operands may be untyped. */
+  Expression analyzeAny(PredicateAnalyzer predicates, String operator, List<Expression> operands) {
+    List<Expression> values = getValues(operands.size());
+    List<Expression> left = new ArrayList<>();
+    List<Expression> right = new ArrayList<>();
+    for (int i = 0; i < operands.size(); i++) {
+      List<Expression> pair =
+          predicates.unify(operator, List.of(operands.get(i), values.get(i)), node);
+      left.add(pair.getFirst());
+      right.add(pair.getLast());
+    }
     // A NULL identity on either side would make the result depend on other documents.
-    if (outer != null && inner != null && !outer.isPadded() && !inner.isPadded()) {
-      from.link(outer, inner);
-      from.checkLinks(true);
-      checkUngroupedColumn(column);
-      return testExistence(having, Expression.TRUE);
+    boolean isSameDocument =
+        operator.equals("=") && left.size() == 1 && left.getFirst() instanceof Identity;
+    if (correlated != null) {
+      return isSameDocument && right.getFirst() instanceof Identity
+          ? correlated.testMembership()
+          : correlated.testAny(Predicates.create(operator, left, right));
     }
-    from.checkLinks(true);
-    if (isAggregated()) {
-      throw SqlException.unsupported(select, "an aggregate in IN, except grouped by the identity");
+    QueryBlock inlined = DocumentGrouping.inline(Objects.requireNonNull(block));
+    if (isSameDocument
+        && inlined.isPerDocument()
+        && inlined.listValues().getFirst() instanceof Identity) {
+      return Expressions.isTrue(inlined.buildFilter());
     }
-    scope.context().countCopies(Expressions.and(equality, from.getCondition()), 1, select);
-    return Expressions.or(
-        testExistence(having, equality),
-        Expressions.and(
-            Expressions.createNull(DataType.BOOLEAN), testExistence(having, new IsNull(equality))));
+    return Predicates.createPlaceholder(
+        operator, left, addSubquery(UncorrelatedSubquery.Kind.SET, right));
   }
 
-  /**
-   * Returns whether the subquery, restricted by extraCondition if it has no aggregate, has a row.
-   */
-  private Expression testExistence(Expression having, Expression extraCondition) {
-    // An aggregate without GROUP BY yields one row even from no input.
-    Expression input =
-        isAggregated() && select.groupBy.isEmpty()
-            ? Expression.TRUE
-            : from.normalize(extraCondition).buildFilter();
-    return Expressions.isTrue(Simplifier.simplifyFilter(Expressions.and(input, having)));
+  private List<Expression> getValues(int expectedCount) {
+    List<OutputColumn> columns =
+        correlated != null ? correlated.columns() : Objects.requireNonNull(block).columns();
+    if (columns.size() != expectedCount) {
+      throw SqlException.invalid(
+          node,
+          "the subquery must return exactly "
+              + (expectedCount == 1 ? "one column" : expectedCount + " columns"));
+    }
+    List<Expression> values = OutputColumn.listValues(columns);
+    if (values.size() < expectedCount) {
+      throw SqlException.unsupported(node, "a collection as the value of a subquery");
+    }
+    return values;
   }
 
-  private boolean isAggregated() {
-    return hasAggregate || select.having != null || !select.groupBy.isEmpty();
-  }
-
-  private Expression analyzeHaving() {
-    for (ExpressionContext key : select.groupBy) {
-      Relation relation =
-          scope.findIdentityRelation(key.getText().equals("1") ? getOnlyColumn() : key);
-      if (relation == null || relation.isPadded() || !scope.relations().contains(relation)) {
-        throw SqlException.unsupported(key, "GROUP BY in a subquery, except by the identity");
-      }
-    }
-    Expression having =
-        select.having == null ? Expression.TRUE : analyzer.analyzeCondition(select.having);
-    checkAggregated(having);
-    return having;
-  }
-
-  private void checkUngroupedColumn(ExpressionContext column) {
-    if (isAggregated() && select.groupBy.isEmpty()) {
-      throw SelectAnalyzer.createUngroupedError(column);
-    }
-  }
-
-  private void checkAggregated(Expression expression) {
-    if (expression instanceof ItemField field
-        && from.joins().stream().anyMatch(join -> join.variable().equals(field.variable()))) {
-      throw SelectAnalyzer.createUngroupedError(select);
-    }
-    if (!(expression instanceof ItemAggregate aggregate
-        && from.joins().stream().anyMatch(join -> join.variable().equals(aggregate.variable())))) {
-      expression.children().forEach(this::checkAggregated);
-    }
-  }
-
-  private ExpressionContext getOnlyColumn() {
-    if (select.limit() != null) {
-      throw SqlException.unsupported(select.limit(), "LIMIT in a subquery");
-    }
-    if (select.selectItem().size() > 1
-        || !(select.selectItem(0) instanceof SingleColumnContext column)) {
-      throw SqlException.invalid(select, "the subquery must return exactly one column");
-    }
-    return column.expression();
-  }
-
-  private Expression createItemAggregate(
-      AggregateHandler.AggregateCall call, ParserRuleContext node) {
-    if (from.joins().size() != 1 || from.joins().getFirst().outer()) {
-      throw SqlException.unsupported(
-          node, "an aggregate in a subquery, except over exactly one collection");
-    }
-    hasAggregate = true;
-    Expression condition = Simplifier.simplifyFilter(from.getCondition());
-    scope.context().countCopies(condition, 1, node);
-    return new ItemAggregate(
-        call.function(),
-        call.distinct(),
-        from.joins().getFirst().variable(),
-        call.argument(),
-        condition,
-        call.type());
+  private Parameter addSubquery(UncorrelatedSubquery.Kind kind, List<Expression> values) {
+    List<OutputColumn> columns =
+        values.stream().<OutputColumn>map(value -> new OutputColumn.Scalar("", value)).toList();
+    return context
+        .addSubquery(kind, Objects.requireNonNull(block).withColumns(columns, false))
+        .getFirst();
   }
 }

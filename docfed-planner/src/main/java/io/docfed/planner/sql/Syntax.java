@@ -2,26 +2,90 @@ package io.docfed.planner.sql;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
+import io.docfed.planner.logical.SortKey;
+import io.docfed.planner.sql.grammar.SqlParser.AtTimeZoneContext;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
 import io.docfed.planner.sql.grammar.SqlParser.CaseContext;
 import io.docfed.planner.sql.grammar.SqlParser.CastContext;
 import io.docfed.planner.sql.grammar.SqlParser.CollateContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExistsContext;
+import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.LikeContext;
 import io.docfed.planner.sql.grammar.SqlParser.ParenthesizedContext;
+import io.docfed.planner.sql.grammar.SqlParser.PositionContext;
 import io.docfed.planner.sql.grammar.SqlParser.PostfixCastContext;
+import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.QuantifiedContext;
+import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
+import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
 import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
-import io.docfed.planner.sql.grammar.SqlParser.SubqueryContext;
+import io.docfed.planner.sql.grammar.SqlParser.SortItemContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
+import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
 
 /** Queries over parse trees and tokens. */
 final class Syntax {
+  static final String SCHEMA_NAME = "public";
+  private static final String DATABASE_NAME = "docfed";
+
   private Syntax() {}
+
+  /** Checks the names before a table's: none, the schema, or the database and the schema. */
+  static void checkSchema(List<IdentifierContext> names) {
+    List<String> actual = names.stream().map(Syntax::getName).toList();
+    if (!List.of(List.of(), List.of(SCHEMA_NAME), List.of(DATABASE_NAME, SCHEMA_NAME))
+        .contains(actual)) {
+      throw SqlException.invalid(
+          names.getFirst(),
+          "the schema %s does not exist; all tables are in %s.%s"
+              .formatted(SqlValues.quote(String.join(".", actual)), DATABASE_NAME, SCHEMA_NAME));
+    }
+  }
+
+  /** Checks the schema of a function or a type. */
+  static void checkCatalogSchema(@Nullable QualifierContext qualifier) {
+    if (qualifier != null
+        && !qualifier.identifier().stream()
+            .map(Syntax::getName)
+            .toList()
+            .equals(List.of("pg_catalog"))) {
+      throw SqlException.unsupported(qualifier, "a function or type outside pg_catalog");
+    }
+  }
+
+  static SortKey createSortKey(Expression key, SortItemContext item) {
+    boolean descending = item.DESC() != null;
+    return new SortKey(key, descending, item.NULLS() == null ? descending : item.FIRST() != null);
+  }
+
+  /** Returns the values of {@code (a, b)} or {@code ROW(a, b)}, or else the node itself. */
+  static List<? extends ParserRuleContext> listRowValues(ParserRuleContext node) {
+    return switch (unwrap(node)) {
+      case ParenthesizedContext row -> row.expression();
+      case CallContext call
+          when getName(call.functionName()).equals("row") && call.arguments() != null ->
+          call.arguments().expression();
+      default -> List.of(node);
+    };
+  }
+
+  /** Returns the whole predicate, with its operand and any NOT, that ends in ANY or ALL. */
+  static ParserRuleContext getEnclosingTest(QuantifiedContext node) {
+    return node.getParent() instanceof LikeContext like ? like.getParent() : node.getParent();
+  }
+
+  /** Returns whether a SELECT is the subquery of EXISTS. */
+  static boolean isInExists(ParserRuleContext select) {
+    return select.getParent().getParent() instanceof ExistsContext;
+  }
 
   /** Returns the name that an identifier or a label denotes: folded to lower case unless quoted. */
   static String getName(ParserRuleContext identifier) {
@@ -45,8 +109,9 @@ final class Syntax {
   static ParserRuleContext unwrap(ParserRuleContext node) {
     ParserRuleContext current = node;
     while (true) {
-      if (current instanceof ParenthesizedContext parenthesized) {
-        current = parenthesized.expression();
+      if (current instanceof ParenthesizedContext parenthesized
+          && parenthesized.getChildCount() == 3) {
+        current = parenthesized.expression(0);
       } else if (!(current instanceof ColumnContext)
           && current.getChildCount() == 1
           && current.getChild(0) instanceof ParserRuleContext child) {
@@ -67,15 +132,18 @@ final class Syntax {
   static String deriveColumnName(ParserRuleContext expression) {
     return switch (unwrap(expression)) {
       case ColumnContext column -> getName(column.name);
-      case CallContext call -> getName(call.identifier());
+      case CallContext call -> getName(call.functionName());
       case CastContext cast -> deriveCastName(cast.expression(), cast.type());
       case PostfixCastContext cast -> deriveCastName(cast.value(), cast.type());
       case TypedLiteralContext literal -> getName(literal.type().name);
       case CollateContext collate -> deriveColumnName(collate.value());
       case CaseContext _ -> "case";
       case ExistsContext _ -> "exists";
-      case SubqueryContext subquery
-          when subquery.select().selectItem(0) instanceof SingleColumnContext column ->
+      case AtTimeZoneContext _ -> "timezone";
+      case PositionContext _ -> "position";
+      case ScalarSubqueryContext scalar
+          when QuerySyntax.of(scalar.subquery()).first() instanceof SelectContext select
+              && select.selectItem(0) instanceof SingleColumnContext column ->
           getColumnName(column);
       default -> "?column?";
     };

@@ -9,6 +9,8 @@ import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.ValueParser;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,10 @@ final class TypeRules {
   static final DataType UNTYPED = new DataType(DataType.Kind.VARCHAR, 0, -1);
 
   private static final int MAX_DECIMAL_PRECISION = 1000;
+  private static final int MAX_REAL_BITS = 24;
+
+  /** Decimals of at most this many digits are distinct as doubles. */
+  private static final int MAX_DOUBLE_DIGITS = 15;
 
   private final AnalysisContext context;
 
@@ -32,7 +38,7 @@ final class TypeRules {
   }
 
   static boolean isTemporal(DataType type) {
-    return type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP);
+    return type.equals(DataType.DATE) || type.isTimestamp();
   }
 
   /** Drops the precision and scale, so that a converted value is not rounded to them. */
@@ -70,10 +76,66 @@ final class TypeRules {
         : castLiteral((Literal) expression, unconstrain(type), node);
   }
 
-  /** Gives the untyped operands the common type. The others stay bare, for the view rewriter. */
+  /**
+   * Makes operands comparable, and gives the untyped ones the common type. Fields stay bare
+   * wherever that is exact, for the view rewriter.
+   */
   List<Expression> resolveAll(List<Expression> operands, String construct, ParserRuleContext node) {
     DataType type = getCommonType(operands, construct, node);
-    return operands.stream().map(operand -> resolve(operand, type, node)).toList();
+    boolean hasVariableDate =
+        operands.stream()
+            .anyMatch(
+                operand ->
+                    operand.type().equals(DataType.DATE) && !Expressions.isConstant(operand));
+    return operands.stream()
+        .map(operand -> resolve(operand, type, node))
+        .map(
+            operand ->
+                type.isFloatingPoint()
+                    ? prepareFloatComparison(operand, type, operands.size() > 2, node)
+                    : type.equals(DataType.TIMESTAMPTZ)
+                        ? prepareZonedComparison(operand, hasVariableDate, node)
+                        : operand)
+        .map(TypeRules::removeUtcCasts)
+        .toList();
+  }
+
+  /** Two values are compared as DOUBLE, but the values of a list first take its type. */
+  private Expression prepareFloatComparison(
+      Expression operand, DataType common, boolean isList, ParserRuleContext node) {
+    DataType type = operand.type();
+    boolean isExactAsDouble =
+        type.equals(DataType.INTEGER)
+            || (type.precision() > 0 && type.precision() <= MAX_DOUBLE_DIGITS);
+    if (isList && common.equals(DataType.REAL)) {
+      return cast(cast(operand, common, node), DataType.DOUBLE, node);
+    }
+    return isExactAsDouble && !(operand instanceof Literal)
+        ? operand
+        : cast(operand, DataType.DOUBLE, node);
+  }
+
+  /** A DATE starts at local midnight. Either side can be converted, so the constant one is. */
+  private Expression prepareZonedComparison(
+      Expression operand, boolean hasVariableDate, ParserRuleContext node) {
+    if (hasVariableDate) {
+      return operand.type().equals(DataType.TIMESTAMPTZ)
+          ? cast(operand, DataType.TIMESTAMP, node)
+          : operand;
+    }
+    return operand.type().equals(DataType.DATE)
+        ? cast(operand, DataType.TIMESTAMPTZ, node)
+        : operand;
+  }
+
+  /** Casts between TIMESTAMP and TIMESTAMPTZ in UTC leave the value as it is. */
+  private static Expression removeUtcCasts(Expression operand) {
+    return operand instanceof Call(ScalarFunction function, List<Expression> values, DataType type)
+            && function == ScalarFunction.CAST
+            && type.isTimestamp()
+            && values.getFirst().type().isTimestamp()
+        ? removeUtcCasts(values.getFirst())
+        : operand;
   }
 
   /** Converts implicitly, so that the SQL value has the Java class of the type. */
@@ -89,6 +151,9 @@ final class TypeRules {
   }
 
   Expression cast(Expression expression, TypeContext typeNode) {
+    if (typeNode.array != null) {
+      throw SqlException.unsupported(typeNode, "an array outside ANY and ALL");
+    }
     DataType type = parseType(typeNode);
     Expression result = cast(expression, type, typeNode);
     if (!type.isText() || typeNode.NUMBER().isEmpty()) {
@@ -110,6 +175,11 @@ final class TypeRules {
     if (actual.equals(type)) {
       return resolved;
     }
+    // A TIMESTAMP is in UTC, whatever the session's zone.
+    if (actual.equals(DataType.TIMESTAMPTZ)
+        || (type.equals(DataType.TIMESTAMPTZ) && !actual.isTimestamp())) {
+      return castInZone(resolved, type);
+    }
     return resolved instanceof Literal literal
         ? castLiteral(literal, type, node)
         : new Call(ScalarFunction.CAST, List.of(resolved), type);
@@ -121,17 +191,39 @@ final class TypeRules {
         || (isTemporal(left) && isTemporal(right));
   }
 
-  private static Expression castLiteral(Literal literal, DataType type, ParserRuleContext node) {
+  private Expression castInZone(Expression value, DataType type) {
+    return new Call(ScalarFunction.CAST_IN_ZONE, List.of(value, context.getTimeZone()), type);
+  }
+
+  private Expression castLiteral(Literal literal, DataType type, ParserRuleContext node) {
     Object value = literal.value();
     try {
-      return new Literal(value == null ? null : SqlValues.cast(value, type), type);
+      Expression result = new Literal(value == null ? null : SqlValues.cast(value, type), type);
+      return value instanceof String text
+              && type.equals(DataType.TIMESTAMPTZ)
+              && !ValueParser.hasUtcOffset(text)
+          ? castInZone(result, type)
+          : result;
     } catch (DocfedException e) {
       throw SqlException.invalid(node, e.getMessage());
     }
   }
 
+  /** Returns the type of the elements of an array type. */
+  static DataType parseElementType(TypeContext node) {
+    if (!node.NUMBER().isEmpty()) {
+      throw SqlException.unsupported(node, "a modifier of an array's element type");
+    }
+    return parseType(node);
+  }
+
   private static DataType parseType(TypeContext node) {
-    String name = Syntax.getName(node.name) + (node.VARYING() == null ? "" : " varying");
+    Syntax.checkCatalogSchema(node.qualifier());
+    String name =
+        Syntax.getName(node.name)
+            + (node.VARYING() == null ? "" : " varying")
+            + (node.PRECISION() == null ? "" : " precision")
+            + (node.WITH() == null ? "" : " with time zone");
     DataType type =
         switch (name) {
           case "boolean", "bool" -> DataType.BOOLEAN;
@@ -140,14 +232,18 @@ final class TypeRules {
           case "decimal", "numeric" -> DataType.NUMERIC;
           case "varchar", "text", "character varying" -> DataType.VARCHAR;
           case "date" -> DataType.DATE;
-          case "timestamp", "timestamptz" -> DataType.TIMESTAMP;
-          case "interval" ->
-              throw SqlException.unsupported(
-                  node, "an INTERVAL other than a literal added to or subtracted from a time");
+          case "timestamp" -> DataType.TIMESTAMP;
+          case "timestamptz", "timestamp with time zone" -> DataType.TIMESTAMPTZ;
+          case "interval" -> DataType.INTERVAL;
+          case "real", "float4" -> DataType.REAL;
+          case "float", "float8", "double precision" -> DataType.DOUBLE;
           default -> throw SqlException.unsupported(node, "the type " + SqlValues.quote(name));
         };
     if (node.NUMBER().isEmpty() || type.isText()) {
       return type;
+    }
+    if (name.equals("float")) {
+      return getModifier(node, 0) <= MAX_REAL_BITS ? DataType.REAL : DataType.DOUBLE;
     }
     if (!type.equals(DataType.NUMERIC)) {
       throw SqlException.unsupported(node, "a modifier of the type " + type);

@@ -17,6 +17,7 @@ import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.TimeZones;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.DataType;
@@ -31,6 +32,8 @@ import io.docfed.server.request.Operation;
 import io.netty.handler.codec.http.HttpMethod;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ public final class QueryEndpoints {
           "max_collection_size",
           "numbers_as_strings",
           "use_views",
+          "time_zone",
           "snapshot");
   private static final List<String> QUERY_FIELDS =
       Stream.concat(
@@ -122,18 +126,37 @@ public final class QueryEndpoints {
     }
     List<@Nullable Object> parameters = new ArrayList<>(nodes.size());
     for (JsonNode node : nodes) {
-      parameters.add(parseParameter(node, parameters.size()));
+      int index = parameters.size();
+      parameters.add(
+          node.isArray()
+              ? node.valueStream()
+                  .<@Nullable Object>map(element -> parseParameter(element, index))
+                  .toList()
+              : parseParameter(node, index));
     }
     return new QueryRequest(
-        fields.getString("sql"),
-        parameters,
-        List.of(),
-        fields.getLong("page_size", 1, Long.MAX_VALUE, QueryRequest.DEFAULT_PAGE_SIZE),
-        fields.getBoolean("allow_partial", false),
-        (int) fields.getLong("max_collection_size", 0, Integer.MAX_VALUE, Integer.MAX_VALUE),
-        fields.getBoolean("numbers_as_strings", false),
-        fields.getBoolean("use_views", true),
-        fields.findLong("snapshot", 0, Long.MAX_VALUE));
+            fields.getString("sql"),
+            parameters,
+            List.of(),
+            fields.getLong("page_size", 1, Long.MAX_VALUE, QueryRequest.DEFAULT_PAGE_SIZE),
+            fields.getBoolean("allow_partial", false),
+            (int) fields.getLong("max_collection_size", 0, Integer.MAX_VALUE, Integer.MAX_VALUE),
+            fields.getBoolean("numbers_as_strings", false),
+            fields.getBoolean("use_views", true),
+            fields.findLong("snapshot", 0, Long.MAX_VALUE))
+        .withTimeZone(parseTimeZone(fields));
+  }
+
+  private static ZoneId parseTimeZone(JsonFields fields) {
+    if (!fields.has("time_zone")) {
+      return ZoneOffset.UTC;
+    }
+    String name = fields.getString("time_zone");
+    try {
+      return TimeZones.parse(name);
+    } catch (DocfedException e) {
+      throw new DocfedException(ErrorCode.INVALID_REQUEST, "time_zone: " + e.getMessage(), e);
+    }
   }
 
   private static @Nullable Object parseParameter(JsonNode node, int index) {
@@ -147,7 +170,8 @@ public final class QueryEndpoints {
               : SqlValues.cast(node.decimalValue().toString(), DataType.NUMERIC);
       default ->
           throw JsonFields.createInvalid(
-              "parameters[" + index + "]", "must be a string, a number, a boolean or null");
+              "parameters[" + index + "]",
+              "must be a string, a number, a boolean, null or an array of those");
     };
   }
 

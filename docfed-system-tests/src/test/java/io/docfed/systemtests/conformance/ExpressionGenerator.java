@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Generates well-typed expressions that cannot fail at run time, since which error a statement
@@ -20,6 +21,8 @@ final class ExpressionGenerator {
   private final Random random;
   private final List<Alias> scope = new ArrayList<>();
   private final List<Object> parameters = new ArrayList<>();
+  private final FunctionGenerator functions = new FunctionGenerator(this);
+  private final SetGenerator sets = new SetGenerator(this);
   private final boolean usesParameters;
   private boolean allowsParameters;
   private int aliasCount;
@@ -41,6 +44,16 @@ final class ExpressionGenerator {
     Alias alias = new Alias("t" + aliasCount++, table, isPadded);
     scope.add(alias);
     return alias;
+  }
+
+  /** Generates text that reads none of the tables that are now in scope. */
+  String generateInNewScope(Supplier<String> generation) {
+    List<Alias> enclosing = List.copyOf(scope);
+    scope.clear();
+    String text = generation.get();
+    scope.clear();
+    scope.addAll(enclosing);
+    return text;
   }
 
   @SafeVarargs
@@ -65,7 +78,8 @@ final class ExpressionGenerator {
       return generateAtom();
     }
     ColumnType type = pick(ColumnType.values());
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(19)) {
+      case 16, 17, 18 -> sets.generateTest(depth);
       case 0, 1, 2 -> generateCondition(depth - 1) + " AND " + generateCondition(depth - 1);
       case 3, 4 -> "(" + generateCondition(depth - 1) + " OR " + generateCondition(depth - 1) + ")";
       case 5 -> "NOT (" + generateCondition(depth - 1) + ")";
@@ -107,7 +121,9 @@ final class ExpressionGenerator {
       return generateColumn(scope, type);
     }
     String operand = generateValue(type, depth - 1);
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(13)) {
+      case 3 -> sets.generateScalar(type, depth);
+      case 4 -> generateItemValue(type, depth);
       case 0 ->
           "CASE WHEN "
               + generateCondition(depth - 1)
@@ -127,13 +143,15 @@ final class ExpressionGenerator {
               + ", "
               + operand
               + ")";
-      default -> generateFunction(type, operand, depth - 1);
+      default -> functions.generateCall(type, operand, depth - 1);
     };
   }
 
   /** The argument always reads one of the aliases, so that the aggregate belongs to their query. */
   String generateAggregate(List<Alias> aliases, ColumnType type) {
-    String isOwnRow = pickFrom(aliases).name() + ".dossier_id >= 0";
+    Alias own = pickFrom(aliases);
+    String isOwnRow =
+        own.name() + "." + own.table().attributes().getFirst().name() + " IS NOT NULL";
     String column = generateColumn(aliases, type);
     String argument =
         column.matches("t\\d+\\.\\w+")
@@ -149,7 +167,20 @@ final class ExpressionGenerator {
               + ")"
               + filter
               + ")::integer";
-      case DECIMAL -> pick("sum(", "avg(", "min(", "max(") + distinct + argument + ")" + filter;
+      case DECIMAL ->
+          pick("sum(", "sum(", "avg(", "min(", "max(", "stddev(", "var_pop(")
+              + distinct
+              + argument
+              + ")"
+              + filter;
+      case TEXT ->
+          pick(
+                  "min(%1$s)%3$s",
+                  "max(%1$s)%3$s",
+                  "string_agg(%2$s%1$s, ', ' ORDER BY %1$s DESC)%3$s",
+                  "(bool_or(%1$s > 'K')%3$s)::text",
+                  "(bool_and(%1$s > 'K')%3$s)::text")
+              .formatted(argument, distinct, filter);
       default -> pick("min(", "max(") + argument + ")" + filter;
     };
   }
@@ -170,101 +201,35 @@ final class ExpressionGenerator {
         : List.of(table, link);
   }
 
-  private String generateFunction(ColumnType type, String operand, int depth) {
-    return switch (type) {
-      case TEXT ->
-          switch (random.nextInt(5)) {
-            case 0 -> pick("lower(", "upper(", "trim(") + operand + ")";
-            case 1 ->
-                "substring("
-                    + operand
-                    + pick(" FROM 2", " FROM 0 FOR 3", ", -1, 4", ", 2, 1", " FOR 2", ", 9")
-                    + ")";
-            case 2 ->
-                "(" + operand + " || " + generateValue(pick(ColumnType.values()), depth) + ")";
-            case 3 -> operand + "::varchar(2)";
-            default -> "CAST(" + generateValue(pick(ColumnType.values()), depth) + " AS VARCHAR)";
-          };
-      case INTEGER ->
-          switch (random.nextInt(6)) {
-            case 0 -> "(" + operand + pick(" + ", " - ") + generateValue(type, depth) + ")";
-            case 1 ->
-                "("
-                    + operand
-                    + pick(" / ", " % ")
-                    + "nullif("
-                    + generateValue(type, depth)
-                    + ", 0))";
-            case 2 -> "length(" + generateValue(ColumnType.TEXT, depth) + ")";
-            case 3 ->
-                "("
-                    + generateValue(ColumnType.DATE, depth)
-                    + " - "
-                    + generateValue(ColumnType.DATE, 0)
-                    + ")";
-            case 4 -> "CAST(" + generateValue(ColumnType.DECIMAL, depth) + " % 1000 AS INTEGER)";
-            default -> pick("abs(", "(-1 * ", "-(") + operand + ")";
-          };
-      case DECIMAL -> {
-        ColumnType otherType = pick(ColumnType.DECIMAL, ColumnType.INTEGER);
-        yield switch (random.nextInt(6)) {
-          case 0, 1 ->
-              "(" + operand + pick(" + ", " - ", " * ") + generateValue(otherType, depth) + ")";
-          case 2 ->
-              "("
-                  + operand
-                  + pick(" / ", " / ", " % ")
-                  + "nullif("
-                  + generateValue(otherType, depth)
-                  + ", 0))";
-          case 3 -> "round(" + operand + pick("", ", 1", ", -2", ", 4") + ")";
-          case 4 ->
-              "extract("
-                  + pick(
-                      "year", "month", "day", "dow", "doy", "week", "quarter", "hour", "second",
-                      "epoch")
-                  + " FROM "
-                  + generateValue(ColumnType.TIMESTAMP, depth)
-                  + ")";
-          default ->
-              pick("abs(%s)", "floor(%s)", "ceil(%s)", "CAST(%s AS DECIMAL(200,1))")
-                  .formatted(operand);
-        };
-      }
-      case DATE ->
-          random.nextBoolean()
-              ? "(" + operand + pick(" + ", " - ") + generateColumn(scope, ColumnType.INTEGER) + ")"
-              : "CAST(" + generateValue(ColumnType.TIMESTAMP, depth) + " AS DATE)";
-      case TIMESTAMP ->
-          switch (random.nextInt(3)) {
-            case 0 ->
-                "date_trunc('"
-                    + pick("second", "hour", "day", "week", "MONTH", "quarter", "year", "decade")
-                    + "', "
-                    + operand
-                    + ")";
-            case 1 ->
-                "("
-                    + operand
-                    + pick(" + ", " - ")
-                    + "INTERVAL "
-                    + pick(
-                        "'1 month'",
-                        "'36 hours'",
-                        "'1 year 2 days'",
-                        "'90' DAY",
-                        "'-3' month",
-                        "'1' YEAR",
-                        "'100' minute")
-                    + ")";
-            default -> generateValue(ColumnType.DATE, depth) + "::timestamp";
-          };
-    };
+  /** Returns a subquery for a value of one item, chosen by its key or by an order. */
+  private String generateItemValue(ColumnType type, int depth) {
+    String[] suffix = new String[1];
+    String subquery =
+        generateSubquery(
+            alias -> {
+              Attribute key = alias.table().attributes().getFirst();
+              String keyColumn = alias.name() + "." + key.name();
+              suffix[0] =
+                  pick(
+                      " AND " + keyColumn + " = " + sets.generateLiteral(key),
+                      " ORDER BY "
+                          + alias.name()
+                          + "."
+                          + pickFrom(alias.table().attributes()).name()
+                          + pick("", " DESC")
+                          + ", "
+                          + keyColumn
+                          + " LIMIT 1");
+              return generateColumn(List.of(alias), type);
+            },
+            false,
+            depth);
+    return subquery.substring(0, subquery.length() - 1) + suffix[0] + ")";
   }
 
   private String generateAtom() {
     Alias alias = random.nextBoolean() ? scope.getLast() : pickFrom(scope);
-    if (random.nextInt(12) == 0) {
+    if (random.nextInt(12) == 0 && alias.table().hasIdentity()) {
       return alias.name()
           + ".dossier_id"
           + pick(
@@ -277,6 +242,10 @@ final class ExpressionGenerator {
               " = 12",
               " > 20.5");
     }
+    return generateAttributeTest(alias);
+  }
+
+  String generateAttributeTest(Alias alias) {
     Attribute attribute = pickFrom(alias.table().attributes());
     String column = alias.name() + "." + attribute.name();
     return switch (random.nextInt(10)) {
@@ -312,12 +281,35 @@ final class ExpressionGenerator {
                       "'%'",
                       "'M_'")
               : formatLiteral(attribute) + pickOperator() + column;
+      case 6 ->
+          switch (attribute.type()) {
+            case TEXT ->
+                functions.expand(
+                    "@ ‹~‖~*‖!~‖!~*› '‹^a‖e$‖^[A-C][0-9]$‖(me|ME) ?l*‖\\d{2,}‖^\\w+$‖[[:upper:]]{2}‖\\s.‖[^a-zA-Z]‖^85(01|02)›'",
+                    column, 0);
+            case INTEGER, DECIMAL ->
+                column
+                    + pickOperator()
+                    + sets.generateLiteral(attribute)
+                    + pick("::float8", "::real");
+            case DATE, TIMESTAMP ->
+                functions.expand(
+                        "‹(@::timestamp AT TIME ZONE 'UTC' AT TIME ZONE {ZONE})‹‖::date›‖(@ ‹+‖-› INTERVAL '‹1 month‖1 day‖-1 year›')‖date_trunc('month', @::timestamp AT TIME ZONE {ZONE}, {ZONE}) AT TIME ZONE 'UTC'›",
+                        column,
+                        0)
+                    + pickOperator()
+                    + sets.generateLiteral(attribute);
+          };
       default -> column + pickOperator() + formatLiteral(attribute);
     };
   }
 
   private String generateIdentityMembership(int depth) {
-    Alias outer = pickFrom(scope.stream().filter(alias -> !alias.isPadded()).toList());
+    Alias outer =
+        pickFrom(
+            scope.stream()
+                .filter(alias -> !alias.isPadded() && alias.table().hasIdentity())
+                .toList());
     Alias inner =
         addAlias(random.nextInt(5) == 0 ? Table.HEADER : pickFrom(Table.COLLECTIONS), false);
     String text =
@@ -344,7 +336,7 @@ final class ExpressionGenerator {
   private String generateSubquery(
       Function<Alias, String> selectList, boolean allowsJoin, int depth) {
     int scopeSize = scope.size();
-    Alias parent = pickFrom(scope);
+    Alias parent = pickFrom(scope.stream().filter(alias -> alias.table().hasIdentity()).toList());
     Alias alias =
         addAlias(
             allowsJoin && random.nextInt(6) == 0 ? Table.HEADER : pickFrom(Table.COLLECTIONS),
@@ -374,7 +366,7 @@ final class ExpressionGenerator {
         + (random.nextBoolean() ? "" : " AND " + generateCondition(random.nextInt(4) / 3));
   }
 
-  private String generateColumn(List<Alias> aliases, ColumnType type) {
+  String generateColumn(List<Alias> aliases, ColumnType type) {
     List<String> columns = new ArrayList<>();
     for (Alias alias : aliases) {
       alias.table().attributes().stream()
@@ -411,6 +403,11 @@ final class ExpressionGenerator {
         value instanceof String string
             ? "'" + string.replace("'", "''") + "'"
             : String.valueOf(value);
+    return chooseParameter(value, literal);
+  }
+
+  /** Returns the literal, or text in which docfed gets the value as a parameter. */
+  String chooseParameter(Object value, String literal) {
     if (!allowsParameters || random.nextBoolean()) {
       return literal;
     }

@@ -17,7 +17,10 @@ record GeneratedStatement(String docfedSql, String postgresSql, List<Object> par
   static GeneratedStatement generate(long seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     ExpressionGenerator generator = new ExpressionGenerator(random);
-    String sql = generateSelect(random, generator);
+    String sql =
+        random.nextInt(4) == 0
+            ? new DerivedStatementGenerator(generator).generate()
+            : generateSelect(random, generator);
     // The generator discards some subexpressions, and their parameters with them.
     List<Object> parameters = generator.getParameters();
     while (!parameters.isEmpty() && !sql.contains("$" + parameters.size() + "¦")) {

@@ -39,6 +39,7 @@ class PostgresConformanceTest {
   private static final long FIRST_SEED = Long.getLong("conformance.seed", 0);
   private static final int STATEMENT_COUNT = Integer.getInteger("conformance.count", 2000);
   private static final int DOCUMENT_COUNT = 60;
+  private static final String EDGE_CASE_ZONE = "Europe/Berlin";
 
   private static PostgresServer server;
   private static Connection postgres;
@@ -73,10 +74,11 @@ class PostgresConformanceTest {
         seed < FIRST_SEED + STATEMENT_COUNT && differences.size() < 8;
         seed++) {
       GeneratedStatement statement = GeneratedStatement.generate(seed);
-      List<List<String>> expected = queryPostgres(statement.postgresSql());
+      String zone = seed % 3 == 0 ? "America/New_York" : "UTC";
+      List<List<String>> expected = queryPostgres(statement.postgresSql(), zone);
       // Every other statement is read in about three pages.
       int pageSize = seed % 2 == 0 ? 100_000 : expected.size() / 3 + 1;
-      List<List<String>> actual = queryDocfed(statement, pageSize);
+      List<List<String>> actual = queryDocfed(statement, pageSize, zone);
       nonEmptyCount += expected.isEmpty() ? 0 : 1;
       if (!actual.equals(expected)) {
         int index = Arrays.mismatch(actual.toArray(), expected.toArray());
@@ -113,11 +115,25 @@ class PostgresConformanceTest {
         "SELECT p.* FROM dossiers d, payments p WHERE d.dossier_id = p.dossier_id ORDER BY d.carrier COLLATE \"C\", 1, 2;",
         "SELECT (SELECT count(*) FROM payments p WHERE p.dossier_id = d.dossier_id) AS n, count(*) FROM dossiers d GROUP BY n ORDER BY n",
         "SELECT (SELECT port FROM dossiers d WHERE d.dossier_id = p.dossier_id AND carrier = 'C1') FROM payments p ORDER BY 1",
-        "SELECT port AS carrier FROM dossiers ORDER BY carrier, dossiers.carrier LIMIT 2.5"
+        "SELECT port AS carrier FROM dossiers ORDER BY carrier, dossiers.carrier LIMIT 2.5",
+        "SELECT '2025-03-30 02:30'::timestamptz::text, '2025-10-26 02:30'::timestamptz::text, (timestamptz '2025-03-29 12:00+01' + interval '1 day')::text",
+        "SELECT current_date = now()::date, localtimestamp = now()::timestamp, date_trunc('day', current_timestamp) = current_date, now() - '2025-01-01' > '1 day'",
+        "SELECT count(*) FROM payments WHERE due_date < timestamptz '2024-12-31 23:30+00' AND due_date < now() - interval '1 day'",
+        "SELECT 1e15::float8::text, 1e14::float8::text, 0.00001::real::text, 'NaN'::float8 > 'inf'::float8, (-0.0::float8 * -1)::text, 2.5::float8::int, 2 ^ 10, 0.1::real = 0.1",
+        "SELECT sum(declared_value::float8 / 1e6)::real::text, round(stddev(declared_value::float8)::numeric / 1e3), avg(lodged_at - '2025-01-01')::text, max(lodged_at - '2025-01-01')::text FROM dossiers",
+        "SELECT to_timestamp('5/3/26 7:05', 'DD.MM.YY HH24:MI')::text, to_date('2026 march', 'YYYY Month'), to_char(1234.5, '99'), to_char(-0.5, 'FM990.00'), to_char(0, 'FM9.99')",
+        "SELECT public.dossiers.dossier_id, pg_catalog.lower(public.dossiers.port) FROM public.dossiers WHERE mrn ~~ 'M_' AND carrier !~~* 'a%' ORDER BY 1",
+        "SELECT 1 UNION SELECT NULL UNION SELECT 2.5 UNION ALL VALUES (1) ORDER BY 1",
+        "SELECT port FROM dossiers WHERE port = ANY (ARRAY(SELECT 'P01')) AND NOT (1 = ANY ('{}')) AND (1 = ANY (NULL::int[])) IS NULL",
+        "WITH limits AS (SELECT 100 AS minimum), mean AS (SELECT avg(amount) AS amount FROM payments) SELECT count(*) FROM payments p, limits, mean WHERE p.amount BETWEEN minimum AND mean.amount",
+        "WITH watch (carrier, note) AS (VALUES ('C1', 'x'), ('C3', 'y')) SELECT dossier_id, (SELECT note FROM watch w WHERE w.carrier = d.carrier) FROM dossiers d WHERE EXISTS (SELECT 1 FROM watch w WHERE w.carrier = d.carrier) ORDER BY 1",
+        "SELECT dossier_id FROM parties WHERE role = 'IMPORTER' AND trader_id = (SELECT trader_id FROM parties WHERE role = 'IMPORTER' ORDER BY dossier_id LIMIT 1) ORDER BY 1",
+        "SELECT x FROM (SELECT mrn AS x FROM dossiers ORDER BY declared_value DESC, dossier_id LIMIT 25 OFFSET 2) t LIMIT 12",
+        "SELECT dossier_id, sum(duty), count(*) FROM line_items WHERE item_value > 1 GROUP BY 1 HAVING sum(duty) > 5 ORDER BY 2 DESC, 1"
       })
   void edgeCasesGiveTheSameRows(String sql) throws SQLException {
-    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10))
-        .isEqualTo(queryPostgres(sql));
+    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_ZONE))
+        .isEqualTo(queryPostgres(sql, EDGE_CASE_ZONE));
   }
 
   @ParameterizedTest
@@ -150,20 +166,40 @@ class PostgresConformanceTest {
         "SELECT status FROM dossiers JOIN payments USING (dossier_id)",
         "SELECT dossiers.port FROM dossiers d",
         "SELECT amount FROM payments GROUP BY dossier_id",
-        "SELECT port FROM dossiers WHERE lodged_at LIKE '2%'"
+        "SELECT port FROM dossiers WHERE lodged_at LIKE '2%'",
+        "SELECT (SELECT port FROM dossiers)",
+        "SELECT (SELECT role FROM parties p WHERE p.dossier_id = d.dossier_id) FROM dossiers d",
+        "SELECT 1 UNION SELECT 1, 2",
+        "SELECT port FROM dossiers UNION SELECT 1",
+        "SELECT n, count(*) FROM (SELECT count(*) AS n FROM dossiers GROUP BY port) t",
+        "SELECT (1, 2) IN ((1, 2, 3))",
+        "SELECT 1 = ANY ('{1')",
+        "SELECT 'a' ~ '('",
+        "SELECT sqrt(-1)",
+        "SELECT (-8.0) ^ 0.5",
+        "SELECT 1e300::float8 * 1e300",
+        "SELECT 1::float8 % 2",
+        "SELECT interval 'soon'",
+        "SELECT now() AT TIME ZONE 'Nowhere'",
+        "SELECT to_date('2025-02-30', 'YYYY-MM-DD')",
+        "SELECT split_part('a', 'a', 0)",
+        "SELECT 1 FROM other.public.dossiers"
       })
   void bothRefuseInvalidStatements(String sql) {
-    assertThatThrownBy(() -> queryPostgres(sql)).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> queryPostgres(sql, "UTC")).isInstanceOf(SQLException.class);
     federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
   }
 
   /** A failure becomes the last row, so that it is reported with its statement. */
-  private static List<List<String>> queryDocfed(GeneratedStatement statement, int pageSize) {
+  private static List<List<String>> queryDocfed(
+      GeneratedStatement statement, int pageSize, String zone) {
     ObjectNode request =
         ApiClient.createQuery(statement.docfedSql(), statement.parameters().toArray());
     List<List<String>> rows = new ArrayList<>();
     for (ApiResponse page :
-        federation.getClient(0).fetchAllPages(request.put("page_size", pageSize))) {
+        federation
+            .getClient(0)
+            .fetchAllPages(request.put("page_size", pageSize).put("time_zone", zone))) {
       for (JsonNode row : page.body().path("rows")) {
         rows.add(
             row.valueStream()
@@ -182,7 +218,10 @@ class PostgresConformanceTest {
     return rows;
   }
 
-  private static List<List<String>> queryPostgres(String sql) throws SQLException {
+  private static List<List<String>> queryPostgres(String sql, String zone) throws SQLException {
+    try (Statement setting = postgres.createStatement()) {
+      setting.execute("SET TimeZone = '" + zone + "'");
+    }
     try (Statement statement = postgres.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       List<List<String>> rows = new ArrayList<>();

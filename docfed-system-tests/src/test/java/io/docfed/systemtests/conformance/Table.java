@@ -5,7 +5,11 @@ import java.util.List;
 /**
  * A fragment of the customs schema, with few distinct values so that predicates match and keys tie.
  */
-record Table(String name, List<Attribute> attributes) {
+record Table(String name, List<Attribute> attributes, boolean hasIdentity) {
+  Table(String name, List<Attribute> attributes) {
+    this(name, attributes, true);
+  }
+
   /** The types of the generated expressions. */
   enum ColumnType {
     TEXT,
@@ -84,6 +88,19 @@ record Table(String name, List<Attribute> attributes) {
                       ColumnType.DATE,
                       "2024-02-29|2024-12-30|2025-01-01|2025-01-31|2026-03-01"),
                   create("paid_at", ColumnType.TIMESTAMP, "null|null|null|" + TIMES))));
+
+  /** Returns values that some columns of the type have. */
+  static List<String> listSampleValues(ColumnType type) {
+    return COLLECTIONS.stream()
+        .flatMap(table -> table.attributes().stream())
+        .filter(attribute -> attribute.type() == type)
+        .flatMap(attribute -> attribute.values().stream())
+        .toList();
+  }
+
+  boolean isStored() {
+    return isHeader() || COLLECTIONS.contains(this);
+  }
 
   boolean isHeader() {
     return name.equals("dossiers");

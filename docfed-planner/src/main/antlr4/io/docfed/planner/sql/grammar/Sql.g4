@@ -6,11 +6,32 @@ tokens {
     IDENTIFIER, QUOTED_IDENTIFIER, STRING, NUMBER, PARAMETER, RESERVED_WORD, OTHER_OPERATOR, OTHER
 }
 
-statement: explain? select ';'* EOF;
+statement: explain? query ';'* EOF;
 
 standaloneExpression: expression EOF;
 
 explain: EXPLAIN (ANALYZE | '(' ANALYZE ')')?;
+
+query: with? term queryTail;
+
+// A subquery never starts with a parenthesis, so that two tokens tell it from an expression.
+subquery: (with term | select | values) queryTail;
+
+queryTail: union* (ORDER BY sortItem (',' sortItem)*)? (limit offset? | offset limit?)?;
+
+union: UNION (ALL | DISTINCT)? term;
+
+term: select | values | '(' query ')';
+
+with: WITH RECURSIVE? commonTable (',' commonTable)*;
+
+commonTable: identifier columnNames? AS (NOT? MATERIALIZED)? '(' query ')';
+
+columnNames: '(' identifier (',' identifier)* ')';
+
+values: VALUES row (',' row)*;
+
+row: '(' expression (',' expression)* ')';
 
 select
     : SELECT (DISTINCT | ALL)? selectItem (',' selectItem)*
@@ -18,20 +39,20 @@ select
       (WHERE where=expression)?
       (GROUP BY groupBy+=expression (',' groupBy+=expression)*)?
       (HAVING having=expression)?
-      (ORDER BY sortItem (',' sortItem)*)?
-      (limit offset? | offset limit?)?
     ;
 
 selectItem
-    : (qualifier=identifier '.')? '*'                # allColumns
+    : qualifier? '*'                                 # allColumns
     | expression (AS label | alias=identifier)?      # singleColumn
     ;
 
-table: (qualifier=identifier '.')? name=identifier (AS? alias=identifier)?;
+qualifier: (identifier '.')+;
+
+table: (qualifier? name=identifier | '(' query ')') (AS? alias=identifier columnNames?)?;
 
 join
     : (',' | CROSS JOIN) table
-    | (INNER | LEFT OUTER?)? JOIN table (ON expression | USING '(' identifier ')')
+    | (INNER | LEFT OUTER?)? JOIN table (ON expression | USING columnNames)
     ;
 
 sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
@@ -48,25 +69,34 @@ negation: NOT negation | comparison test?;
 
 test: IS NOT? (NULL | TRUE | FALSE | UNKNOWN | DISTINCT FROM comparison);
 
-comparison: predicate (operator=('=' | '<>' | '!=' | '<' | '<=' | '>' | '>=') predicate)?;
+comparison
+    : predicate (operator=('=' | '<>' | '!=' | '<' | '<=' | '>' | '>=') (predicate | quantified))?
+    ;
+
+quantified: (ANY | SOME | ALL) '(' (subquery | expression) ')';
 
 predicate: value (NOT? condition)?;
 
 condition
-    : BETWEEN lower=value AND upper=value                       # between
-    | IN '(' select ')'                                         # inSubquery
-    | IN '(' expression (',' expression)* ')'                   # inList
-    | (LIKE | ILIKE) pattern=value (ESCAPE escape=STRING)?      # like
+    : BETWEEN lower=value AND upper=value                                       # between
+    | IN '(' subquery ')'                                                       # inSubquery
+    | IN '(' expression (',' expression)* ')'                                   # inList
+    | (LIKE | ILIKE) (pattern=value (ESCAPE escape=STRING)? | quantified)       # like
     ;
 
 value
-    : primary                                      # primaryValue
-    | value '::' type                              # postfixCast
-    | operator=('+' | '-') value                   # sign
-    | value COLLATE identifier                     # collate
-    | value operator=('*' | '/' | '%') value       # binary
-    | value operator=('+' | '-') value             # binary
-    | value operator='||' value                    # binary
+    : primary                                                                   # primaryValue
+    | value '::' type                                                           # postfixCast
+    | operator=('+' | '-') value                                                # sign
+    | value COLLATE identifier                                                  # collate
+    | value AT TIME ZONE value                                                  # atTimeZone
+    | value operator='^' value                                                  # binary
+    | value operator=('*' | '/' | '%') value                                    # binary
+    | value operator=('+' | '-') value                                          # binary
+    | value operator=('||' | '~' | '~*' | '!~' | '!~*' | '~~' | '~~*' | '!~~' | '!~~*')
+        value                                                                   # binary
+    | value operator=('~' | '~*' | '!~' | '!~*' | '~~' | '~~*' | '!~~' | '!~~*')
+        quantified                                                              # quantifiedMatch
     ;
 
 primary
@@ -75,17 +105,21 @@ primary
     | type STRING unit=intervalUnit?                                            # typedLiteral
     | CAST '(' expression AS type ')'                                           # cast
     | CASE operand=expression? when+ (ELSE otherwise=expression)? END           # case
-    | EXISTS '(' select ')'                                                     # exists
-    | identifier '(' (star='*' | arguments)? ')'
+    | EXISTS '(' subquery ')'                                                   # exists
+    | POSITION '(' value IN value ')'                                           # position
+    | ARRAY ('[' (expression (',' expression)*)? ']' | '(' subquery ')')        # array
+    | qualifier? functionName '(' (star='*' | arguments)? ')'
         (FILTER '(' WHERE filter=expression ')')?                               # call
-    | (qualifier=identifier '.')? name=identifier                               # column
-    | '(' select ')'                                                            # subquery
-    | '(' expression ')'                                                        # parenthesized
+    | qualifier? name=identifier                                                # column
+    | '(' subquery ')'                                                          # scalarSubquery
+    | '(' expression (',' expression)* ')'                                      # parenthesized
     ;
 
-// FROM and FOR separate the arguments of substring and extract.
+// FROM and FOR separate the arguments of substring, extract and trim.
 arguments
     : (DISTINCT | ALL)? expression ((',' expression)+ | (FROM expression)? (FOR expression)?)
+        (ORDER BY sortItem (',' sortItem)*)?
+    | side=(BOTH | LEADING | TRAILING) (FROM expression | expression (FROM expression)?)
     ;
 
 when: WHEN expression THEN expression;
@@ -93,14 +127,19 @@ when: WHEN expression THEN expression;
 intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
 
 type
-    : name=identifier (VARYING | PRECISION)? ('(' NUMBER (',' NUMBER)? ')')?
-      ((WITH | WITHOUT) TIME ZONE)?
+    : qualifier? name=plainName (VARYING | PRECISION)? ('(' NUMBER (',' NUMBER)? ')')?
+      ((WITH | WITHOUT) TIME ZONE)? (array='[' ']')?
     ;
 
-identifier
+functionName: plainName | LEFT | RIGHT;
+
+identifier: plainName | EXISTS | POSITION | VALUES;
+
+// A name that starts no construct of its own before a parenthesis.
+plainName
     : IDENTIFIER | QUOTED_IDENTIFIER
-    | ANALYZE | BY | ESCAPE | EXISTS | EXPLAIN | FILTER | FIRST | LAST | NEXT | NULLS
-    | PRECISION | ROW | ROWS | TIME | UNKNOWN | VARYING | WITHOUT | ZONE
+    | ANALYZE | AT | BY | ESCAPE | EXPLAIN | FILTER | FIRST | LAST | MATERIALIZED | NEXT | NULLS
+    | PRECISION | RECURSIVE | ROW | ROWS | TIME | UNKNOWN | VARYING | WITHOUT | ZONE
     | YEAR | MONTH | DAY | HOUR | MINUTE | SECOND
     ;
 
@@ -109,6 +148,7 @@ label
     : identifier | RESERVED_WORD
     | ALL | AND | ASC | CASE | DESC | END | FALSE | FROM | GROUP | IN | IS | LEFT | LIKE | LIMIT
     | NOT | NULL | OFFSET | ON | OR | ORDER | TRUE | WHEN
+    | ANY | ARRAY | BOTH | LEADING | RIGHT | SOME | TRAILING | UNION
     ;
 
 ALL: 'all'; ANALYZE: 'analyze'; AND: 'and'; AS: 'as'; ASC: 'asc'; BETWEEN: 'between'; BY: 'by';
@@ -123,3 +163,6 @@ THEN: 'then'; TIME: 'time'; TRUE: 'true'; UNKNOWN: 'unknown';
 USING: 'using'; VARYING: 'varying'; WHEN: 'when'; WHERE: 'where'; WITH: 'with';
 WITHOUT: 'without'; ZONE: 'zone';
 YEAR: 'year'; MONTH: 'month'; DAY: 'day'; HOUR: 'hour'; MINUTE: 'minute'; SECOND: 'second';
+ANY: 'any'; ARRAY: 'array'; AT: 'at'; BOTH: 'both'; LEADING: 'leading';
+MATERIALIZED: 'materialized'; POSITION: 'position'; RECURSIVE: 'recursive'; RIGHT: 'right';
+SOME: 'some'; TRAILING: 'trailing'; UNION: 'union'; VALUES: 'values';

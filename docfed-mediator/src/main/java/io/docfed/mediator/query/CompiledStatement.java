@@ -1,0 +1,44 @@
+package io.docfed.mediator.query;
+
+import io.docfed.model.schema.DataType;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.SelectPlan;
+import io.docfed.planner.sql.AnalyzedStatement;
+import io.docfed.planner.sql.DocumentAccess;
+import io.docfed.planner.sql.UncorrelatedSubquery;
+import java.util.stream.Stream;
+
+/**
+ * A statement as the plan cache holds it. Immutable.
+ *
+ * @param needsBinding whether each request runs subqueries or expands arrays before the query
+ */
+record CompiledStatement(
+    AnalyzedStatement analysis, PreparedQuery query, boolean needsBinding, long estimatedBytes) {
+  private static final int BYTES_PER_PLAN = 3000;
+  private static final int BYTES_PER_EXPRESSION = 200;
+  private static final int BYTES_PER_NODE = 64;
+
+  static CompiledStatement create(AnalyzedStatement analysis, DocumentAccess access) {
+    return new CompiledStatement(
+        analysis,
+        new PreparedQuery(analysis.plan(), access, _ -> true),
+        !analysis.subqueries().isEmpty()
+            || analysis.slots().stream()
+                .anyMatch(slot -> slot.type().kind() == DataType.Kind.ARRAY),
+        Stream.concat(
+                Stream.of(analysis.plan()),
+                analysis.subqueries().stream().map(UncorrelatedSubquery::plan))
+            .mapToLong(CompiledStatement::estimateBytes)
+            .sum());
+  }
+
+  private static long estimateBytes(SelectPlan plan) {
+    return BYTES_PER_PLAN
+        + plan.listExpressions().stream()
+            .mapToLong(
+                expression ->
+                    BYTES_PER_EXPRESSION + BYTES_PER_NODE * Expressions.countNodes(expression))
+            .sum();
+  }
+}

@@ -1,0 +1,119 @@
+package io.docfed.mediator.query;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Exists;
+import io.docfed.model.expression.Expression.ItemAggregate;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.id.IdList;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.Predicates;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts and sums over a document's items that its rows read and that the sources compute, so
+ * that the items are not fetched. Each is replaced by a slot after the statement's own.
+ */
+final class DocumentAggregates {
+  private static final int NARROW_BATCH_SIZE = 4096;
+  private static final int WIDE_BATCH_SIZE = 256;
+  private static final int MAX_BATCH_VALUES = 32_768;
+
+  private final Map<Expression, Expression> slotsByAggregate = new LinkedHashMap<>();
+  private final List<ItemAggregate> aggregates = new ArrayList<>();
+  private final Expression filter;
+  private final DocumentReader reader;
+  private final int firstSlot;
+
+  DocumentAggregates(PreparedQuery query, DocumentReader reader, int firstSlot) {
+    this.reader = reader;
+    this.firstSlot = firstSlot;
+    Expression planFilter = query.plan().filter();
+    filter = planFilter == null ? Expression.TRUE : planFilter;
+    for (ItemAggregate aggregate : query.rowAggregates()) {
+      // The filter's own use of the aggregate is a separate read of its items.
+      Expression filterReads =
+          Expressions.replace(
+              filter, Map.of(aggregate, new Exists(aggregate.variable(), Expression.TRUE)));
+      Expression allReads =
+          Predicates.createRow(
+              0, List.of(filterReads, Predicates.createRow(0, query.listRowExpressions())));
+      if (reader.canAggregateDocuments(filter, aggregate, allReads)) {
+        slotsByAggregate.put(
+            aggregate, new Parameter(firstSlot + aggregates.size(), aggregate.type()));
+        aggregates.add(aggregate);
+      }
+    }
+  }
+
+  List<ItemAggregate> aggregates() {
+    return aggregates;
+  }
+
+  /** Returns the query whose rows read the slots. */
+  PreparedQuery rewrite(PreparedQuery query) {
+    return aggregates.isEmpty()
+        ? query
+        : query.withPlan(
+            query
+                .plan()
+                .mapExpressions(
+                    expression -> Expressions.replace(expression, slotsByAggregate),
+                    UnaryOperator.identity()),
+            firstSlot);
+  }
+
+  /** Returns the documents of a scan, and sets the slots to each one's values as it is taken. */
+  Iterator<AssembledDocument> attach(
+      Iterator<AssembledDocument> documents, Scan scan, @Nullable Object[] slots) {
+    if (aggregates.isEmpty()) {
+      return documents;
+    }
+    int maxBatchSize =
+        scan.projection().collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
+    Iterator<List<AssembledDocument>> batches =
+        Iterators.partition(
+            documents,
+            Math.clamp(
+                Math.min(scan.expectedCount(), MAX_BATCH_VALUES / aggregates.size()),
+                1,
+                maxBatchSize));
+
+    return new AbstractIterator<>() {
+      private Iterator<AssembledDocument> batch = Collections.emptyIterator();
+      private IdList ids = IdList.EMPTY;
+      private List<@Nullable Object[]> columns = List.of();
+
+      @Override
+      protected @Nullable AssembledDocument computeNext() {
+        if (!batch.hasNext()) {
+          if (!batches.hasNext()) {
+            return endOfData();
+          }
+          List<AssembledDocument> next = batches.next();
+          ids = IdList.copyOf(Lists.transform(next, AssembledDocument::id));
+          columns = reader.aggregateDocuments(filter, aggregates, ids);
+          batch = next.iterator();
+        }
+        AssembledDocument document = batch.next();
+        int index = ids.indexOf(document.id());
+        for (int i = 0; i < columns.size(); i++) {
+          slots[firstSlot + i] = columns.get(i)[index];
+        }
+        return document;
+      }
+    };
+  }
+}

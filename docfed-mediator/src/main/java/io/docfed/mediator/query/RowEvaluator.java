@@ -1,0 +1,94 @@
+package io.docfed.mediator.query;
+
+import com.google.common.collect.AbstractIterator;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.EvaluationContext;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.expression.Interpreter;
+import io.docfed.model.expression.RowValue;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.UnknownValue;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between tuples and the rows that expressions read. A source of rows is a supplier that
+ * binds the evaluation context or the slots to its next row, and returns false at its end.
+ */
+record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, OperatorContext context) {
+  private static final int MAX_ROW_BYTES = 32 << 20;
+
+  /** Returns a source of rows that writes each tuple for which condition holds into the slots. */
+  BooleanSupplier bind(
+      Iterator<@Nullable Object[]> tuples, List<Parameter> targets, Expression condition) {
+    return () -> {
+      while (tuples.hasNext()) {
+        @Nullable Object[] tuple = tuples.next();
+        for (int i = 0; i < tuple.length; i++) {
+          slots[targets.get(i).index()] = tuple[i];
+        }
+        if (evaluate(condition) instanceof Boolean isTrue && isTrue) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
+  /**
+   * Evaluates the expressions for each row. In a partial answer a value may be unknown, and a row
+   * is omitted if one of its first keyCount values is.
+   */
+  Iterator<@Nullable Object[]> project(
+      BooleanSupplier rows, List<Expression> expressions, int keyCount) {
+    return new AbstractIterator<>() {
+      private long textBytes;
+
+      @Override
+      protected @Nullable Object @Nullable [] computeNext() {
+        while (rows.getAsBoolean()) {
+          context.changeMemory(-textBytes);
+          textBytes = 0;
+          @Nullable Object[] tuple = new Object[expressions.size()];
+          boolean hasKeys = true;
+          for (int i = 0; i < tuple.length && hasKeys; i++) {
+            Object value = evaluate(expressions.get(i));
+            if (value instanceof String || value instanceof RowValue) {
+              charge(SqlValues.estimateBytes(value));
+            }
+            tuple[i] = value;
+            hasKeys = i >= keyCount || !(value instanceof UnknownValue);
+          }
+          if (hasKeys) {
+            return tuple;
+          }
+        }
+        return endOfData();
+      }
+
+      private void charge(long byteCount) {
+        textBytes += byteCount;
+        if (textBytes > MAX_ROW_BYTES) {
+          throw new DocfedException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the columns and keys of one row exceed " + MAX_ROW_BYTES / 2 + " characters");
+        }
+        context.changeMemory(byteCount);
+        context.meter().addWork(byteCount);
+      }
+    };
+  }
+
+  /** Returns an UnknownValue if a partial answer lacks the data. */
+  @Nullable Object evaluate(Expression expression) {
+    try {
+      return Interpreter.evaluate(expression, values);
+    } catch (DocfedException e) {
+      return context.tolerate(e);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.docfed.planner.logical;
+
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.schema.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An analyzed query, in a form on which an enclosing query can still build. {@link PlanOptimizer}
+ * turns it into a {@link SelectPlan}.
+ *
+ * @param identity how the last stage provides the identity of a row's document, if it does
+ */
+public record QueryBlock(
+    Source source, List<Grouping> groupings, @Nullable Expression identity, Output output) {
+  public static final Expression NO_ROW_COUNT = Expressions.createNull(DataType.BIGINT);
+
+  /** A larger expression is not copied to move a condition. */
+  private static final int MAX_SUBSTITUTED_NODE_COUNT = 20;
+
+  /**
+   * The rows before any grouping that satisfy condition.
+   *
+   * @param input null for documents, joined with their items
+   */
+  public record Source(@Nullable Input input, List<ItemJoin> joins, Expression condition) {}
+
+  /**
+   * The given rows of constants, followed by the rows of each branch.
+   *
+   * @param slots hold the columns of the current row
+   * @param ordinal holds the number of the current row
+   */
+  public record Input(
+      List<List<Expression>> rows,
+      List<QueryBlock> branches,
+      List<Parameter> slots,
+      Parameter ordinal) {}
+
+  /**
+   * The select list, ORDER BY, LIMIT and OFFSET.
+   *
+   * @param isDocument whether the columns are those of {@code *} over the document type
+   */
+  public record Output(
+      List<OutputColumn> columns,
+      boolean isDocument,
+      List<SortKey> sortKeys,
+      Expression limit,
+      Expression offset) {
+    public static Output of(List<OutputColumn> columns, boolean isDocument) {
+      return new Output(columns, isDocument, List.of(), NO_ROW_COUNT, NO_ROW_COUNT);
+    }
+  }
+
+  public List<OutputColumn> columns() {
+    return output.columns();
+  }
+
+  /** Returns the values of the columns that are not collections. */
+  public List<Expression> listValues() {
+    return OutputColumn.listValues(columns());
+  }
+
+  public boolean hasLimit() {
+    return !output.limit().equals(NO_ROW_COUNT) || !output.offset().equals(NO_ROW_COUNT);
+  }
+
+  /** Returns whether each row is a document or a row of its items, and none is cut off. */
+  public boolean isPerDocument() {
+    return source.input() == null && groupings.isEmpty() && !hasLimit();
+  }
+
+  /** Returns whether the block is a plain aggregation, which yields one row from any input. */
+  public boolean isOneAggregatedRow() {
+    return !groupings.isEmpty()
+        && groupings.getLast().keys().isEmpty()
+        && groupings.getLast().having().equals(Expression.TRUE)
+        && !hasLimit();
+  }
+
+  /** Returns a condition that is true for the documents that yield a row. Only if per document. */
+  public Expression buildFilter() {
+    return new JoinNormalizer(source.joins(), source.condition()).buildFilter();
+  }
+
+  public QueryBlock withColumns(List<OutputColumn> columns, boolean isDocument) {
+    return new QueryBlock(
+        source,
+        groupings,
+        identity,
+        new Output(columns, isDocument, output.sortKeys(), output.limit(), output.offset()));
+  }
+
+  /**
+   * Returns the block with only the rows that satisfy a condition over its last stage. A conjunct
+   * that reads only keys of the groupings moves before them. The block must have no limit.
+   */
+  public QueryBlock filter(Expression condition) {
+    List<Expression> early = new ArrayList<>(List.of(source.condition()));
+    List<Expression> late = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(condition)) {
+      Expression moved = moveBeforeGroupings(conjunct);
+      (moved == null ? late : early).add(moved == null ? conjunct : moved);
+    }
+    List<Grouping> filtered = new ArrayList<>(groupings);
+    if (!late.isEmpty()) {
+      Grouping last = filtered.removeLast();
+      late.addFirst(last.having());
+      filtered.add(new Grouping(last.keys(), last.aggregates(), Expressions.and(late)));
+    }
+    return new QueryBlock(
+        new Source(source.input(), source.joins(), Expressions.and(early)),
+        List.copyOf(filtered),
+        identity,
+        output);
+  }
+
+  /** Returns whether the column is the identity of each row's document. */
+  public boolean isIdentity(OutputColumn column) {
+    return column instanceof OutputColumn.Scalar scalar
+        && (scalar.value() instanceof Identity || scalar.value().equals(identity));
+  }
+
+  /**
+   * Returns a condition over an earlier stage, given the definitions of some slots of a later one.
+   * Returns null if it reads another of the slots, or may fail on rows that would not reach it.
+   */
+  static @Nullable Expression substitute(
+      Expression conjunct, List<Parameter> slots, List<Expression> definitions) {
+    Map<Expression, Expression> replacements = new HashMap<>();
+    for (int i = 0; i < definitions.size(); i++) {
+      if (Expressions.countNodes(definitions.get(i)) <= MAX_SUBSTITUTED_NODE_COUNT) {
+        replacements.put(slots.get(i), definitions.get(i));
+      }
+    }
+    boolean isMovable =
+        !Expressions.hasUndefinedInputs(conjunct)
+            && !Expressions.contains(
+                conjunct,
+                node ->
+                    node instanceof Parameter
+                        && !replacements.containsKey(node)
+                        && slots.contains(node));
+    return isMovable ? Expressions.replace(conjunct, replacements) : null;
+  }
+
+  private @Nullable Expression moveBeforeGroupings(Expression conjunct) {
+    Expression moved = conjunct;
+    for (Grouping grouping : groupings.reversed()) {
+      List<Expression> keys = grouping.getInputs().subList(0, grouping.keys().size());
+      moved = keys.isEmpty() ? null : substitute(moved, grouping.getSlots(), keys);
+      if (moved == null) {
+        return null;
+      }
+    }
+    return moved;
+  }
+}

@@ -1,0 +1,65 @@
+package io.docfed.planner.sql;
+
+import io.docfed.model.expression.SqlValues;
+import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.sql.grammar.SqlParser.CommonTableContext;
+import io.docfed.planner.sql.grammar.SqlParser.WithContext;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one WITH clause. Each reference is analyzed as a derived table of its own. */
+final class CommonTables {
+  private record Definition(CommonTableContext node, Scope scope) {}
+
+  private final Map<String, Definition> definitions = new LinkedHashMap<>();
+  private final Set<String> usedNames = new HashSet<>();
+  private final Scope scope;
+
+  CommonTables(Scope enclosing, @Nullable WithContext with) {
+    Scope current = enclosing;
+    if (with != null) {
+      if (with.RECURSIVE() != null) {
+        throw SqlException.unsupported(with, "WITH RECURSIVE");
+      }
+      for (CommonTableContext table : with.commonTable()) {
+        String name = Syntax.getName(table.identifier());
+        if (definitions.put(name, new Definition(table, current)) != null) {
+          throw SqlException.invalid(
+              table, "WITH defines " + SqlValues.quote(name) + " more than once");
+        }
+        enclosing.context().countTable(table);
+        current = current.defineTable(name, () -> analyze(name));
+      }
+    }
+    scope = current;
+  }
+
+  /** Returns the scope in which all the tables are visible. */
+  Scope scope() {
+    return scope;
+  }
+
+  /** Reports the errors and counts the parameters of the tables that nothing has read. */
+  void checkUnusedTables() {
+    for (String name : definitions.keySet().stream().toList().reversed()) {
+      if (!usedNames.contains(name)) {
+        QueryBlock _ = analyze(name);
+      }
+    }
+  }
+
+  private QueryBlock analyze(String name) {
+    Definition definition = Objects.requireNonNull(definitions.get(name));
+    CommonTableContext node = definition.node();
+    if (!usedNames.add(name)) {
+      scope.context().countCopiedNodes(node.getSourceInterval().length(), node);
+    }
+    return QueryAnalyzer.renameColumns(
+        QueryAnalyzer.analyzeUncorrelated(definition.scope(), QuerySyntax.of(node.query()), false),
+        node.columnNames());
+  }
+}

@@ -1,0 +1,177 @@
+package io.docfed.planner.sql;
+
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.schema.DataType;
+import io.docfed.planner.logical.DocumentGrouping;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.QueryBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the blocks that read rows of constants or of other blocks. */
+final class DerivedTables {
+  private final AnalysisContext context;
+  private final TypeRules types;
+  private final ParserRuleContext node;
+
+  /** Errors are reported at the node. */
+  DerivedTables(AnalysisContext context, ParserRuleContext node) {
+    this.context = context;
+    this.types = new TypeRules(context);
+    this.node = node;
+  }
+
+  /** Returns one row without columns. */
+  QueryBlock createOneRow() {
+    return createValues(List.of(List.of()));
+  }
+
+  /** The rows have equal lengths, and each column takes its values' common type. */
+  QueryBlock createValues(List<List<Expression>> rows) {
+    List<Parameter> slots = new ArrayList<>();
+    List<OutputColumn> columns = new ArrayList<>();
+    AnalysisContext.checkColumnCount(rows.getFirst().size(), node);
+    for (int i = 0; i < rows.getFirst().size(); i++) {
+      int index = i;
+      List<Expression> values = rows.stream().map(row -> row.get(index)).toList();
+      slots.add(context.allocateSlot(TypeRules.getCommonType(values, "VALUES", node)));
+      columns.add(new OutputColumn.Scalar("column" + slots.size(), slots.getLast()));
+    }
+    List<List<Expression>> converted =
+        rows.stream()
+            .map(
+                row ->
+                    IntStream.range(0, slots.size())
+                        .mapToObj(
+                            i -> types.convert(row.get(i), slots.get(i).type(), "VALUES", node))
+                        .toList())
+            .toList();
+    return createBlock(converted, List.of(), slots, null, QueryBlock.Output.of(columns, false));
+  }
+
+  /** Converts the columns of each position to their common type, and to the first block's name. */
+  List<QueryBlock> unifyColumns(List<QueryBlock> blocks) {
+    List<OutputColumn> first = blocks.getFirst().columns();
+    if (blocks.stream().anyMatch(block -> block.columns().size() != first.size())) {
+      throw SqlException.invalid(node, "each query of a UNION must have as many columns");
+    }
+    List<List<OutputColumn>> positions =
+        IntStream.range(0, first.size())
+            .mapToObj(i -> unify(blocks.stream().map(block -> block.columns().get(i)).toList()))
+            .toList();
+    boolean isDocument = blocks.stream().allMatch(block -> block.output().isDocument());
+    return IntStream.range(0, blocks.size())
+        .mapToObj(
+            i ->
+                blocks
+                    .get(i)
+                    .withColumns(positions.stream().map(all -> all.get(i)).toList(), isDocument))
+        .toList();
+  }
+
+  /**
+   * Returns a block with the rows of all blocks, each at least once. Those that select the same
+   * values of a document become one search for the union of their filters.
+   */
+  QueryBlock mergeWithoutCounts(List<QueryBlock> blocks) {
+    List<QueryBlock> inlined = blocks.stream().map(DocumentGrouping::inlineIfCheaper).toList();
+    QueryBlock first = inlined.getFirst();
+    // Different blocks have different variables, so equal columns read no joined item.
+    if (!inlined.stream()
+        .allMatch(block -> block.isPerDocument() && block.columns().equals(first.columns()))) {
+      return concatenate(blocks);
+    }
+    Expression filter = Expressions.or(inlined.stream().map(QueryBlock::buildFilter).toList());
+    return new QueryBlock(
+        new QueryBlock.Source(null, List.of(), filter),
+        List.of(),
+        first.identity(),
+        QueryBlock.Output.of(first.columns(), first.output().isDocument()));
+  }
+
+  /** Returns the rows of each block in turn. Their columns must have equal types. */
+  QueryBlock concatenate(List<QueryBlock> blocks) {
+    List<Parameter> slots = new ArrayList<>();
+    List<OutputColumn> columns = new ArrayList<>();
+    Expression identity = null;
+    for (OutputColumn column : blocks.getFirst().columns()) {
+      int index = columns.size();
+      if (column instanceof OutputColumn.Scalar(String name, Expression value)) {
+        slots.add(context.allocateSlot(value.type()));
+        columns.add(new OutputColumn.Scalar(name, slots.getLast()));
+        if (identity == null
+            && blocks.stream().allMatch(block -> block.isIdentity(block.columns().get(index)))) {
+          identity = slots.getLast();
+        }
+      } else {
+        columns.add(column);
+      }
+    }
+    // The collections are fetched last, by the identity.
+    List<QueryBlock> branches =
+        blocks.stream()
+            .map(
+                block ->
+                    block.withColumns(
+                        block.columns().stream()
+                            .filter(OutputColumn.Scalar.class::isInstance)
+                            .toList(),
+                        false))
+            .toList();
+    return createBlock(
+        List.of(),
+        branches,
+        slots,
+        identity,
+        QueryBlock.Output.of(columns, blocks.getFirst().output().isDocument()));
+  }
+
+  private List<OutputColumn> unify(List<OutputColumn> columns) {
+    OutputColumn first = columns.getFirst();
+    List<Expression> values =
+        OutputColumn.listValues(columns).stream().map(DerivedTables::untypeText).toList();
+    if (values.size() < columns.size()) {
+      if (!columns.stream().allMatch(first::equals)) {
+        throw SqlException.unsupported(node, "a UNION of a collection with another column");
+      }
+      return columns;
+    }
+    DataType common = TypeRules.getCommonType(values, "UNION", node);
+    boolean isUniform =
+        values.stream().allMatch(value -> value.type().equals(values.getFirst().type()));
+    return values.stream()
+        .<OutputColumn>map(
+            value ->
+                new OutputColumn.Scalar(
+                    first.name(),
+                    isUniform
+                        ? types.resolve(value, common, node)
+                        : types.cast(value, common, node)))
+        .toList();
+  }
+
+  /** A select list makes NULL and string literals VARCHAR, but in a UNION they adapt. */
+  private static Expression untypeText(Expression value) {
+    return value instanceof Literal literal && literal.type().isText()
+        ? new Literal(literal.value(), TypeRules.UNTYPED)
+        : value;
+  }
+
+  private QueryBlock createBlock(
+      List<List<Expression>> rows,
+      List<QueryBlock> branches,
+      List<Parameter> slots,
+      @Nullable Expression identity,
+      QueryBlock.Output output) {
+    QueryBlock.Input input =
+        new QueryBlock.Input(rows, branches, slots, context.allocateSlot(DataType.BIGINT));
+    return new QueryBlock(
+        new QueryBlock.Source(input, List.of(), Expression.TRUE), List.of(), identity, output);
+  }
+}

@@ -1,0 +1,235 @@
+package io.docfed.planner.sql;
+
+import io.docfed.model.Suggestions;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Parameter;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.Variable;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.planner.logical.DocumentGrouping;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.ItemJoin;
+import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.TableContext;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A resolved table of a FROM clause.
+ *
+ * @param block yields the table's rows
+ * @param pathParent the document that a path such as {@code d.items} starts from
+ */
+record FromTable(
+    Kind kind,
+    Relation relation,
+    QueryBlock block,
+    @Nullable Relation pathParent,
+    ParserRuleContext node) {
+  /** How a table's rows combine with those of the other tables. */
+  enum Kind {
+    /** Each row lies within one document. */
+    PER_DOCUMENT,
+    /** One row, whose values are the same throughout the statement. */
+    CONSTANT,
+    VALUES,
+    /** The rows are the output of another query's pipeline, and join with nothing. */
+    PIPELINE
+  }
+
+  /** Resolves the tables of one scope. */
+  record Resolver(Scope scope) {
+    /** Resolves a table that is joined with others. */
+    FromTable resolve(TableContext table) {
+      QueryBlock derived = analyzeDerived(table);
+      if (derived == null) {
+        return resolveStored(table);
+      }
+      FromTable result = tryJoinable(getAlias(table), DocumentGrouping.inline(derived), table);
+      if (result != null) {
+        return result;
+      }
+      if (!derived.isOneAggregatedRow()) {
+        throw SqlException.unsupported(
+            table,
+            "a join with a derived table that has LIMIT, UNION or groups of several documents;"
+                + " use IN (subquery)");
+      }
+      Iterator<Parameter> slots =
+          scope.context().addSubquery(UncorrelatedSubquery.Kind.ROW, derived).iterator();
+      List<OutputColumn> columns = OutputColumn.mapValues(derived.columns(), _ -> slots.next());
+      return create(Kind.CONSTANT, getAlias(table), derived.withColumns(columns, false), table);
+    }
+
+    /** See {@link FromClause} for isProjection. */
+    FromTable resolveOnlyTable(TableContext table, boolean isProjection) {
+      QueryBlock derived = analyzeDerived(table);
+      return derived == null
+          ? resolveStored(table)
+          : resolveOnlyBlock(getAlias(table), derived, isProjection, table);
+    }
+
+    FromTable resolveOnlyBlock(
+        String alias, QueryBlock block, boolean isProjection, ParserRuleContext node) {
+      FromTable result = tryJoinable(alias, DocumentGrouping.inlineIfCheaper(block), node);
+      if (result != null) {
+        return result;
+      }
+      // A filter, order or grouping applies after the limit, and so needs a stage of its own.
+      QueryBlock rows =
+          block.hasLimit() && !isProjection
+              ? new DerivedTables(scope.context(), node).concatenate(List.of(block))
+              : block;
+      return create(Kind.PIPELINE, alias, rows, node);
+    }
+
+    private @Nullable FromTable tryJoinable(
+        String alias, QueryBlock block, ParserRuleContext node) {
+      if (block.isPerDocument()) {
+        return create(Kind.PER_DOCUMENT, alias, block, node);
+      }
+      QueryBlock.Input input = block.source().input();
+      if (input == null
+          || !input.branches().isEmpty()
+          || !block.groupings().isEmpty()
+          || block.hasLimit()
+          || !block.source().condition().equals(Expression.TRUE)) {
+        return null;
+      }
+      if (input.rows().size() > 1) {
+        return create(Kind.VALUES, alias, block, node);
+      }
+      Map<Expression, Expression> values = new HashMap<>();
+      for (int i = 0; i < input.slots().size(); i++) {
+        values.put(input.slots().get(i), input.rows().getFirst().get(i));
+      }
+      List<OutputColumn> columns =
+          OutputColumn.mapValues(block.columns(), value -> Expressions.replace(value, values));
+      return create(Kind.CONSTANT, alias, block.withColumns(columns, false), node);
+    }
+
+    private static FromTable create(
+        Kind kind, String alias, QueryBlock block, ParserRuleContext node) {
+      block.listValues().forEach(value -> AnalysisContext.checkDepth(value, node));
+      Relation relation =
+          new Relation(alias, block.columns(), Set.of(), block.output().isDocument());
+      return new FromTable(kind, relation, block, null, node);
+    }
+
+    /** Returns null for a stored table. */
+    private @Nullable QueryBlock analyzeDerived(TableContext table) {
+      scope.context().countTable(table);
+      QueryBlock block =
+          table.query() != null
+              ? QueryAnalyzer.analyzeUncorrelated(
+                  scope.parent(), QuerySyntax.of(table.query()), false)
+              : table.qualifier() == null
+                  ? scope.findCommonTable(Syntax.getName(table.name))
+                  : null;
+      if (block == null && table.columnNames() != null) {
+        throw SqlException.unsupported(table.columnNames(), "column names for a stored table");
+      }
+      return block == null ? null : QueryAnalyzer.renameColumns(block, table.columnNames());
+    }
+
+    private FromTable resolveStored(TableContext table) {
+      AnalysisContext context = scope.context();
+      Relation parent = findPathParent(table);
+      Fragment fragment =
+          parent == null ? findFragment(table.name) : findCollection(parent, table.name);
+      Variable variable = fragment.isHeader() ? null : context.createVariable(fragment);
+      List<ItemJoin> joins =
+          variable == null
+              ? List.of()
+              : List.of(new ItemJoin(variable, false, Expression.TRUE, Expression.TRUE));
+      Relation relation = Relation.createStored(getAlias(table), variable, context.access());
+      QueryBlock block =
+          new QueryBlock(
+              new QueryBlock.Source(null, joins, Expression.TRUE),
+              List.of(),
+              new Identity(context.schema().identityType()),
+              QueryBlock.Output.of(relation.columns(), relation.isDocument()));
+      return new FromTable(Kind.PER_DOCUMENT, relation, block, parent, table);
+    }
+
+    private static String getAlias(TableContext table) {
+      IdentifierContext name = table.alias != null ? table.alias : table.name;
+      return name == null
+          ? "subquery at " + table.getStart().getStartIndex()
+          : Syntax.getName(name);
+    }
+
+    private @Nullable Relation findPathParent(TableContext table) {
+      if (table.qualifier() == null) {
+        return null;
+      }
+      List<IdentifierContext> names = table.qualifier().identifier();
+      String last = Syntax.getName(names.getLast());
+      if (last.equals(Syntax.SCHEMA_NAME)
+          && (names.size() > 1 || scope.findRelation(last) == null)) {
+        Syntax.checkSchema(names);
+        return null;
+      }
+      return scope.getRelation(table.qualifier());
+    }
+
+    private Fragment findCollection(Relation parent, IdentifierContext node) {
+      String name = Syntax.getName(node);
+      if (parent.isHidden(name)) {
+        throw Scope.createForbiddenError(node, name);
+      }
+      if (parent.columns().stream()
+          .noneMatch(column -> new Scope.Reference(parent, column).isIdentity())) {
+        throw SqlException.unsupported(
+            node, "a path from a derived table whose rows are not plain documents");
+      }
+      List<OutputColumn> collections =
+          parent.columns().stream().filter(OutputColumn.Items.class::isInstance).toList();
+      for (OutputColumn column : collections) {
+        if (column.name().equals(name)) {
+          return ((OutputColumn.Items) column).collection();
+        }
+      }
+      throw collections.isEmpty()
+          ? SqlException.invalid(node, parent.alias() + " holds no collections")
+          : createNameError(
+              "collection", node, collections.stream().map(OutputColumn::name).toList());
+    }
+
+    private Fragment findFragment(IdentifierContext node) {
+      String name = Syntax.getName(node);
+      DocumentAccess access = scope.context().access();
+      Schema schema = access.schema();
+      for (Fragment fragment : schema.fragments()) {
+        if (fragment.name().equals(name)) {
+          if (!access.isVisible(fragment)) {
+            throw Scope.createForbiddenError(node, name);
+          }
+          return fragment;
+        }
+      }
+      throw createNameError(
+          "table",
+          node,
+          schema.fragments().stream().filter(access::isVisible).map(Fragment::name).toList());
+    }
+
+    private static SqlException createNameError(
+        String subject, IdentifierContext node, List<String> candidates) {
+      String name = Syntax.getName(node);
+      return SqlException.invalid(
+          node,
+          "the %s %s does not exist%s"
+              .formatted(subject, SqlValues.quote(name), Suggestions.forName(name, candidates)));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.docfed.planner.sql;
+
+import io.docfed.model.expression.Expression;
+import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.sql.grammar.SqlParser.ColumnNamesContext;
+import io.docfed.planner.sql.grammar.SqlParser.QueryContext;
+import io.docfed.planner.sql.grammar.SqlParser.RowContext;
+import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
+import io.docfed.planner.sql.grammar.SqlParser.UnionContext;
+import io.docfed.planner.sql.grammar.SqlParser.ValuesContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes a query that reads nothing of an enclosing one: WITH, its terms, and their order. */
+final class QueryAnalyzer {
+  private QueryAnalyzer() {}
+
+  /** With isOutermost, whole documents are not split into columns for a grouping. */
+  static QueryBlock analyzeUncorrelated(Scope enclosing, QuerySyntax query, boolean isOutermost) {
+    Scope boundary = enclosing.createChild();
+    CommonTables tables = new CommonTables(boundary, query.with());
+    Scope scope = tables.scope();
+    SelectContext select = query.findOnlySelect();
+    SelectAnalyzer analyzer;
+    if (select != null) {
+      analyzer = SelectAnalyzer.create(scope, select, query.tail());
+    } else {
+      QueryBlock terms = analyzeTerms(scope, query);
+      analyzer = SelectAnalyzer.wrap(scope, terms, query.tail(), query.first());
+    }
+    tables.checkUnusedTables();
+    if (boundary.outerReferenceCount() > 0) {
+      throw SqlException.unsupported(
+          query.first(), "a derived table, UNION or VALUES that reads the enclosing query");
+    }
+    return analyzer.toBlock(isOutermost);
+  }
+
+  /** Gives the leading columns the listed names. */
+  static QueryBlock renameColumns(QueryBlock block, @Nullable ColumnNamesContext names) {
+    if (names == null) {
+      return block;
+    }
+    List<OutputColumn> columns = new ArrayList<>(block.columns());
+    if (names.identifier().size() > columns.size()) {
+      throw SqlException.invalid(
+          names, "the table has " + columns.size() + " column(s), but more names are given");
+    }
+    for (int i = 0; i < names.identifier().size(); i++) {
+      String name = Syntax.getName(names.identifier(i));
+      columns.set(
+          i,
+          switch (columns.get(i)) {
+            case OutputColumn.Scalar scalar -> new OutputColumn.Scalar(name, scalar.value());
+            case OutputColumn.Items items -> new OutputColumn.Items(name, items.collection());
+          });
+    }
+    return block.withColumns(List.copyOf(columns), false);
+  }
+
+  /** Returns the rows of VALUES, whose values may be untyped. */
+  static List<List<Expression>> analyzeRows(ExpressionAnalyzer analyzer, ValuesContext values) {
+    List<List<Expression>> rows = new ArrayList<>();
+    for (RowContext row : values.row()) {
+      rows.add(row.expression().stream().map(analyzer::analyze).toList());
+      if (rows.getLast().size() != rows.getFirst().size()) {
+        throw SqlException.invalid(row, "the rows of VALUES must all have the same length");
+      }
+    }
+    return rows;
+  }
+
+  /** A UNION without ALL removes the duplicates of all terms up to its own. */
+  private static QueryBlock analyzeTerms(Scope scope, QuerySyntax query) {
+    List<UnionContext> unions = query.tail().union();
+    List<QueryBlock> terms = new ArrayList<>(List.of(analyzeTerm(scope, query.first())));
+    int distinctCount = 0;
+    for (UnionContext union : unions) {
+      terms.add(analyzeTerm(scope, QuerySyntax.getContent(union.term())));
+      distinctCount = union.ALL() == null ? terms.size() : distinctCount;
+    }
+    if (unions.isEmpty()) {
+      return terms.getFirst();
+    }
+    UnionContext node = unions.getFirst();
+    DerivedTables derived = new DerivedTables(scope.context(), node);
+    List<QueryBlock> branches = new ArrayList<>(derived.unifyColumns(terms));
+    if (distinctCount > 0) {
+      List<QueryBlock> leading = branches.subList(0, distinctCount);
+      QueryBlock merged = derived.mergeWithoutCounts(leading);
+      leading.clear();
+      branches.addFirst(SelectAnalyzer.wrap(scope, merged, null, node).toDistinctBlock());
+    }
+    return branches.size() == 1 ? branches.getFirst() : derived.concatenate(branches);
+  }
+
+  private static QueryBlock analyzeTerm(Scope scope, ParserRuleContext term) {
+    scope.context().countTable(term);
+    return switch (term) {
+      case QueryContext query -> analyzeUncorrelated(scope, QuerySyntax.of(query), false);
+      case ValuesContext values ->
+          new DerivedTables(scope.context(), values)
+              .createValues(analyzeRows(new ExpressionAnalyzer(scope.createChild(), null), values));
+      default -> SelectAnalyzer.create(scope, (SelectContext) term, null).toBlock(false);
+    };
+  }
+}
