@@ -12,12 +12,10 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Peer;
-import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,8 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node cannot know that its disk is current, so it is recovering until it has applied the
  * shard's last commit as of a quorum read after its start. The log holds every amendment. It holds
- * no imported or adopted documents: a node that lacks them generates them again or copies a
- * replica.
+ * no imported or adopted documents: a node that lacks them copies a replica or generates them
+ * again.
  */
 final class LogFollower implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
@@ -47,9 +45,10 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final ShardStorage storage;
   private final PartitionGate partitionGate;
   private final Adoption adoption;
-  private final List<Peer> replicas;
+  private final ReplicaCopier copier;
   private final Deadline lifetime = Deadline.unlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
+  private final Set<String> copyAttemptedImportIds = new HashSet<>();
   private LogPosition position = LogPosition.START;
 
   /** The log's head as of a quorum read since the node began to recover. */
@@ -70,7 +69,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     this.state = state;
     this.storage = storage;
     this.partitionGate = partitionGate;
-    this.replicas = replicas;
+    copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
     adoption = new Adoption(shard, log, state, storage, lifetime);
   }
 
@@ -136,7 +135,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     state.enter(State.RECOVERING, reason);
   }
 
-  private void followLog() throws IOException {
+  private void followLog() throws IOException, InterruptedException {
     if (readySnapshot == null) {
       LogHead head = log.readHead(lifetime);
       if (head.position().number() < position.number()) {
@@ -194,7 +193,8 @@ final class LogFollower implements Runnable, AutoCloseable {
   }
 
   /** Returns whether the log may continue from the store. Otherwise the node is recovering. */
-  private boolean checkAdoption(long lastCommit, boolean recordsIfAbsent) throws IOException {
+  private boolean checkAdoption(long lastCommit, boolean recordsIfAbsent)
+      throws IOException, InterruptedException {
     switch (adoption.compareRows(lastCommit, recordsIfAbsent)) {
       case ACCEPTED -> {
         return true;
@@ -211,7 +211,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     return false;
   }
 
-  private void enterReadyIfCurrent() throws IOException {
+  private void enterReadyIfCurrent() throws IOException, InterruptedException {
     if (state.isReady()) {
       return;
     }
@@ -267,14 +267,20 @@ final class LogFollower implements Runnable, AutoCloseable {
     return data.imports.tryAttach(committed.importId(), committed.position());
   }
 
-  /** Leaves the import staged only if this node holds, or can compute, the original documents. */
+  /**
+   * Leaves the import staged only if this node holds, or can compute, the original documents. A
+   * copy of files is tried once before that.
+   */
   private void stageGeneratedImport(ShardData data, String importId, GeneratedImport recipe) {
     ImportDigest staged = data.imports.findFinished(importId);
     if (irreproducibleImportIds.contains(importId) || (staged != null && recipe.matches(staged))) {
       return;
     }
-    enterRecovery("it is generating import " + importId + " again");
     data.imports.discard(importId);
+    if (copier.canCopyFiles() && copyAttemptedImportIds.add(importId)) {
+      return;
+    }
+    enterRecovery("it is generating import " + importId + " again");
     ImportDigest digest = data.imports.generate(importId, recipe, _ -> lifetime.check());
     if (recipe.matches(digest)) {
       data.imports.finish(importId, digest.documentCount());
@@ -290,42 +296,21 @@ final class LogFollower implements Runnable, AutoCloseable {
     }
   }
 
-  private void copyReplica(long minCommit, String documentOrigin) throws IOException {
-    List<String> failures = new ArrayList<>();
-    for (Peer replica : replicas) {
-      try (ShardExport export = ShardExport.openLatest(replica, minCommit)) {
-        enterRecovery("it is copying node " + replica.getNode().name());
-        needsReopen = true;
-        Runnable canceller = export::close;
-        lifetime.addCancelListener(canceller);
-        storage.replaceWithCopy(resolvePosition(export.getSnapshot()), export);
-        lifetime.removeCancelListener(canceller);
-        return;
-      } catch (DocfedException e) {
-        failures.add(
-            replica.getNode().name()
-                + (e.code() == ErrorCode.INVALID_REQUEST ? " (" + e.getMessage() + ")" : ""));
-        LOG.debug("Copying node {} failed: {}", replica.getNode().name(), e.getMessage());
-      }
+  private void copyReplica(long minCommit, String documentOrigin)
+      throws IOException, InterruptedException {
+    String problem =
+        copier.tryCopy(
+            minCommit,
+            replicaName -> {
+              enterRecovery("it is copying node " + replicaName);
+              needsReopen = true;
+            });
+    if (problem != null) {
+      enterRecovery(
+          "it lacks the documents %s, and %s; restore it from a backup"
+              .formatted(documentOrigin, problem));
+      pause(COPY_RETRY_MILLIS);
     }
-    enterRecovery(
-        "it lacks the documents %s, and %s; restore it from a backup"
-            .formatted(
-                documentOrigin,
-                failures.isEmpty()
-                    ? "has no replica to copy"
-                    : "cannot copy them from " + String.join(", ", failures)));
-    pause(COPY_RETRY_MILLIS);
-  }
-
-  /**
-   * Returns a position with a checksum at which the shard is as in the snapshot. If the shard has a
-   * later commit, applying that stores the checksum instead.
-   */
-  private LogPosition resolvePosition(long snapshot) {
-    LogPosition unverified = LogPosition.unverified(snapshot);
-    CommitPage page = log.readCommits(shard.name(), unverified, lifetime);
-    return page.commits().isEmpty() ? page.position() : unverified;
   }
 
   private void expireOldData(CommitPage page) {

@@ -8,8 +8,10 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
+import io.docfed.rpc.ResponseStream;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.source.wire.DocumentDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ public final class ShardStorage implements AutoCloseable {
   private final Path directory;
   private final Path storeDirectory;
   private final Path previousDirectory;
+  private final Path transferDirectory;
   private final StampedLock gate = new StampedLock();
   private volatile @Nullable ShardData data;
 
@@ -42,6 +46,7 @@ public final class ShardStorage implements AutoCloseable {
     this.directory = directory;
     storeDirectory = directory.resolve("store");
     previousDirectory = directory.resolve("store.previous");
+    transferDirectory = directory.resolve("transfer");
   }
 
   Path getDirectory() {
@@ -122,13 +127,44 @@ public final class ShardStorage implements AutoCloseable {
    * @param chunks the copy's documents, as a {@link DocumentEncoder} wrote them
    */
   public void replaceWithCopy(LogPosition position, Iterator<byte[]> chunks) throws IOException {
+    retireStore();
+    reopen();
+    run(current -> loadCopy(current, position, chunks));
+  }
+
+  /**
+   * Replaces the store with a {@link DirectoryTransfer} of a replica's, and leaves it closed. That
+   * has the replica's journal too, and so opens as the replica would after a crash.
+   */
+  void replaceWithFiles(ResponseStream stream) throws IOException, InterruptedException {
+    Path copy = createTransferPath();
+    try {
+      DirectoryTransfer.receiveFiles(stream, copy);
+      StoreProvider.forSource(shard.source()).verifyFiles(copy);
+      retireStore();
+      Files.move(copy, storeDirectory);
+      DurableFiles.syncFile(directory);
+    } finally {
+      DurableFiles.deleteDirectory(copy);
+    }
+  }
+
+  private void retireStore() throws IOException {
     closeStore();
     if (Files.exists(storeDirectory) && !Files.exists(previousDirectory)) {
       Files.move(storeDirectory, previousDirectory);
     }
     DurableFiles.deleteDirectory(storeDirectory);
-    reopen();
-    run(current -> loadCopy(current, position, chunks));
+  }
+
+  /** Returns an unused path on the store's file system. */
+  Path createTransferPath() {
+    return transferDirectory.resolve(UUID.randomUUID().toString());
+  }
+
+  /** Deletes the files of the transfers that an earlier process did not finish. */
+  void deleteTransfers() throws IOException {
+    DurableFiles.deleteDirectory(transferDirectory);
   }
 
   private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {

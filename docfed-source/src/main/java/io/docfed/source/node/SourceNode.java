@@ -143,6 +143,7 @@ public final class SourceNode implements AutoCloseable {
   }
 
   private void open(Federation federation, Topology.Node node) throws IOException {
+    storage.deleteTransfers();
     follower.openStore();
     Routes routes =
         new Routes()

@@ -2,6 +2,7 @@ package io.docfed.source.node;
 
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -19,11 +20,14 @@ import io.docfed.model.value.Row;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.version.VersionedStore;
+import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.LoadChunk;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.WriteAcknowledgement;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,6 +61,7 @@ final class TransferService implements AutoCloseable {
     addRespondingRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
+    addRoute(routes, SourceMethods.COPY_FILES, this::sendFiles);
     addRespondingRoute(routes, SourceMethods.LIST_UNMAPPED_DATA, this::listUnmappedData);
   }
 
@@ -136,6 +141,18 @@ final class TransferService implements AutoCloseable {
     try (VersionedStore.Pin pin = data.versions.pin(snapshot)) {
       sendNumber(call, pin.getSnapshot());
       new Export(call, data, snapshot).sendDocuments();
+    }
+  }
+
+  private void sendFiles(ServerCall call) throws IOException, InterruptedException {
+    state.awaitCommit(new ByteReader(call.getPayload()).readVarLong(), call.getDeadline());
+    Path links = storage.createTransferPath();
+    try {
+      storage.run(data -> data.store.linkFiles(links));
+      call.sendItem(new byte[0]);
+      DirectoryTransfer.sendFiles(links, call);
+    } finally {
+      DurableFiles.deleteDirectory(links);
     }
   }
 

@@ -5,6 +5,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -45,6 +46,9 @@ public interface StoreProvider {
   default boolean canHoldUnmappedData(Schema schema, Shard shard) {
     return false;
   }
+
+  /** Throws SOURCE_ERROR if a copy of the result of {@link Store#linkFiles} is damaged. */
+  default void verifyFiles(Path directory) throws IOException {}
 
   /** Returns the provider of the source's store type, or throws SOURCE_ERROR. */
   static StoreProvider forSource(Source source) {

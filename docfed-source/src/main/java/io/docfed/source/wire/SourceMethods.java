@@ -49,5 +49,11 @@ public final class SourceMethods {
    */
   public static final int PREPARE_UPLOADED = 120;
 
+  /**
+   * Request: a commit to wait for. The stream is an empty item, and then a {@link
+   * DirectoryTransfer} of an embedded store.
+   */
+  public static final int COPY_FILES = 121;
+
   private SourceMethods() {}
 }

@@ -192,21 +192,21 @@ final class EmbeddedStore implements Store {
   @Override
   public void linkFiles(Path target) {
     checkFiles();
-    // A segment is deleted only after a transition has replaced it.
-    holder.runLocked(
-        () -> {
-          try {
-            Path segments = Files.createDirectories(target.resolve("segments"));
-            manifest.linkFiles(target.resolve("manifest"));
-            for (String name :
-                Sets.union(
-                    manifest.readSegments().keySet(), manifest.readStagedSegments().keySet())) {
-              Files.createLink(segments.resolve(name), directory.path().resolve(name));
-            }
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    // A segment is deleted only after a transition has replaced it, or a discard.
+    staging.runLocked(() -> holder.runLocked(() -> linkCurrentFiles(target)));
+  }
+
+  private void linkCurrentFiles(Path target) {
+    try {
+      Path segments = Files.createDirectories(target.resolve("segments"));
+      manifest.linkFiles(target.resolve("manifest"));
+      for (String name :
+          Sets.union(manifest.readSegments().keySet(), manifest.readStagedSegments().keySet())) {
+        Files.createLink(segments.resolve(name), directory.path().resolve(name));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded;
 
+import com.google.common.io.MoreFiles;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -7,11 +8,14 @@ import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.store.embedded.segment.CorruptSegmentException;
+import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -44,5 +48,18 @@ public final class EmbeddedStoreProvider implements StoreProvider {
         directory,
         durable,
         StoreSettings.createDefault(directory));
+  }
+
+  @Override
+  public void verifyFiles(Path directory) throws IOException {
+    Path segments = directory.resolve("segments");
+    for (Path file : Files.exists(segments) ? MoreFiles.listFiles(segments) : List.<Path>of()) {
+      try {
+        Segment.verify(file);
+      } catch (CorruptSegmentException e) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_ERROR, "the copy of " + file.getFileName() + " is corrupt", e);
+      }
+    }
   }
 }

@@ -58,6 +58,16 @@ final class ImportStaging {
     }
   }
 
+  /** Runs the action while no staged segment is added or discarded. */
+  void runLocked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   interface AttachAction {
     void accept(List<SegmentView> views) throws IOException;
   }

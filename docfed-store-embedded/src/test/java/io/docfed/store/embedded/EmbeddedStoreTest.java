@@ -30,6 +30,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreProvider;
 import io.docfed.source.store.conformance.RandomDocuments;
 import io.docfed.source.store.conformance.ReferenceStore;
 import io.docfed.source.store.conformance.StoreExerciser;
@@ -83,6 +84,20 @@ class EmbeddedStoreTest {
     Files.write(
         SilentDamageTest.makeWritable(file), Arrays.copyOf(Files.readAllBytes(file), length));
     assertOpenFails(file + " is corrupt");
+  }
+
+  @Test
+  void refusesACopyOfFilesWithAFlippedBit() throws IOException {
+    Path file = importAndClose();
+    StoreProvider provider = new EmbeddedStoreProvider();
+    provider.verifyFiles(directory);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 4;
+    Files.write(SilentDamageTest.makeWritable(file), bytes);
+
+    assertThatThrownBy(() -> provider.verifyFiles(directory))
+        .isInstanceOf(DocfedException.class)
+        .hasMessageContaining(file.getFileName() + " is corrupt");
   }
 
   @Test

@@ -15,19 +15,15 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.view.storage.StoredView;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,10 +35,9 @@ public final class SliceTransfer {
   /** Request: a view's name and fingerprint. Response: its slices, and the ranges being built. */
   private static final int LIST_METHOD = 301;
 
-  /** Request: a view's name and a slice's. Each item is a file's path and its next bytes. */
+  /** Request: a view's name and a slice's. The stream is a {@link DirectoryTransfer}. */
   private static final int COPY_METHOD = 302;
 
-  private static final int CHUNK_BYTES = 256 << 10;
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
 
   /** A range that a peer holds as the named slice, or is building if the name is null. */
@@ -97,27 +92,9 @@ public final class SliceTransfer {
         throw new DocfedException(
             ErrorCode.NOT_FOUND, "slice " + sliceName + " has been discarded");
       }
-      try (Stream<Path> paths = Files.walk(links)) {
-        for (Path file : paths.filter(Files::isRegularFile).toList()) {
-          sendFile(file, links.relativize(file).toString(), call);
-        }
-      }
+      DirectoryTransfer.sendFiles(links, call);
     } finally {
       DurableFiles.deleteDirectory(links);
-    }
-  }
-
-  private static void sendFile(Path file, String name, ServerCall call)
-      throws IOException, InterruptedException {
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] chunk;
-      do {
-        chunk = input.readNBytes(CHUNK_BYTES);
-        ByteWriter item = new ByteWriter(chunk.length + 128);
-        item.writeString(name);
-        item.writeBytes(chunk);
-        call.sendItem(item.toByteArray());
-      } while (chunk.length == CHUNK_BYTES);
     }
   }
 
@@ -160,20 +137,7 @@ public final class SliceTransfer {
     request.writeString(requireNonNull(offer.sliceName()));
     try (ResponseStream stream =
         offer.peer().openStream(Lane.BULK, COPY_METHOD, request.toByteArray(), deadline)) {
-      for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
-        ByteReader input = new ByteReader(item);
-        Path file = directory.resolve(input.readString());
-        Files.createDirectories(requireNonNull(file.getParent()));
-        try (OutputStream output =
-            Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-          output.write(item, input.position(), input.remaining());
-        }
-      }
-    }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) {
-        DurableFiles.syncFile(path);
-      }
+      DirectoryTransfer.receiveFiles(stream, directory);
     }
   }
 }
