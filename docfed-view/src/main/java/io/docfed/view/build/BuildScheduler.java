@@ -38,27 +38,6 @@ public final class BuildScheduler implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final long MIN_FREE_DISK_BYTES = 512L << 20;
 
-  /** How long a slice is left to the replica that should build it, before that is asked. */
-  private static final Duration PEER_DELAY = Duration.ofSeconds(1);
-
-  private record Task(
-      StoredView view, ReadPlan plan, IdDistribution distribution, IdRange range, Deadline delay) {
-    Task withRange(IdRange newRange) {
-      return new Task(view, plan, distribution, newRange, delay);
-    }
-
-    Task postpone() {
-      return new Task(view, plan, distribution, range, Deadline.after(PEER_DELAY));
-    }
-
-    /** Returns whether at least half of the documents in {@code other} are this task's. */
-    boolean hasMostOf(IdRange other) {
-      return IdRanges.overlap(range, other)
-          && 2 * distribution.estimateFraction(range.intersect(other))
-              >= distribution.estimateFraction(other);
-    }
-  }
-
   private final ViewEnvironment environment;
   private final List<StoredView> views;
   private final SliceFactory factory;
@@ -68,8 +47,8 @@ public final class BuildScheduler implements AutoCloseable {
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("view-build-", 0).factory());
-  private final List<Task> queue = new ArrayList<>();
-  private final Map<Deadline, Task> running = new HashMap<>();
+  private final List<BuildTask> queue = new ArrayList<>();
+  private final Map<Deadline, BuildTask> running = new HashMap<>();
 
   /** The running tasks that read from the sources. */
   private final Set<Deadline> building = new HashSet<>();
@@ -80,6 +59,10 @@ public final class BuildScheduler implements AutoCloseable {
   /** A peer's slice is copied only once, in case it is damaged. */
   private final Set<String> copiedSliceNames = new HashSet<>();
 
+  /** Ends when the copier has finished, and may start again. */
+  private Deadline copier = Deadline.afterMillis(0);
+
+  private Deadline nextCopierStart = Deadline.afterMillis(0);
   private IdRange assignedRange = IdRange.ALL;
   private boolean isClosed;
 
@@ -102,7 +85,8 @@ public final class BuildScheduler implements AutoCloseable {
 
   /** Returns why the view's build does not advance, or null. */
   public @Nullable BuildProblem findProblem(StoredView view) {
-    return problems.get(view);
+    BuildProblem problem = problems.get(view);
+    return problem != null && problem.isCurrent() ? problem : null;
   }
 
   /** Returns the views with a part of the range that is neither built nor scheduled. */
@@ -120,17 +104,17 @@ public final class BuildScheduler implements AutoCloseable {
     return building.stream()
         .map(deadline -> requireNonNull(running.get(deadline)))
         .filter(task -> task.view().equals(view) && factory.getFingerprint(view) == fingerprint)
-        .map(Task::range)
+        .map(BuildTask::range)
         .toList();
   }
 
-  /** Cancels the builds outside the range. */
+  /** Cancels the builds that are not inside the range. */
   public synchronized void restrictTo(IdRange range) {
     assignedRange = range;
     queue.removeIf(task -> !IdRanges.contains(range, task.range()));
     running.forEach(
         (deadline, task) -> {
-          if (!IdRanges.overlap(range, task.range())) {
+          if (!IdRanges.contains(range, task.range())) {
             deadline.cancel();
           }
         });
@@ -141,10 +125,16 @@ public final class BuildScheduler implements AutoCloseable {
       StoredView view, IdRange range, IdDistribution distribution, SourceCalls calls) {
     try {
       ReadPlan plan = ReadPlan.create(environment.federation(), view.getDefinition());
-      double documentCount =
-          plan.listsAllDocuments()
-              ? distribution.getDocumentCount()
-              : IdDistribution.estimateCandidates(plan, calls);
+      double documentCount = distribution.getDocumentCount();
+      DocfedException failure = distribution.findFailure();
+      try {
+        documentCount =
+            plan.listsAllDocuments()
+                ? documentCount
+                : IdDistribution.estimateCandidates(plan, calls);
+      } catch (DocfedException e) {
+        failure = e;
+      }
       int sliceSize =
           settings.chooseSliceSize(documentCount * distribution.estimateFraction(range));
       synchronized (this) {
@@ -153,7 +143,8 @@ public final class BuildScheduler implements AutoCloseable {
           long sliceCount =
               Math.round(documentCount * distribution.estimateFraction(gap) / sliceSize);
           for (IdRange part : distribution.splitRange(gap, sliceCount).reversed()) {
-            Task task = new Task(view, plan, distribution, part, Deadline.afterMillis(0));
+            BuildTask task =
+                new BuildTask(view, plan, distribution, failure, part, Deadline.afterMillis(0));
             queue.add(replicas.owns(sliceNumber++) ? task : task.postpone());
           }
         }
@@ -190,7 +181,7 @@ public final class BuildScheduler implements AutoCloseable {
                 view.listSlices().stream().map(Slice::getRange),
                 Stream.concat(queue.stream(), running.values().stream())
                     .filter(task -> task.view().equals(view))
-                    .map(Task::range))
+                    .map(BuildTask::range))
             .toList());
   }
 
@@ -220,9 +211,11 @@ public final class BuildScheduler implements AutoCloseable {
 
   /** Starts the waiting builds that are due, while there are free threads. */
   public synchronized void startTasks() {
-    for (Iterator<Task> tasks = queue.iterator();
-        !isClosed && running.size() < settings.threadCount() && tasks.hasNext(); ) {
-      Task task = tasks.next();
+    for (Iterator<BuildTask> tasks = queue.iterator();
+        !isClosed
+            && running.size() < settings.threadCount() + (running.containsKey(copier) ? 1 : 0)
+            && tasks.hasNext(); ) {
+      BuildTask task = tasks.next();
       if (!task.delay().isExpired()) {
         continue;
       }
@@ -230,13 +223,66 @@ public final class BuildScheduler implements AutoCloseable {
       if (checkSpace(task.view())) {
         Deadline deadline = Deadline.unlimited();
         running.put(deadline, task);
-        problems.computeIfPresent(task.view(), (_, problem) -> problem.isLimit() ? null : problem);
+
         threads.execute(() -> runTask(task, deadline));
       }
     }
   }
 
-  private void runTask(Task task, Deadline deadline) {
+  /** Copies what the peers have of the waiting slices, on one thread beside those that build. */
+  public synchronized void startCopier() {
+    if (!isClosed
+        && !queue.isEmpty()
+        && !replicas.peers().isEmpty()
+        && copier.isExpired()
+        && nextCopierStart.isExpired()) {
+      Deadline deadline = Deadline.unlimited();
+      copier = deadline;
+      nextCopierStart = Deadline.after(RETRY_DELAY);
+      threads.execute(() -> runCopier(deadline));
+    }
+  }
+
+  private void runCopier(Deadline deadline) {
+    try {
+      for (StoredView view : views) {
+        long fingerprint = factory.getFingerprint(view);
+        for (SliceTransfer.Offer offer :
+            transfer.listOffers(view.getDefinition().name(), fingerprint)) {
+          IdRange range = claimWaitingCopy(view, offer, deadline);
+          if (range != null) {
+            factory.copySlice(view, offer, new SliceDescriptor(range, fingerprint), deadline);
+            problems.remove(view);
+          }
+        }
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LOG.info("Cannot copy a slice, which is planned again: {}", e.toString());
+    } finally {
+      synchronized (this) {
+        running.remove(deadline);
+        deadline.cancel();
+      }
+    }
+  }
+
+  private synchronized @Nullable IdRange claimWaitingCopy(
+      StoredView view, SliceTransfer.Offer offer, Deadline deadline) {
+    running.remove(deadline);
+    return queue.stream()
+        .filter(
+            task ->
+                task.view().equals(view)
+                    && IdRanges.overlap(task.range(), offer.range())
+                    && checkSpace(view))
+        .toList()
+        .stream()
+        .flatMap(task -> Stream.ofNullable(claimCopy(task, offer, deadline)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void runTask(BuildTask task, Deadline deadline) {
     try {
       obtainSlice(task, deadline);
       problems.remove(task.view());
@@ -255,7 +301,8 @@ public final class BuildScheduler implements AutoCloseable {
   }
 
   /** Copies the slice if a peer has it, postpones it if one is building it, and else builds it. */
-  private void obtainSlice(Task task, Deadline deadline) throws IOException, InterruptedException {
+  private void obtainSlice(BuildTask task, Deadline deadline)
+      throws IOException, InterruptedException {
     long fingerprint = factory.getFingerprint(task.view());
     List<SliceTransfer.Offer> offers =
         transfer.listOffers(task.view().getDefinition().name(), fingerprint);
@@ -271,9 +318,12 @@ public final class BuildScheduler implements AutoCloseable {
           .anyMatch(
               offer ->
                   offer.sliceName() == null
-                      && task.withRange(offer.range()).hasMostOf(task.range()))) {
+                      && task.distribution().hasMostOf(offer.range(), task.range()))) {
         queue.add(task.postpone());
         return;
+      }
+      if (task.planFailure() != null) {
+        throw task.planFailure();
       }
       building.add(deadline);
     }
@@ -285,23 +335,23 @@ public final class BuildScheduler implements AutoCloseable {
    * Returns null if the copy would mostly hold other documents.
    */
   private synchronized @Nullable IdRange claimCopy(
-      Task task, SliceTransfer.Offer offer, Deadline deadline) {
+      BuildTask task, SliceTransfer.Offer offer, Deadline deadline) {
     if (offer.sliceName() == null || !IdRanges.overlap(task.range(), offer.range())) {
       return null;
     }
     List<IdRange> taken =
         new ArrayList<>(Lists.transform(task.view().listSlices(), Slice::getRange));
     running.values().stream()
-        .filter(other -> other.view().equals(task.view()) && !other.equals(task))
+        .filter(other -> other.view().equals(task.view()) && !other.equals(running.get(deadline)))
         .forEach(other -> taken.add(other.range()));
     for (IdRange free : IdRanges.subtract(assignedRange.intersect(offer.range()), taken)) {
-      Task copy = task.withRange(free);
+
       if (IdRanges.overlap(free, task.range())
-          && copy.hasMostOf(offer.range())
+          && task.distribution().hasMostOf(free, offer.range())
           && copiedSliceNames.add(offer.sliceName())) {
         queue.removeIf(
             other -> other.view().equals(task.view()) && IdRanges.overlap(other.range(), free));
-        running.put(deadline, copy);
+        running.put(deadline, task.withRange(free));
         return free;
       }
     }
@@ -314,6 +364,7 @@ public final class BuildScheduler implements AutoCloseable {
     synchronized (this) {
       isClosed = true;
       running.keySet().forEach(Deadline::cancel);
+      copier.cancel();
     }
     threads.close();
   }

@@ -1,7 +1,6 @@
 package io.docfed.view.build;
 
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
@@ -10,9 +9,11 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.view.storage.IdRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,18 @@ public final class IdDistribution {
 
   private final double documentCount;
 
-  private final boolean isComplete;
+  private final @Nullable DocfedException failure;
 
-  private IdDistribution(IdList points, double documentCount, boolean isComplete) {
-    this.isComplete = isComplete;
+  private IdDistribution(IdList points, double documentCount, @Nullable DocfedException failure) {
+    this.failure = failure;
     this.points = points;
     this.documentCount = documentCount;
   }
 
-  /** Estimates all documents that may be copied into one of the views. */
+  /**
+   * Estimates all documents that may be copied into one of the views. Unreachable sources are left
+   * out, because slices can be copied from a peer without them.
+   */
   public static IdDistribution sampleDocuments(Federation federation, SourceCalls calls) {
     List<Shard> shards =
         federation.rootGroup().sources().stream()
@@ -47,24 +51,19 @@ public final class IdDistribution {
             .flatMap(source -> federation.getShards(source).stream())
             .toList();
     int sampleSize = federation.schema().identityType().isText() ? SAMPLE_SIZE : 1;
+    AtomicReference<@Nullable DocfedException> failure = new AtomicReference<>();
     List<Optional<StatisticsResult>> samples =
-        calls.mapConcurrently(shards, shard -> trySample(calls, shard, sampleSize));
-    return of(
-        samples.stream().flatMap(Optional::stream).toList(),
-        samples.stream().allMatch(Optional::isPresent));
-  }
-
-  /** Slices can be copied from a peer while a source is down, so planning does not need it. */
-  private static Optional<StatisticsResult> trySample(
-      SourceCalls calls, Shard shard, int sampleSize) {
-    try {
-      return Optional.of(calls.call(shard, new Subquery.Statistics(sampleSize)));
-    } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+        calls.mapConcurrently(
+            shards,
+            shard -> {
+              try {
+                return Optional.of(calls.call(shard, new Subquery.Statistics(sampleSize)));
+              } catch (DocfedException e) {
+                failure.set(e);
+                return Optional.empty();
+              }
+            });
+    return of(samples.stream().flatMap(Optional::stream).toList(), failure.get());
   }
 
   /** Returns about how many documents the plan's drivers list. */
@@ -72,24 +71,21 @@ public final class IdDistribution {
     return calls
         .mapConcurrently(
             plan.drivers(),
-            driver ->
-                trySample(calls, driver.shard(), SAMPLE_SIZE)
-                    .map(
-                        sample -> {
-                          SourceStatistics statistics =
-                              SourceStatistics.of(driver.shard().source(), sample);
-                          return sample.documentCount()
-                              * statistics.estimateDocumentCount(driver.atoms())
-                              / Math.max(1, statistics.documentCount());
-                        })
-                    .orElse(0.0))
+            driver -> {
+              StatisticsResult sample =
+                  calls.call(driver.shard(), new Subquery.Statistics(SAMPLE_SIZE));
+              SourceStatistics statistics = SourceStatistics.of(driver.shard().source(), sample);
+              return sample.documentCount()
+                  * statistics.estimateDocumentCount(driver.atoms())
+                  / Math.max(1, statistics.documentCount());
+            })
         .stream()
         .mapToDouble(Double::doubleValue)
         .sum();
   }
 
   /** A shard's numeric ids are taken as uniform between its smallest and its largest. */
-  static IdDistribution of(List<StatisticsResult> shards, boolean isComplete) {
+  static IdDistribution of(List<StatisticsResult> shards, @Nullable DocfedException failure) {
     double documentCount = shards.stream().mapToDouble(StatisticsResult::documentCount).sum();
     IdList.Builder points = new IdList.Builder(POINT_COUNT);
     double documentsPerPoint = Math.max(1, documentCount / POINT_COUNT);
@@ -116,12 +112,12 @@ public final class IdDistribution {
         }
       }
     }
-    return new IdDistribution(points.build(), documentCount, isComplete);
+    return new IdDistribution(points.build(), documentCount, failure);
   }
 
-  /** Returns whether every source answered. */
-  public boolean isComplete() {
-    return isComplete;
+  /** Returns why a source is missing from the estimate, or null if none is. */
+  public @Nullable DocfedException findFailure() {
+    return failure;
   }
 
   public double getDocumentCount() {
@@ -131,6 +127,12 @@ public final class IdDistribution {
   /** Returns the share of the documents that lie in the range. */
   public double estimateFraction(IdRange range) {
     return points.isEmpty() ? 0 : (double) points.within(range).size() / points.size();
+  }
+
+  /** Returns whether {@code range} has at least half of the documents of {@code other}. */
+  public boolean hasMostOf(IdRange range, IdRange other) {
+    return IdRanges.overlap(range, other)
+        && 2 * estimateFraction(range.intersect(other)) >= estimateFraction(other);
   }
 
   /** Returns the id below which about {@code fraction} of the documents lie, or null if unknown. */

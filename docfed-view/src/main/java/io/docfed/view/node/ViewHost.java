@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
@@ -39,6 +40,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -79,6 +81,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private volatile @Nullable ViewLayout layout;
   private volatile @Nullable IdDistribution distribution;
   private long balancedSnapshot = -1;
+  private Deadline nextBalanceCheck = Deadline.afterMillis(0);
 
   /** Deletes everything in {@code directory} that belongs to no assigned view. */
   public ViewHost(
@@ -206,6 +209,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
           nextMetadataRead = Deadline.after(METADATA_INTERVAL);
         }
         scheduler.startTasks();
+        scheduler.startCopier();
         planBuilds();
       } catch (RuntimeException e) {
         views.values().forEach(view -> scheduler.recordFailure(view, e));
@@ -241,6 +245,9 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         slice.discard("the commit log does not contain its position");
       }
     }
+    if (!Objects.equals(layout, stored)) {
+      balancedSnapshot = -1;
+    }
     layout = stored;
     if (stored != null) {
       scheduler.restrictTo(stored.getRange(assignment.shardIndex()));
@@ -256,7 +263,9 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   /** The layout is checked before each build, and whenever the number of commits has doubled. */
   private void planBuilds() {
     boolean mayBeUnbalanced =
-        assignment.shardCount() > 1 && follower.getHeadNumber() > 2 * balancedSnapshot;
+        assignment.shardCount() > 1
+            && follower.getHeadNumber() > 2 * balancedSnapshot
+            && nextBalanceCheck.isExpired();
     if (!mayBeUnbalanced && listUnplannedViews().isEmpty()) {
       return;
     }
@@ -266,16 +275,33 @@ public final class ViewHost implements ViewReader, AutoCloseable {
             environment.sources(), new SourceClient.CallOptions(snapshot, lifetime, true, 0));
     List<StoredView> unplanned = listUnplannedViews();
     IdDistribution sampled = IdDistribution.sampleDocuments(environment.federation(), calls);
-    distribution = sampled;
-    if (assignment.shardCount() > 1) {
-      ViewLayout.rebalance(environment, sampled, assignment.shardCount(), lifetime);
-      applyMetadata();
+    DocfedException failure = sampled.findFailure();
+    if (failure == null) {
+      distribution = sampled;
     }
-    balancedSnapshot = snapshot.number();
+    if (assignment.shardCount() > 1) {
+      nextBalanceCheck = Deadline.after(METADATA_INTERVAL);
+      if (failure == null) {
+        balanceLayout(sampled, snapshot);
+      } else if (layout == null) {
+        throw failure;
+      }
+    }
     IdRange range = requireNonNull(layout).getRange(assignment.shardIndex());
     scheduler.listUnplannedViews(range).stream()
         .filter(unplanned::contains)
         .forEach(view -> scheduler.planView(view, range, sampled, calls));
+  }
+
+  /** A slice that straddles a boundary stays, and is followed whole, if it is mostly inside. */
+  private void balanceLayout(IdDistribution sampled, Snapshot snapshot) {
+    ViewLayout.rebalance(environment, sampled, assignment.shardCount(), lifetime);
+    applyMetadata();
+    IdRange range = requireNonNull(layout).getRange(assignment.shardIndex());
+    listSlices().stream()
+        .filter(slice -> !sampled.hasMostOf(range, slice.getRange()))
+        .forEach(slice -> slice.discard("most of its ids belong to another view shard"));
+    balancedSnapshot = snapshot.number();
   }
 
   private List<StoredView> listUnplannedViews() {

@@ -87,9 +87,7 @@ public record ViewLayout(List<DocumentId> boundaries) {
   private boolean improves(Map<String, byte[]> metadata, IdDistribution distribution) {
     ViewLayout stored = findStored(metadata, getShardCount());
     return stored == null
-        || (distribution.isComplete()
-            && stored.computeImbalance(distribution)
-                > MIN_IMPROVEMENT * computeImbalance(distribution));
+        || stored.computeImbalance(distribution) > MIN_IMPROVEMENT * computeImbalance(distribution);
   }
 
   /** Returns the largest ratio of a shard's documents to its share. */

@@ -3,17 +3,23 @@ package io.docfed.view.node;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.Replicas;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +62,55 @@ class ViewReplicaTest extends ViewFixture {
               checkRead(hosts.getLast(), "all", sources.readSnapshot(), layout.getRange(2))
                   .isComplete())
           .isTrue();
+    }
+  }
+
+  @Test
+  void nothingIsPlannedFromTheStatisticsOfOnlySomeSources() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 600));
+    sources.stoppedSources.addAll(List.of("north", "south"));
+    ViewHost host =
+        startHost(
+            "shard0",
+            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 3, Replicas.NONE),
+            SETTINGS);
+    waitUntil(() -> host.getStatus().views().getFirst().problem() != null);
+    assertThat(host.getStatus().layout()).isNull();
+
+    sources.stoppedSources.clear();
+
+    waitUntil(() -> isBuilt(host, 1));
+    assertThat(host.getStatus().findView("all").orElseThrow().documentCount()).isBetween(50L, 120L);
+  }
+
+  @Test
+  void replicaCopiesWhileAllOfItsBuildThreadsAreBusy() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 300));
+    Topology topology = createTopology();
+    List<MaterializedView> views = sources.federation.materializedViews();
+    ViewHost first = startReplica(topology, 0, views.subList(0, 1), SETTINGS);
+    waitUntil(() -> isBuilt(first, 1));
+    CountDownLatch release = new CountDownLatch(1);
+    sources.isRefused =
+        subquery -> {
+          if (subquery instanceof Subquery.Fetch) {
+            Uninterruptibles.awaitUninterruptibly(release);
+          }
+          return false;
+        };
+    try {
+      ViewHost second =
+          startReplica(
+              topology,
+              1,
+              views,
+              new BuildSettings(50, 50, 1, Duration.ofMinutes(1), 1000, Long.MAX_VALUE));
+
+      waitUntil(() -> checkRead(second, "all", 1).isComplete());
+    } finally {
+      release.countDown();
     }
   }
 
@@ -115,14 +170,17 @@ class ViewReplicaTest extends ViewFixture {
   }
 
   private ViewHost startReplica(Topology topology, int index) throws IOException {
+    return startReplica(topology, index, sources.federation.materializedViews(), SETTINGS);
+  }
+
+  private ViewHost startReplica(
+      Topology topology, int index, List<MaterializedView> views, BuildSettings settings)
+      throws IOException {
     Topology.Node node = topology.nodes().get(index);
     Transport transport = register(new Transport(Credentials.ofSecret("s".repeat(64)), 1));
     Replicas replicas = Replicas.connect(topology, node, transport);
     ViewHost host =
-        startHost(
-            node.name(),
-            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 1, replicas),
-            SETTINGS);
+        startHost(node.name(), new ViewHost.Assignment(views, 0, 1, replicas), settings);
     Routes routes = new Routes();
     host.addRoutes(routes);
     register(transport.listen(node, routes));
