@@ -41,6 +41,16 @@ final class Positions {
     return merged;
   }
 
+  /** Returns the number of positions that precede all ids of the range, in an order by identity. */
+  static int countPreceding(List<Scan.Position> positions, IdRange range, boolean descending) {
+    IdRange reached = descending ? new IdRange(null, range.end()) : new IdRange(range.start(), null);
+    int count = positions.size();
+    while (count > 0 && reached.contains(positions.get(count - 1).id())) {
+      count--;
+    }
+    return count;
+  }
+
   static IdList collectIds(List<Scan.Position> positions) {
     IdList.Builder ids = new IdList.Builder(positions.size());
     positions.forEach(position -> ids.add(position.id()));

@@ -46,104 +46,42 @@ final class ShardEvaluator {
       Object result =
           switch (operation) {
             case ViewOperation.Find find -> {
-              SliceSearch search =
-                  new SliceSearch(federation, find.condition(), find.rowFilter(), context);
-              Field field = find.order().field();
-              yield field == null
-                  ? findByIdentity(search, find, slices, visitor)
-                  : findByField(search, find, field, slices, visitor);
+              PageCollector page =
+                  new PageCollector(new SliceSearch(federation, find.condition(), find.rowFilter(), context), find);
+              visitor.visitAll(find.order().descending() ? slices.reversed() : slices, page);
+              yield page.getMatches();
             }
             case ViewOperation.Aggregate(
                     Condition condition,
                     Expression rowFilter,
                     HeaderAggregation grouping) ->
-                new SliceAggregation(
-                        federation,
-                        new SliceSearch(federation, condition, rowFilter, context),
-                        grouping,
-                        slices,
-                        visitor)
-                    .computeGroups();
+{
+  SliceAggregation aggregation = new SliceAggregation(federation, new SliceSearch(federation, condition, rowFilter, context), grouping, context);
+  visitor.visitAll(slices, aggregation);
+  yield aggregation.getGroups();
+}
             case ViewOperation.Fetch(Subquery.Fetch fetch) -> fetchRows(fetch, slices, visitor);
           };
       return visitor.createResponse((R) result, read);
     }
   }
 
-  private static List<Scan.Position> findByIdentity(
-      SliceSearch search, ViewOperation.Find find, List<PinnedSlice> slices, SliceVisitor visitor) {
-    List<Scan.Position> matches = new ArrayList<>();
-    for (PinnedSlice slice : find.order().descending() ? slices.reversed() : slices) {
-      int missingCount = find.limit() - matches.size();
-      if (missingCount == 0) {
-        break;
-      }
-      visitor.visit(
-          slice,
-          () ->
-              matches.addAll(
-                  search.findMatches(slice, slice.getRange(), find.order(), null, missingCount)));
-    }
-    return matches;
-  }
-
-  /**
-   * The last of the best matches so far bounds the field in the next slices, whose zone maps then
-   * rule most of them out. Slices are visited in the order's direction, which suits a field that
-   * grows with the identity.
-   */
-  private static List<Scan.Position> findByField(
-      SliceSearch whole,
-      ViewOperation.Find find,
-      Field field,
-      List<PinnedSlice> slices,
-      SliceVisitor visitor) {
-    Order order = find.order();
-    boolean isRangeOrder = SliceSearch.isRangeOrder(field);
-    Scan.Position after = isRangeOrder ? null : find.after();
-    SliceSearch remaining =
-        isRangeOrder && find.after() != null
-            ? whole.restrict(whole.createAfterCondition(field, order.descending(), find.after()))
-            : whole;
-    SliceSearch bounded = remaining;
-    List<Scan.Position> best = List.of();
-    for (PinnedSlice slice : order.descending() ? slices.reversed() : slices) {
-      SliceSearch search = bounded;
-      List<Scan.Position> matches = new ArrayList<>(0);
-      visitor.visit(
-          slice,
-          () ->
-              matches.addAll(
-                  search.findMatches(slice, slice.getRange(), order, after, find.limit())));
-      best = Positions.merge(best, matches, order, find.limit());
-      if (!matches.isEmpty()
-          && best.size() == find.limit()
-          && isRangeOrder
-          && best.getLast().sortValue() instanceof Long last) {
-        bounded =
-            remaining.restrict(
-                order.descending()
-                    ? whole.createRangeCondition(field, last, Long.MAX_VALUE)
-                    : whole.createRangeCondition(field, Long.MIN_VALUE, last));
-      }
-    }
-    return best;
-  }
-
+  /** Each slice has the share of the byte limit that its ids have. */
   private static List<FetchResult> fetchRows(
       Subquery.Fetch fetch, List<PinnedSlice> slices, SliceVisitor visitor) {
-    List<FetchResult> results = new ArrayList<>();
-    for (PinnedSlice slice : slices) {
-      IdList ids = fetch.ids().within(slice.getRange());
-      if (!ids.isEmpty()) {
-        int usedBytes = results.stream().mapToInt(FetchResult::getByteCount).sum();
-        Subquery.Fetch part =
-            new Subquery.Fetch(
-                ids, fetch.projections(), null, Math.max(1, fetch.maxBytes() - usedBytes));
-        visitor.visit(
-            slice, () -> results.add(slice.execute(part, visitor.getContext().deadline())));
-      }
-    }
+    List<FetchResult> results = Collections.synchronizedList(new ArrayList<>());
+    visitor.visitAll(
+        slices,
+        slice -> {
+          IdList ids = fetch.ids().within(slice.getRange());
+          if (!ids.isEmpty()) {
+            int maxBytes = (int) Math.ceilDiv((long) fetch.maxBytes() * ids.size(), fetch.ids().size());
+            results.add(
+                slice.execute(
+                    new Subquery.Fetch(ids, fetch.projections(), null, maxBytes),
+                    visitor.getContext().deadline()));
+          }
+        });
     return results;
   }
 }

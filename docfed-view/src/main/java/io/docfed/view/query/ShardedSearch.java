@@ -110,7 +110,9 @@ final class ShardedSearch implements PagedSearch {
           IdRange before = Conditions.getRangeAfter(matches.getLast().id(), !order.descending());
           open = Conditions.and(open, new Condition.IdWithin(before));
         }
-        missingCount -= countPreceding(matches, part, order.descending());
+        if (part instanceof Condition.IdWithin(IdRange range)) {
+          missingCount -= Positions.countPreceding(matches, range, order.descending());
+        }
       }
       if (missingCount > 0 && hasIds(Conditions.and(condition, open))) {
         matches =
@@ -119,17 +121,6 @@ final class ShardedSearch implements PagedSearch {
       }
     }
     return matches;
-  }
-
-  /** Returns the number of matches that precede all ids of an uncovered part. */
-  private static int countPreceding(
-      List<Scan.Position> matches, Condition part, boolean descending) {
-    if (!(part instanceof Condition.IdWithin(IdRange range))) {
-      return 0;
-    }
-    IdRange reached =
-        descending ? new IdRange(null, range.end()) : new IdRange(range.start(), null);
-    return (int) matches.stream().takeWhile(match -> !reached.contains(match.id())).count();
   }
 
   @Override
@@ -151,10 +142,7 @@ final class ShardedSearch implements PagedSearch {
         List<IdRange> pending = Uncovered.joinAdjacent(response.result().pendingRanges());
         pendingRanges.addAll(pending);
         // The call for a pending range reports the uncovered ids in it again.
-        IdList uncoveredIds = response.uncoveredIds();
-        for (IdRange range : pending) {
-          uncoveredIds = uncoveredIds.subtract(uncoveredIds.within(range));
-        }
+        IdList uncoveredIds = Uncovered.subtractRanges(response.uncoveredIds(), pending);
         uncovered.add(
             new ViewResponse<>(response.result(), response.uncoveredRanges(), uncoveredIds));
       }

@@ -27,11 +27,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Computes the partial aggregates of one call, slice by slice. A call that runs long shares its
- * remaining slices with the cores that are idle.
- */
-final class SliceAggregation {
+/** Computes the partial aggregates of one call, slice by slice. */
+final class SliceAggregation implements SliceVisitor.Work {
   private static final int WINDOW_SIZE = 32_768;
 
   /** Beyond this size of the result, the remaining ranges are left to another call. */
@@ -42,25 +39,12 @@ final class SliceAggregation {
 
   private static final int FETCH_WINDOW_SIZE = 4096;
 
-  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-  /** Platform threads, so that the operating system lets light queries preempt them. */
-  private static final ExecutorService HELPERS =
-      new ThreadPoolExecutor(
-          0,
-          Math.max(1, Runtime.getRuntime().availableProcessors() - 1),
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().daemon().name("view-aggregation-", 0).factory());
-
   private final SliceSearch search;
   private final HeaderAggregation grouping;
   private final List<Output> outputs;
   private final @Nullable RowProjection boundedProjection;
   private final Deadline deadline;
-  private final SliceVisitor visitor;
-  private final Queue<PinnedSlice> remainingSlices;
+  private final QueryContext context;
   private final List<Row> rows = new ArrayList<>();
   private final List<IdRange> pendingRanges = new ArrayList<>();
   private long resultBytes;
@@ -69,71 +53,30 @@ final class SliceAggregation {
       SliceFederation federation,
       SliceSearch search,
       HeaderAggregation grouping,
-      List<PinnedSlice> slices,
-      SliceVisitor visitor) {
+      QueryContext context) {
     this.search = search;
     this.grouping = grouping;
-    this.visitor = visitor;
-    deadline = visitor.getContext().deadline();
+    this.context = context;
+    deadline = context.deadline();
     outputs = grouping.listFields().stream().<Output>map(Output.HeaderValue::new).toList();
     boundedProjection =
         grouping.listFields().stream().allMatch(federation::hasShortValues)
             ? null
             : RowProjection.of(federation.getHeader(), grouping.listFields());
-    remainingSlices = new ConcurrentLinkedQueue<>(slices);
   }
 
-  ViewOperation.Groups computeGroups() {
-    long startNanos = System.nanoTime();
-    List<CompletableFuture<Void>> helpers = new ArrayList<>();
-    try {
-      for (PinnedSlice slice = remainingSlices.poll();
-          slice != null;
-          slice = remainingSlices.poll()) {
-        if (System.nanoTime() - startNanos > SERIAL_NANOS) {
-          startHelpers(helpers);
-        }
-        aggregateSlice(slice);
-      }
-    } finally {
-      // No helper may read a slice after the caller has closed it.
-      remainingSlices.clear();
-      helpers.forEach(helper -> helper.exceptionally(_ -> null).join());
-    }
-    helpers.forEach(deadline::await);
+  synchronized ViewOperation.Groups getGroups() {
     return new ViewOperation.Groups(rows, pendingRanges);
   }
 
-  private void startHelpers(List<CompletableFuture<Void>> helpers) {
-    try {
-      while (helpers.size() < remainingSlices.size()) {
-        helpers.add(CompletableFuture.runAsync(this::aggregateRemainingSlices, HELPERS));
-      }
-    } catch (RejectedExecutionException _) {
-      // No core is idle. The next slice tries again.
+  @Override
+  public void visit(PinnedSlice slice) {
+    GroupTotals totals = new GroupTotals(grouping);
+    IdRange rest = slice.getRange();
+    while (rest != null && getResultBytes() + totals.estimateBytes() < MAX_RESULT_BYTES) {
+      rest = addWindow(slice, rest, totals);
     }
-  }
-
-  private void aggregateRemainingSlices() {
-    for (PinnedSlice slice = remainingSlices.poll();
-        slice != null;
-        slice = remainingSlices.poll()) {
-      aggregateSlice(slice);
-    }
-  }
-
-  /** A slice that fails contributes nothing, since all of its range is then uncovered. */
-  private void aggregateSlice(PinnedSlice slice) {
-    visitor.visit(
-        slice,
-        () -> {
-          GroupTotals totals = new GroupTotals(grouping);
-          IdRange rest = slice.getRange();
-          while (rest != null && getResultBytes() + totals.estimateBytes() < MAX_RESULT_BYTES) {
-            rest = addWindow(slice, rest, totals);
-          }
-          addResult(totals, rest);
-        });
+    addResult(totals, rest);
   }
 
   private synchronized long getResultBytes() {
@@ -169,7 +112,7 @@ final class SliceAggregation {
         slice.execute(
             new Subquery.Find(selection, Order.IDENTITY_ASCENDING, WINDOW_SIZE, outputs), deadline);
     totals.addDocuments(result.columns(), result.ids().size());
-    visitor.getContext().recordProcessedIds(result.ids().size());
+    context.recordProcessedIds(result.ids().size());
     return result.ids().size() < WINDOW_SIZE
         ? null
         : range.intersect(IdRange.above(result.ids().getLast()));
@@ -195,7 +138,7 @@ final class SliceAggregation {
       }
     }
     totals.addDocuments(columns, count);
-    visitor.getContext().recordProcessedIds(count);
+    context.recordProcessedIds(count);
     if (count < result.ids().size()) {
       return range.intersect(IdRange.atLeast(result.ids().get(count)));
     }

@@ -56,6 +56,15 @@ final class Uncovered {
     return restrictions;
   }
 
+  /** Returns the ids that lie in none of the ranges. */
+  static IdList subtractRanges(IdList ids, List<IdRange> ranges) {
+    IdList remaining = ids;
+    for (IdRange range : ranges) {
+      remaining = remaining.subtract(remaining.within(range));
+    }
+    return remaining;
+  }
+
   /** Returns the candidates that are uncovered. */
   IdList select(IdList candidates) {
     IdList selected = candidates.intersect(ids);
