@@ -56,10 +56,12 @@ materialized_views:
       duty_gap: >
         sum(line_items.duty)
         - coalesce(sum(payments.amount) FILTER (WHERE status = 'PAID' AND tax_type = 'DUTY'), 0)
-    indexes: [mrn, port, carrier, status, transport_mode, origin_country, container_number,
-              declared_value, duty_gap, parties.trader_id,
-              [inspections.result, inspections.test_type], inspections.test_type, inspections.lab_code,
-              [payments.status, payments.amount]]
+      inspection_count: count(inspections)
+    # The default would also index parties.role and payments.tax_type, which are never selective.
+    indexes: [port, carrier, status, transport_mode, origin_country, container_number,
+              parties.trader_id, inspections.result, inspections.test_type, inspections.lab_code,
+              payments.status]
+    prefix_indexes: [mrn]
 
   # The few dossiers that most risk searches start from.
   failed_inspection:
@@ -68,9 +70,6 @@ materialized_views:
              parties.trader_id,
              inspections.test_type, inspections.lab_code, inspections.inspected_at,
              payments.status, payments.tax_type, payments.amount, payments.due_date]
-    indexes: [port, carrier, origin_country, parties.trader_id,
-              [inspections.result, inspections.test_type], inspections.lab_code,
-              [payments.status, payments.tax_type, payments.amount]]
 
   # Line items are too many to copy for all dossiers, so they are copied where money is owed.
   unpaid_payment:
@@ -78,8 +77,6 @@ materialized_views:
     fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
              line_items.hs_code, line_items.origin_country,
              payments.tax_type, payments.amount, payments.due_date]
-    indexes: [port, carrier, origin_country, [line_items.origin_country, line_items.hs_code],
-              [payments.status, payments.amount]]
 
 templates:
   port:

@@ -212,6 +212,21 @@ class ViewQueryTest {
     executeAndCompare(sql);
   }
 
+  /** Slow slices make other threads take the next ones, which finish out of order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM orders WHERE code = 'c3' LIMIT 15",
+        "SELECT id FROM orders WHERE code = 'c3' ORDER BY total DESC LIMIT 15",
+        "SELECT region, sum(total) FROM orders GROUP BY 1 ORDER BY 1"
+      })
+  void mergesSlicesThatSeveralThreadsSearch(String sql) throws IOException {
+    start();
+    federation.getViews().sliceStates = index -> index == 0 ? SliceState.COVERED : SliceState.SLOW;
+    executeAndCompare(sql);
+    assertThat(federation.getViews().getOpenSliceCount()).isZero();
+  }
+
   @Test
   void continuesCursorWhileCoverageChanges() throws IOException {
     start();

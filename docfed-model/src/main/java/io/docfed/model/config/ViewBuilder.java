@@ -136,10 +136,11 @@ final class ViewBuilder {
   }
 
   void addPrefixIndex(Field field) {
+    indexes.add(List.of(field));
     prefixFields.add(field);
   }
 
-  /** Indexes the expressions, the partitioning fields, and the stored fields as the sources do. */
+  /** Indexes the partitioning fields, and the stored fields as the sources do. */
   void addIndexesOfSources() {
     for (Field field : listIndexableFields()) {
       if (federation.partitioningFields().contains(field)
@@ -148,7 +149,6 @@ final class ViewBuilder {
         addIndex(List.of(field));
       }
     }
-    expressions.forEach(expression -> addIndex(List.of(expression.field())));
     federation.sources().stream()
         .flatMap(source -> source.store().compositeIndexes().stream())
         .filter(storedFields::containsAll)
@@ -178,7 +178,11 @@ final class ViewBuilder {
             .filter(view -> !view.fields().isEmpty())
             .toList();
     StoreConfig store =
-        new StoreConfig(StoreConfig.EMBEDDED_TYPE, List.copyOf(indexes), List.of(), Map.of());
+        new StoreConfig(
+            StoreConfig.EMBEDDED_TYPE,
+            indexes.stream().filter(index -> index.size() > 1).toList(),
+            List.of(),
+            Map.of());
     return new MaterializedView(
         name,
         new Schema(global.name(), global.identityName(), global.identityType(), fragments),

@@ -57,7 +57,9 @@ class ViewCatalogReaderTest {
     assertThat(view.source().views())
         .extracting(FragmentView::fields)
         .hasToString("[[_version, region, code], [tag]]");
-    assertThat(view.source().store().compositeIndexes()).hasToString("[[region], [code]]");
+    assertThat(view.source().capabilities().filters().keySet())
+        .extracting(Field::name)
+        .containsOnly("region", "code");
     assertThat(FederationLoader.parse(ORDERS + "materialized_views: {}").materializedViews())
         .isEmpty();
   }

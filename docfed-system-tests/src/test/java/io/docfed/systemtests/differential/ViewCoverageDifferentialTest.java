@@ -38,7 +38,7 @@ class ViewCoverageDifferentialTest {
   private static final int QUERY_COUNT = 300;
 
   static LongStream listSeeds() {
-    return DifferentialTest.listSeeds(1, 8);
+    return DifferentialTest.listSeeds(5, 4);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -1,5 +1,13 @@
 package io.docfed.view.query;
 
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Order;
+import io.docfed.view.PinnedSlice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Collects the first matches of an order from slices, which are started in the order's direction.
  *
@@ -23,7 +31,8 @@ final class PageCollector implements SliceVisitor.Work {
     after = rangeField == null ? find.after() : null;
     remaining =
         rangeField != null && find.after() != null
-            ? search.restrict(search.createAfterCondition(rangeField, order.descending(), find.after()))
+            ? search.restrict(
+                search.createAfterCondition(rangeField, order.descending(), find.after()))
             : search;
     bounded = remaining;
   }
@@ -41,7 +50,8 @@ final class PageCollector implements SliceVisitor.Work {
   public void visit(PinnedSlice slice) {
     int missingCount = order.field() == null ? countMissingBefore(slice.getRange()) : limit;
     if (missingCount > 0) {
-      List<Scan.Position> matches = bounded.findMatches(slice, slice.getRange(), order, after, missingCount);
+      List<Scan.Position> matches =
+          bounded.findMatches(slice, slice.getRange(), order, after, missingCount);
       if (!matches.isEmpty()) {
         addMatches(matches);
       }
@@ -56,7 +66,9 @@ final class PageCollector implements SliceVisitor.Work {
   private synchronized void addMatches(List<Scan.Position> matches) {
     List<Scan.Position> merged = Positions.merge(best, matches, order, limit);
     best = merged;
-    if (rangeField != null && merged.size() == limit && merged.getLast().sortValue() instanceof Long last) {
+    if (rangeField != null
+        && merged.size() == limit
+        && merged.getLast().sortValue() instanceof Long last) {
       bounded =
           remaining.restrict(
               order.descending()

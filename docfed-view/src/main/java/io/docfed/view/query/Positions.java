@@ -2,6 +2,7 @@ package io.docfed.view.query;
 
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +44,8 @@ final class Positions {
 
   /** Returns the number of positions that precede all ids of the range, in an order by identity. */
   static int countPreceding(List<Scan.Position> positions, IdRange range, boolean descending) {
-    IdRange reached = descending ? new IdRange(null, range.end()) : new IdRange(range.start(), null);
+    IdRange reached =
+        descending ? new IdRange(null, range.end()) : new IdRange(range.start(), null);
     int count = positions.size();
     while (count > 0 && reached.contains(positions.get(count - 1).id())) {
       count--;

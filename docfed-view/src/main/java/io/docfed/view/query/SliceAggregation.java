@@ -1,6 +1,7 @@
 package io.docfed.view.query;
 
 import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -17,14 +18,6 @@ import io.docfed.model.value.RowCodec;
 import io.docfed.view.PinnedSlice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the partial aggregates of one call, slice by slice. */
@@ -44,6 +37,7 @@ final class SliceAggregation implements SliceVisitor.Work {
   private final List<Output> outputs;
   private final @Nullable RowProjection boundedProjection;
   private final Deadline deadline;
+  private final SliceVisitor visitor;
   private final QueryContext context;
   private final List<Row> rows = new ArrayList<>();
   private final List<IdRange> pendingRanges = new ArrayList<>();
@@ -53,10 +47,11 @@ final class SliceAggregation implements SliceVisitor.Work {
       SliceFederation federation,
       SliceSearch search,
       HeaderAggregation grouping,
-      QueryContext context) {
+      SliceVisitor visitor) {
     this.search = search;
     this.grouping = grouping;
-    this.context = context;
+    this.visitor = visitor;
+    context = visitor.getContext();
     deadline = context.deadline();
     outputs = grouping.listFields().stream().<Output>map(Output.HeaderValue::new).toList();
     boundedProjection =
@@ -74,6 +69,7 @@ final class SliceAggregation implements SliceVisitor.Work {
     GroupTotals totals = new GroupTotals(grouping);
     IdRange rest = slice.getRange();
     while (rest != null && getResultBytes() + totals.estimateBytes() < MAX_RESULT_BYTES) {
+      visitor.beginPart(this);
       rest = addWindow(slice, rest, totals);
     }
     addResult(totals, rest);

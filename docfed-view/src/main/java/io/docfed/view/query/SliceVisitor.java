@@ -1,5 +1,23 @@
 package io.docfed.view.query;
 
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.IdRange;
+import io.docfed.view.PinnedSlice;
+import io.docfed.view.SliceUnavailableException;
+import io.docfed.view.ViewRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
 /**
  * Runs one call's work on each slice, and collects the ranges of the slices that fail. A call that
  * runs long shares its remaining slices with the cores that are idle.
@@ -17,8 +35,13 @@ final class SliceVisitor {
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("view-helper-", 0).factory());
 
+  private final Thread caller = Thread.currentThread();
+  private final long startNanos = System.nanoTime();
   private final QueryContext context;
   private final Runnable checkpoint;
+  private final List<PinnedSlice> slices;
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final List<CompletableFuture<Void>> helpers = new ArrayList<>(0);
   private final List<IdRange> failedRanges = new ArrayList<>(0);
 
   /** Work on one slice at a time, from several threads. */
@@ -32,8 +55,14 @@ final class SliceVisitor {
     }
   }
 
-  /** The checkpoint runs on the calling thread before each slice, and may block or throw. */
-  SliceVisitor(QueryContext context, Runnable checkpoint) {
+  /**
+   * Creates a visitor for the calling thread.
+   *
+   * @param slices in the order in which they are started
+   * @param checkpoint runs on the calling thread between parts of the work, and may block or throw
+   */
+  SliceVisitor(List<PinnedSlice> slices, QueryContext context, Runnable checkpoint) {
+    this.slices = slices;
     this.context = context;
     this.checkpoint = checkpoint;
   }
@@ -42,26 +71,9 @@ final class SliceVisitor {
     return context;
   }
 
-  /** Starts the slices in the order of the list. */
-  void visitAll(List<PinnedSlice> slices, Work work) {
-    AtomicInteger nextIndex = new AtomicInteger();
-    Supplier<@Nullable PinnedSlice> supplier =
-        () -> {
-          int index = work.isDone() ? slices.size() : nextIndex.getAndIncrement();
-          return index < slices.size() ? slices.get(index) : null;
-        };
-    long startNanos = System.nanoTime();
-    List<CompletableFuture<Void>> helpers = new ArrayList<>(0);
+  void visitAll(Work work) {
     try {
-      for (PinnedSlice slice = supplier.get(); slice != null; slice = supplier.get()) {
-        checkpoint.run();
-        if (System.nanoTime() - startNanos > SERIAL_NANOS) {
-          // Doubling bounds the work that a full page makes useless.
-          int helperCount = Math.min(2 * helpers.size() + 3, slices.size() - nextIndex.get());
-          startHelpers(helperCount - helpers.size(), supplier, work, helpers);
-        }
-        visit(slice, work);
-      }
+      visitRemaining(work);
     } finally {
       // No helper may read a slice after the caller has closed it.
       nextIndex.set(slices.size());
@@ -70,23 +82,34 @@ final class SliceVisitor {
     helpers.forEach(context.deadline()::await);
   }
 
-  private void startHelpers(
-      int count,
-      Supplier<@Nullable PinnedSlice> supplier,
-      Work work,
-      List<CompletableFuture<Void>> helpers) {
-    Runnable helper =
-        () -> {
-          for (PinnedSlice slice = supplier.get(); slice != null; slice = supplier.get()) {
-            visit(slice, work);
-          }
-        };
-    try {
-      for (int i = 0; i < count; i++) {
-        helpers.add(CompletableFuture.runAsync(helper, HELPERS));
+  private void visitRemaining(Work work) {
+    while (!work.isDone()) {
+      int index = nextIndex.getAndIncrement();
+      if (index >= slices.size()) {
+        return;
       }
-    } catch (RejectedExecutionException _) {
-      // No core is idle. The next slice tries again.
+      beginPart(work);
+      visit(slices.get(index), work);
+    }
+  }
+
+  /** Runs before each slice. Work that takes long in one slice also calls it between its parts. */
+  void beginPart(Work work) {
+    context.deadline().check();
+    if (!Thread.currentThread().equals(caller)) {
+      return;
+    }
+    checkpoint.run();
+    if (System.nanoTime() - startNanos > SERIAL_NANOS) {
+      // Doubling bounds the work that a full page makes useless.
+      int helperCount = Math.min(2 * helpers.size() + 3, slices.size() - nextIndex.get());
+      try {
+        while (helpers.size() < helperCount) {
+          helpers.add(CompletableFuture.runAsync(() -> visitRemaining(work), HELPERS));
+        }
+      } catch (RejectedExecutionException _) {
+        // No core is idle. The next part tries again.
+      }
     }
   }
 
@@ -95,7 +118,6 @@ final class SliceVisitor {
    * sources would never evaluate, and they raise it again otherwise.
    */
   private void visit(PinnedSlice slice, Work work) {
-    context.deadline().check();
     try {
       work.visit(slice);
     } catch (SliceUnavailableException _) {

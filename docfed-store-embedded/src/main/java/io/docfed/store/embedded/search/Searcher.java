@@ -2,6 +2,8 @@ package io.docfed.store.embedded.search;
 
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FindResult;
@@ -9,8 +11,12 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.store.embedded.segment.BatchSink;
+import io.docfed.store.embedded.segment.NumberColumn;
+import io.docfed.store.embedded.segment.StoredColumn;
+import io.docfed.store.embedded.segment.Table;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.RowSet;
+import io.docfed.store.embedded.state.SegmentView;
 import io.docfed.store.embedded.state.StoreState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -18,6 +24,9 @@ import java.util.List;
 
 /** Answers the subqueries that have a selection, on one state. For one subquery. */
 public final class Searcher {
+  /** Rows at this mean distance share pages, and the processor prefetches them. */
+  private static final int MAX_ADJACENT_DISTANCE = 4;
+
   private final StoreState state;
   private final ReadContext context;
   private final PreparedSelection selection;
@@ -146,6 +155,10 @@ public final class Searcher {
     for (int start = 0; start < locations.length; start += sets.length) {
       int size = Math.min(sets.length, locations.length - start);
       context.recordWork(size);
+      if (output instanceof Output.HeaderValue(Field field)
+          && tryReadAdjacentHeaders(sources, locations, start, start + size, field, column)) {
+        continue;
+      }
       for (int i = 0; i < size; i++) {
         sets[i] =
             sources
@@ -166,5 +179,44 @@ public final class Searcher {
       }
     }
     return column;
+  }
+
+  /**
+   * Reads a header field straight from its column, if the documents from..to lie close together in
+   * one segment. Their rows then need no prefetching.
+   */
+  private static boolean tryReadAdjacentHeaders(
+      List<DocumentSource> sources,
+      long[] locations,
+      int from,
+      int to,
+      Field field,
+      Column output) {
+    int sourceNumber = Hits.getSourceNumber(locations[from]);
+    Table table =
+        sources.get(sourceNumber) instanceof SegmentView view
+            ? view.segment().findTable(Schema.HEADER_INDEX)
+            : null;
+    if (table == null
+        || !table.hasOneRowPerDocument()
+        || Hits.getSourceNumber(locations[to - 1]) != sourceNumber
+        || locations[to - 1] - locations[from] > (long) MAX_ADJACENT_DISTANCE * (to - from)) {
+      return false;
+    }
+    StoredColumn stored = table.getColumn(field);
+    NumberColumn numbers =
+        stored instanceof NumberColumn column && !column.hasNulls() ? column : null;
+    for (int i = from; i < to; i++) {
+      int ordinal = Hits.getOrdinal(locations[i]);
+      if (Hits.getSourceNumber(locations[i]) != sourceNumber) {
+        DocumentSource changed = sources.get(Hits.getSourceNumber(locations[i]));
+        output.set(i, changed.getRows(ordinal, Schema.HEADER_INDEX).getHeaderValue(field));
+      } else if (numbers != null) {
+        output.setLong(i, numbers.getLong(ordinal));
+      } else {
+        output.set(i, stored.get(ordinal));
+      }
+    }
+    return true;
   }
 }
