@@ -136,6 +136,15 @@ final class StringEscapes {
   }
 
   static boolean hasInvalidCodePoint(CharSequence text) {
-    return text.codePoints().anyMatch(c -> c == 0 || Character.getType(c) == Character.SURROGATE);
+    int index = 0;
+    while (index < text.length()) {
+      int codePoint = Character.codePointAt(text, index);
+      if (codePoint == 0
+          || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
   }
 }

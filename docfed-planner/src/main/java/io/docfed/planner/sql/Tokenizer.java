@@ -13,7 +13,6 @@ import java.util.function.IntPredicate;
  * A malformed token does not throw, so that a script can be split before its statements are parsed.
  */
 public final class Tokenizer {
-  private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013").precomputed();
   private static final CharMatcher NEWLINE = CharMatcher.anyOf("\n\r");
   private static final CharMatcher SIGN = CharMatcher.anyOf("+-");
   private static final CharMatcher NONSTANDARD_OPERATOR = CharMatcher.anyOf("~!@#%^&|`?");
@@ -59,7 +58,7 @@ public final class Tokenizer {
         && (peek(2) == '\'' || peek(2) == '"')) {
       return readUnicodeQuoted();
     } else if (isWordStart(first)) {
-      skipWhile(Tokenizer::isWordPart);
+      skipWord();
       return createLexeme(Kind.WORD, Ascii.toLowerCase(getTokenText()));
     } else if (isDigit(first, 10) || (first == '.' && isDigit(peek(1), 10))) {
       return readNumber();
@@ -89,10 +88,21 @@ public final class Tokenizer {
   }
 
   private void skipWhitespaceAndLineComments() {
-    skipWhile(symbol -> WHITESPACE.matches((char) symbol));
-    while (text.startsWith("--", position)) {
-      skipWhile(symbol -> !NEWLINE.matches((char) symbol));
-      skipWhile(symbol -> WHITESPACE.matches((char) symbol));
+    while (true) {
+      char symbol = peek(0);
+      if (symbol == ' ' || (symbol >= '\t' && symbol <= '\r')) {
+        position++;
+      } else if (symbol == '-' && peek(1) == '-') {
+        skipWhile(next -> !NEWLINE.matches((char) next));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void skipWord() {
+    while (isWordPart(peek(0))) {
+      position++;
     }
   }
 
@@ -149,7 +159,7 @@ public final class Tokenizer {
     int end = position;
     String escape = "\\";
     skipWhitespaceAndComments();
-    skipWhile(Tokenizer::isWordPart);
+    skipWord();
     if (Ascii.equalsIgnoreCase(getTokenText(), "uescape")) {
       skipWhitespaceAndComments();
       escape = peek(0) == '\'' ? readString(false) : "";
@@ -204,7 +214,7 @@ public final class Tokenizer {
 
   private void rejectTrailingJunk(String subject) {
     if (isWordStart(peek(0)) || isDigit(peek(0), 10)) {
-      skipWhile(Tokenizer::isWordPart);
+      skipWord();
       throw new IllegalArgumentException(
           "trailing junk after " + subject + " at or near " + SqlValues.quote(getTokenText()));
     }
@@ -284,7 +294,10 @@ public final class Tokenizer {
   }
 
   private static boolean isWordStart(int symbol) {
-    return symbol == '_' || symbol >= 0x80 || Character.isLetter(symbol);
+    return symbol == '_'
+        || symbol >= 0x80
+        || Ascii.isLowerCase((char) symbol)
+        || Ascii.isUpperCase((char) symbol);
   }
 
   private static boolean isWordPart(int symbol) {

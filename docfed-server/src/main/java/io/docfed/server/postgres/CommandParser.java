@@ -22,10 +22,12 @@ final class CommandParser {
 
   /** Returns at least one statement. Each keeps its leading comments, for the audit log. */
   static List<String> splitStatements(String script) {
-    List<String> statements =
-        script.indexOf(';') < 0
-            ? List.of(script)
-            : SqlScript.split(script, true).listAllStatements();
+    int semicolonIndex = script.indexOf(';');
+    // Most scripts are one statement, which needs no lexing here.
+    if (semicolonIndex < 0 || semicolonIndex == script.length() - 1) {
+      return List.of(semicolonIndex < 0 ? script : script.substring(0, semicolonIndex));
+    }
+    List<String> statements = SqlScript.split(script, true).listAllStatements();
     return statements.isEmpty() ? List.of("") : statements;
   }
 
