@@ -29,10 +29,14 @@ SQLAlchemy, asyncpg, psqlODBC and four methods of JDBC's metadata also failed on
 The compiler knows booleans, integers, text and arrays. Everything else has the type `unknown`, and is either NULL or an error when it is evaluated. Text functions, `LIKE` and regular expressions are the engine's. A statement is the catalog's only if it names a system table, function or type; otherwise the engine's refusal stands.
 Each condition is tested at the first table that decides it, and a join with an empty table ends before any loop. JDBC's `getImportedKeys` joins nine tables with commas, and the interpreter had enumerated their cross product.
 
+As a check, 20,000 random expressions over integers, text, booleans and arrays ran on the compiler and on PostgreSQL 15. The first run differed in about 1% of them, in `"char"` conversions, negative OIDs and untyped `VALUES`. After the corrections, 14,952 gave equal rows, both refused 3,247, only the compiler refused 163, and only PostgreSQL refused 1,637.
+One still differs: PostgreSQL gives all elements of an `IN` list one type, so a `"char"` element truncates the string literals beside it.
+
 ## One lexer
 
 There were four: the engine's grammar, the catalog's grammar, regular expressions for session commands, and a loop that split scripts. They disagreed on `E''` strings and comments, and the engine read `1_000` as `1` with the alias `_000`.
 A shared ANTLR lexer would need recursion for nested comments and predicates for dollar quotes and for PostgreSQL's rule on operators that end in a sign. A hand-written one is linear, and gives each grammar canonical tokens, so no analyzer knows about escapes or radixes.
+It is not faster. Extracting the template of the example search took 5.9, 8.0 and 8.8 µs of CPU against 5.4, 5.4 and 6.3 µs, in alternating runs on a shared machine. Lexing each message to split it cost another 2.4 to 3.4 µs against 0.5 to 0.6 µs, so a script of one statement is not lexed for that, and takes 0.1 to 0.2 µs.
 
 ## Offsets in timestamp parameters
 

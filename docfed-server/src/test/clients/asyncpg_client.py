@@ -25,6 +25,24 @@ async def check_queries(connection: asyncpg.Connection) -> None:
     assert output.getvalue() == b"c3\n", output.getvalue()
 
 
+async def check_binary_formats(connection: asyncpg.Connection) -> None:
+    values = (
+        0.1,
+        1.5,
+        datetime.timedelta(days=-2, microseconds=7),
+        datetime.datetime(2026, 3, 1, 9, 30, tzinfo=datetime.timezone(datetime.timedelta(hours=1))),
+    )
+    row = await connection.fetchrow("SELECT $1::float8, $2::real, $3::interval, $4::timestamptz", *values)
+    assert tuple(row) == values, row
+    rows = await connection.fetch(
+        "SELECT order_id FROM orders WHERE order_id = ANY($1) AND customer = ANY($2::text[]) AND total = ANY($3)",
+        [3, 4, 5, None],
+        ["c3", "c5"],
+        [decimal.Decimal("3.5"), decimal.Decimal("4.5")],
+    )
+    assert [row[0] for row in rows] == [3], rows
+
+
 async def check_catalog(connection: asyncpg.Connection) -> None:
     rows = await connection.fetch(
         "SELECT attname, attnum, attnotnull FROM pg_attribute"
@@ -40,6 +58,7 @@ async def run_checks() -> None:
     async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
         async with pool.acquire() as connection:
             await check_queries(connection)
+            await check_binary_formats(connection)
             await check_catalog(connection)
             await connection.execute("SET application_name = 'changed'")
             process_id = connection.get_server_pid()

@@ -90,6 +90,7 @@ class PostgresCatalogTest extends JdbcTestBase {
       textBlock =
           """
           SELECT E'a\\tb' = 'a\tb' AND 0x10 = 1_6 /* /* */ */ FROM pg_database => t
+          SELECT 10::float8 > 9::float8 => t
           SELECT quote_ident('a b') || quote_literal(true) || 1 => "a b"'true'1
           SELECT 'lines'::regclass::oid::regclass => lines
           SELECT oid::regtype FROM pg_type WHERE typname = '_int8' => bigint[]

@@ -129,8 +129,6 @@ final class QueryRunner {
     List<@Nullable DataType> types = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       PostgresType type = i < declared.size() ? declared.get(i) : null;
-      // The decoded value is in UTC, as are the fields that it is compared with.
-      type = type == PostgresType.TIMESTAMPTZ ? PostgresType.TIMESTAMP : type;
       types.add(type == null || type.isArray() ? null : type.dataType());
     }
     return types;

@@ -164,23 +164,7 @@ public final class SystemCatalog {
               .map(name -> Map.of("name", name, "setting", session.getSetting(name)));
       case "schemata" ->
           Stream.of(Map.of("catalog_name", DATABASE, "schema_name", SCHEMA, "schema_owner", OWNER));
-      case "tables" ->
-          tables.get().stream()
-              .map(
-                  table ->
-                      Map.of(
-                          "table_catalog",
-                          DATABASE,
-                          "table_schema",
-                          SCHEMA,
-                          "table_name",
-                          table.name(),
-                          "table_type",
-                          "BASE TABLE",
-                          "is_insertable_into",
-                          "NO",
-                          "is_typed",
-                          "NO"));
+      case "tables" -> tables.get().stream().map(SystemCatalog::describeTable);
       case "columns" -> mapAttributes(SystemCatalog::describeColumn);
       case "character_sets" ->
           Stream.of(
@@ -250,32 +234,24 @@ public final class SystemCatalog {
         -1);
   }
 
+  private static Map<String, Object> identifyTable(Table table) {
+    return new HashMap<>(Map.of("table_catalog", DATABASE, "table_schema", SCHEMA, "table_name", table.name()));
+  }
+
+  private static Map<String, Object> describeTable(Table table) {
+    Map<String, Object> values = identifyTable(table);
+    values.putAll(Map.of("table_type", "BASE TABLE", "is_insertable_into", "NO", "is_typed", "NO"));
+    return values;
+  }
+
   private static Map<String, Object> describeColumn(Table table, Attribute attribute) {
     PostgresType type = attribute.getType();
-    Map<String, Object> values =
-        new HashMap<>(
-            Map.of(
-                "table_catalog",
-                DATABASE,
-                "table_schema",
-                SCHEMA,
-                "table_name",
-                table.name(),
-                "column_name",
-                attribute.name(),
-                "ordinal_position",
-                attribute.number(),
-                "is_nullable",
-                attribute.nullable() ? "YES" : "NO",
-                "data_type",
-                type.format(-1),
-                "udt_catalog",
-                DATABASE,
-                "udt_schema",
-                SystemTable.PG_CATALOG,
-                "udt_name",
-                type.typeName()));
+    Map<String, Object> values = identifyTable(table);
+    values.putAll(Map.of("column_name", attribute.name(), "ordinal_position", attribute.number()));
+    values.putAll(Map.of("data_type", type.format(-1), "udt_name", type.typeName()));
+    values.putAll(Map.of("udt_catalog", DATABASE, "udt_schema", SystemTable.PG_CATALOG));
     values.putAll(Map.of("is_identity", "NO", "is_generated", "NEVER", "is_updatable", "NO"));
+    values.put("is_nullable", attribute.nullable() ? "YES" : "NO");
     DataType dataType = attribute.dataType();
     if (dataType != null && dataType.isNumeric()) {
       boolean isDecimal = type == PostgresType.NUMERIC;
