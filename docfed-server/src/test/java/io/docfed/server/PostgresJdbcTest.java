@@ -75,7 +75,8 @@ class PostgresJdbcTest extends JdbcTestBase {
   @Test
   void acceptsArrayParameters() throws SQLException {
     PreparedStatement statement =
-        connection.prepareStatement("SELECT order_id FROM orders WHERE order_id = ANY (?) AND customer <> ALL (?)");
+        connection.prepareStatement(
+            "SELECT order_id FROM orders WHERE order_id = ANY (?) AND customer <> ALL (?)");
     for (int i = 0; i < 3; i++) {
       statement.setObject(1, new long[] {3, 4, 5});
       statement.setArray(2, connection.createArrayOf("varchar", new String[] {"c4", "c3,\"c5\""}));
@@ -89,7 +90,8 @@ class PostgresJdbcTest extends JdbcTestBase {
     String sql = "SELECT placed_at::timestamptz, placed_at FROM orders WHERE order_id = 3";
     assertThat(readColumn(connection, sql, 1)).containsExactly("2026-01-04 14:00:00+05:30");
     assertThat(readColumn(connection, sql, 2)).containsExactly("2026-01-04 08:30:00");
-    PreparedStatement statement = connection.prepareStatement("SELECT order_id FROM orders WHERE placed_at = ?");
+    PreparedStatement statement =
+        connection.prepareStatement("SELECT order_id FROM orders WHERE placed_at = ?");
     statement.setObject(1, OffsetDateTime.parse("2026-01-04T10:30+02:00"));
     assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("3");
     execute("SET TIME ZONE -2");

@@ -235,7 +235,8 @@ public final class SystemCatalog {
   }
 
   private static Map<String, Object> identifyTable(Table table) {
-    return new HashMap<>(Map.of("table_catalog", DATABASE, "table_schema", SCHEMA, "table_name", table.name()));
+    return new HashMap<>(
+        Map.of("table_catalog", DATABASE, "table_schema", SCHEMA, "table_name", table.name()));
   }
 
   private static Map<String, Object> describeTable(Table table) {
