@@ -17,14 +17,17 @@ import io.docfed.model.id.IdList;
 import io.docfed.systemtests.fixture.InMemoryFederation;
 import io.docfed.systemtests.fixture.InMemoryFederation.Page;
 import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.SimulatedViews.ShardState;
 import io.docfed.systemtests.fixture.SimulatedViews.SliceState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -171,6 +174,41 @@ class ViewQueryTest {
     assertThat(getSourcesContacted(page)).containsExactly("shop");
     // The search, then the header, the checks and the lines.
     assertThat(page.summary().stats().subqueryCount()).isEqualTo(4);
+  }
+
+  @Test
+  void skipsShardsByBoundsUntilACommitChangesThem() throws IOException {
+    start();
+    federation
+        .getViews()
+        .setShards(Collections.nCopies(4, ShardState.REMOTE).toArray(ShardState[]::new));
+    String sql = "SELECT count(*) FROM orders WHERE day BETWEEN 120 AND 180";
+    LongSupplier callCount = () -> executeAndCompare(sql).summary().stats().subqueryCount();
+    Polling.waitUntil("the bounds are known", () -> callCount.getAsLong() == 1);
+
+    federation.recordCommit(DocumentId.of(150));
+    assertThat(callCount.getAsLong()).isEqualTo(1);
+    federation.recordCommit(DocumentId.of(350));
+    assertThat(callCount.getAsLong()).isEqualTo(2);
+    Polling.waitUntil("the bounds are read again", () -> callCount.getAsLong() == 1);
+  }
+
+  @Test
+  void takesNoBoundsFromShardWithUncoveredIds() throws IOException {
+    start();
+    federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);
+    federation.getViews().uncoveredIds = () -> IdList.of(DocumentId.of(400));
+    String sql = "SELECT count(*) FROM orders WHERE day >= 400";
+    Polling.waitUntil(
+        "the older shard is skipped",
+        () ->
+            execute("EXPLAIN ANALYZE " + sql)
+                    .rows()
+                    .toString()
+                    .split("everything: aggregate", -1)
+                    .length
+                == 2);
+    executeAndCompare(sql);
   }
 
   @Test

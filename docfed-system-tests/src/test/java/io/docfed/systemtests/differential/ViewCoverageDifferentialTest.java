@@ -12,6 +12,7 @@ import io.docfed.mediator.query.QueryRequest;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.systemtests.fixture.InMemoryFederation;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.SimulatedViews;
 import io.docfed.systemtests.fixture.SimulatedViews.ShardState;
 import io.docfed.systemtests.fixture.SimulatedViews.SliceState;
@@ -88,8 +89,9 @@ class ViewCoverageDifferentialTest {
                     "%s %s by %s with %s in %s"
                         .formatted(query.sql(), query.parameters(), user, coverage, config))
             .isEqualTo(expected);
-        assertThat(federation.getViews().getOpenSliceCount()).isZero();
       }
+      // The bounds of shards are read in the background.
+      Polling.waitUntil("no slice is pinned", () -> federation.getViews().getOpenSliceCount() == 0);
     }
   }
 

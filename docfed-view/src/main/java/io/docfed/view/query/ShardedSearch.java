@@ -181,7 +181,10 @@ final class ShardedSearch implements PagedSearch {
     return restricted.equals(Condition.Any.FALSE)
         ? List.of()
         : client.listShards(
-            view, Conditions.getRange(conjuncts).intersect(limit), Conditions.findIds(conjuncts));
+            view,
+            Conditions.getRange(conjuncts).intersect(limit),
+            Conditions.findIds(conjuncts),
+            restricted.getHeaderFilters());
   }
 
   private static boolean hasIds(Condition restricted) {

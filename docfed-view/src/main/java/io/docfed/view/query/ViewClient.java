@@ -11,6 +11,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.view.ViewDirectory;
@@ -41,15 +42,17 @@ final class ViewClient {
 
   /**
    * Returns the shards that overlap the range and hold some of the ids, unless those are null. Each
-   * is narrowed to that part.
+   * is narrowed to that part. A remote shard is left out if its bounds contradict the filters.
    */
   List<ViewDirectory.ViewShard> listShards(
-      MaterializedView view, IdRange limit, @Nullable IdList ids) {
+      MaterializedView view, IdRange limit, @Nullable IdList ids, List<FieldFilter> headerFilters) {
     List<ViewDirectory.ViewShard> shards = new ArrayList<>();
     for (ViewDirectory.ViewShard shard : planner.getDirectory().listShards(view.name())) {
       IdRange range = shard.range().intersect(limit);
       IdList ownIds = ids == null ? null : ids.within(range);
-      if (ownIds == null ? !range.isEmpty() : !ownIds.isEmpty()) {
+      if ((ownIds == null ? !range.isEmpty() : !ownIds.isEmpty())
+          && (shard.isLocal()
+              || !planner.getBounds().excludes(view, shard, headerFilters, snapshot))) {
         shards.add(
             new ViewDirectory.ViewShard(
                 ownIds == null ? range : ownIds.getRange(),

@@ -42,7 +42,7 @@ record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.C
     Supplier<List<ViewResponse<List<FetchResult>>>> responses =
         client.startCalls(
             view,
-            client.listShards(view, IdRange.ALL, fetch.ids()),
+            client.listShards(view, IdRange.ALL, fetch.ids(), List.of()),
             range ->
                 new ViewOperation.Fetch(
                     new Subquery.Fetch(

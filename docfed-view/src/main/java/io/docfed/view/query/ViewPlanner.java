@@ -40,6 +40,7 @@ public final class ViewPlanner implements ViewAccess {
   private final Map<MaterializedView, Long> definitionHashes;
   private final RowProjection locationProjection;
   private final Map<List<Peer>, ReplicaGroup> replicaGroups = new ConcurrentHashMap<>();
+  private final ShardBounds bounds = new ShardBounds(this);
   private final FanOutHistory history = new FanOutHistory();
   private final UncoveredAdmission admission =
       new UncoveredAdmission(MAX_UNCOVERED_SEARCH_COUNT, MAX_UNCOVERED_QUEUE_LENGTH);
@@ -127,6 +128,10 @@ public final class ViewPlanner implements ViewAccess {
 
   ShardEvaluator getEvaluator() {
     return evaluator;
+  }
+
+  ShardBounds getBounds() {
+    return bounds;
   }
 
   FanOutHistory getFanOutHistory() {
