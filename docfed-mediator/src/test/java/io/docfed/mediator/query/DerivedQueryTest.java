@@ -63,6 +63,22 @@ class DerivedQueryTest {
     assertThat(orders.readers.fetchedDocumentCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "code ~ '^code-1[0-5]' | code LIKE 'code-1%'",
+        "code ~ '^code-1?5' | code LIKE 'code-%'",
+        "left(code, 6) = 'code-2' | code LIKE prefix_pattern('code-2')",
+        "placed_on + INTERVAL '1 month' > '1970-02-09' | placed_on >= ",
+        "(SELECT price FROM o.lines WHERE number = 1) = 16.0 | lines.number = 1 AND lines.price = 16.0"
+      })
+  void aResidualImpliesAFilterForTheSources(String predicate, String expectedFilter) {
+    assertThat(orders.query("SELECT id FROM orders o WHERE " + predicate)).isNotEmpty();
+    assertThat(orders.readers.requests).singleElement().asString().contains(expectedFilter);
+  }
+
   @Test
   void subqueriesRunFirstAndReachTheReaderAsConstants() {
     orders.query(
@@ -89,6 +105,12 @@ class DerivedQueryTest {
     assertThat(orders.query("SELECT id FROM orders UNION ALL SELECT id FROM lines LIMIT 5"))
         .hasSize(5);
     assertThat(orders.readers.scannedDocumentCount).isEqualTo(5);
+
+    assertThat(
+            orders.query(
+                "SELECT id FROM notes UNION ALL SELECT id FROM orders ORDER BY 1 LIMIT 2 OFFSET 1"))
+        .containsExactly("{'id':2}", "{'id':2}");
+    assertThat(orders.readers.scannedDocumentCount).isEqualTo(5 + 3 + 3);
   }
 
   @Test

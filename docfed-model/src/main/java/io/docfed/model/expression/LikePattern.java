@@ -1,5 +1,6 @@
 package io.docfed.model.expression;
 
+import com.google.common.base.CharMatcher;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.util.ArrayList;
@@ -46,6 +47,12 @@ final class LikePattern implements CompiledPattern {
               ? compileWildcards(symbols)
               : compileLiteral(new String(symbols, 0, symbols.length)));
     }
+  }
+
+  /** Returns a pattern for the part of a prefix that needs no escape. */
+  static String matchPrefix(String prefix) {
+    int end = CharMatcher.anyOf("%_\\").indexIn(prefix);
+    return (end < 0 ? prefix : prefix.substring(0, end)) + "%";
   }
 
   boolean matches(String original, WorkMeter meter) {

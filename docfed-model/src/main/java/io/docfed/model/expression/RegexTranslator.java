@@ -24,6 +24,10 @@ final class RegexTranslator {
   private static final Pattern CODE_POINT =
       Pattern.compile("u\\p{XDigit}{4}|x\\p{XDigit}{1,6}(?!\\p{XDigit})");
 
+  /** Literal characters after the anchor, without a last one that a quantifier follows. */
+  private static final Pattern PREFIX =
+      Pattern.compile("\\^([^\\\\^$.*+?()\\[\\]{}]{0,100})(?![*?{])");
+
   private final String source;
   private final StringBuilder output = new StringBuilder();
   private final Deque<Long> groupStartSizes = new ArrayDeque<>();
@@ -53,6 +57,26 @@ final class RegexTranslator {
       }
     }
     return translator.output.toString();
+  }
+
+  /** Returns text with which every match starts, which may be empty. */
+  static String findLiteralPrefix(String expression) {
+    Matcher prefix = PREFIX.matcher(expression);
+    return !hasOuterAlternative(expression) && prefix.lookingAt() ? prefix.group(1) : "";
+  }
+
+  /** Brackets and escapes can hide parentheses, so any | then counts as an outer one. */
+  private static boolean hasOuterAlternative(String expression) {
+    boolean isPlain = !expression.contains("[") && !expression.contains("\\");
+    int depth = 0;
+    for (int i = 0; i < expression.length(); i++) {
+      char symbol = expression.charAt(i);
+      depth += symbol == '(' ? 1 : symbol == ')' ? -1 : 0;
+      if (symbol == '|' && (depth <= 0 || !isPlain)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static DocfedException createSyntaxError(String expression, String problem) {

@@ -45,6 +45,10 @@ public enum ScalarFunction {
   SPLIT_PART,
   /** Arguments are text, a regular expression, and whether to ignore letter case. */
   MATCH_REGEX,
+  /** Returns a LIKE pattern that all text matches that starts with the argument. */
+  PREFIX_PATTERN,
+  /** Returns a LIKE pattern that all text matches that the regular expression does. */
+  REGEX_PREFIX_PATTERN,
   ABS,
   ROUND,
   TRUNC,

@@ -59,6 +59,9 @@ final class StrictFunctions {
           context
               .compile(call, (String) values[1], text -> new RegexPattern(text, (Boolean) last))
               .matches((String) first, context.meter());
+      case PREFIX_PATTERN -> LikePattern.matchPrefix((String) first);
+      case REGEX_PREFIX_PATTERN ->
+          LikePattern.matchPrefix(RegexTranslator.findLiteralPrefix((String) first));
       case DATE_TRUNC ->
           values.length > 2
               ? TimeZones.truncate((String) first, (LocalDateTime) values[1], toZone(last))

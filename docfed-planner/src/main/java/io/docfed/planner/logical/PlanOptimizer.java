@@ -3,7 +3,11 @@ package io.docfed.planner.logical;
 import com.google.common.collect.Iterables;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.ScalarFunction;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,7 +32,9 @@ public final class PlanOptimizer {
     QueryBlock block = DocumentGrouping.inlineIfCheaper(original);
     QueryBlock.Source source = block.source();
     QueryBlock.Input input = source.input();
-    JoinNormalizer normalizer = new JoinNormalizer(source.joins(), source.condition());
+    JoinNormalizer normalizer =
+        new JoinNormalizer(
+            source.joins(), ImpliedFilters.addTo(Simplifier.simplifyFilter(source.condition())));
     List<Grouping> groupings = new ArrayList<>(block.groupings());
     List<ItemJoin> joins = normalizer.getJoins();
     if (input == null && !groupings.isEmpty() && !needsJoins(groupings.getFirst(), joins)) {
@@ -39,7 +45,7 @@ public final class PlanOptimizer {
         wholeDocuments || block.columns().stream().anyMatch(OutputColumn.Items.class::isInstance);
     return new SelectPlan(
         input == null ? policy.apply(normalizer.buildFilter()) : null,
-        input == null ? null : planInput(input, source.condition()),
+        input == null ? null : planInput(input, block),
         joins,
         List.copyOf(groupings),
         completeOrder(block.output().sortKeys(), listTieBreakers(block, joins)),
@@ -67,7 +73,8 @@ public final class PlanOptimizer {
   }
 
   /** Each branch without a limit also applies the condition, so that it reaches the sources. */
-  private DerivedInput planInput(QueryBlock.Input input, Expression condition) {
+  private DerivedInput planInput(QueryBlock.Input input, QueryBlock block) {
+    Expression condition = block.source().condition();
     List<SelectPlan> branches = new ArrayList<>();
     for (QueryBlock branch : input.branches()) {
       List<Expression> values = branch.listValues();
@@ -76,10 +83,56 @@ public final class PlanOptimizer {
               .map(conjunct -> QueryBlock.substitute(conjunct, input.slots(), values))
               .filter(Objects::nonNull)
               .toList();
-      branches.add(optimize(branch.filter(Expressions.and(conjuncts)), false));
+      branches.add(
+          optimize(limitBranch(branch.filter(Expressions.and(conjuncts)), input, block), false));
     }
     return new DerivedInput(
         input.rows(), List.copyOf(branches), input.slots(), input.ordinal(), condition);
+  }
+
+  /** The first rows of a union in the order of its columns are among those of each branch. */
+  private static QueryBlock limitBranch(
+      QueryBlock branch, QueryBlock.Input input, QueryBlock union) {
+    QueryBlock.Output output = union.output();
+    if (branch.hasLimit()
+        || output.limit().equals(QueryBlock.NO_ROW_COUNT)
+        || output.sortKeys().isEmpty()
+        || !union.groupings().isEmpty()
+        || !union.source().condition().equals(Expression.TRUE)
+        || !output.sortKeys().stream().map(SortKey::expression).allMatch(input.slots()::contains)) {
+      return branch;
+    }
+    List<Expression> values = branch.listValues();
+    List<SortKey> order = new ArrayList<>();
+    output
+        .sortKeys()
+        .forEach(
+            key -> order.add(key.mapExpression(slot -> values.get(input.slots().indexOf(slot)))));
+    order.addAll(branch.output().sortKeys());
+    Expression offset =
+        new Call(
+            ScalarFunction.COALESCE,
+            List.of(output.offset(), new Literal(0L, DataType.BIGINT)),
+            DataType.BIGINT);
+    Expression limit =
+        new Call(
+            ScalarFunction.ADD,
+            List.of(capRowCount(output.limit()), capRowCount(offset)),
+            DataType.BIGINT);
+    return new QueryBlock(
+        branch.source(),
+        branch.groupings(),
+        branch.identity(),
+        new QueryBlock.Output(
+            branch.columns(), false, List.copyOf(order), limit, QueryBlock.NO_ROW_COUNT));
+  }
+
+  /** Makes a row count, or NULL, small enough to add to another. */
+  private static Expression capRowCount(Expression count) {
+    return new Call(
+        ScalarFunction.LEAST,
+        List.of(count, new Literal(Long.MAX_VALUE / 2, DataType.BIGINT)),
+        DataType.BIGINT);
   }
 
   /**

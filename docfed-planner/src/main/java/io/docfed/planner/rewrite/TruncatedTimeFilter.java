@@ -13,16 +13,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a comparison of {@code date_trunc(unit, field)} or {@code CAST(field AS DATE)} with a
- * constant into a range on the field. Both are monotonic, so a binary search with the interpreter
- * finds the exact bounds.
+ * Turns a comparison of {@code date_trunc(unit, field)}, or of a field's date, year or sortable
+ * text, with a constant into a range on the field. All are monotonic, so a binary search with the
+ * interpreter finds the exact bounds.
  */
 final class TruncatedTimeFilter {
   private static final LocalDate FIRST_DATE = LocalDate.of(1001, 1, 1);
   private static final LocalDate LAST_DATE = LocalDate.of(9999, 12, 31);
+
+  private static final Pattern SORTABLE_TEMPLATE =
+      Pattern.compile("YYYY([-/.]?MM([-/.]?DD)?)?", Pattern.CASE_INSENSITIVE);
 
   private TruncatedTimeFilter() {}
 
@@ -33,7 +37,9 @@ final class TruncatedTimeFilter {
       Function<Expression, @Nullable Field> fieldResolver) {
     Expression operand = comparison.left();
     while (operand instanceof Expression.Call call && isMonotonic(call)) {
-      operand = call.children().getLast();
+      operand =
+          call.children()
+              .get(call.function() == ScalarFunction.TO_CHAR ? 0 : call.children().size() - 1);
     }
     Field field = fieldResolver.apply(operand);
     if (field == null || !isTime(field.type())) {
@@ -78,10 +84,29 @@ final class TruncatedTimeFilter {
   }
 
   private static boolean isMonotonic(Expression.Call call) {
-    return isTime(call.type())
-        && (call.function() == ScalarFunction.CAST
-            || (call.function() == ScalarFunction.DATE_TRUNC
-                && Expressions.isConstant(call.children().getFirst())));
+    List<Expression> arguments = call.children();
+    DataType lastType = arguments.getLast().type();
+    return switch (call.function()) {
+      case CAST ->
+          isTime(call.type())
+              ? isTime(lastType)
+              : call.type().isNumeric()
+                  && call.type().precision() == 0
+                  && isYear(arguments.getLast());
+      case DATE_TRUNC -> arguments.size() == 2 && Expressions.isConstant(arguments.getFirst());
+      case EXTRACT -> isYear(call);
+      case TO_CHAR ->
+          arguments.getLast() instanceof Expression.Literal(String template, DataType _)
+              && SORTABLE_TEMPLATE.matcher(template).matches();
+      default -> false;
+    };
+  }
+
+  private static boolean isYear(Expression number) {
+    return number instanceof Expression.Call call
+        && call.function() == ScalarFunction.EXTRACT
+        && call.children().getFirst() instanceof Expression.Literal(String unit, DataType _)
+        && unit.equalsIgnoreCase("year");
   }
 
   private static boolean isTime(DataType type) {

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.planner.logical.DocumentGrouping;
@@ -111,8 +112,13 @@ final class SubqueryAnalyzer {
   private Parameter addSubquery(UncorrelatedSubquery.Kind kind, List<Expression> values) {
     List<OutputColumn> columns =
         values.stream().<OutputColumn>map(value -> new OutputColumn.Scalar("", value)).toList();
-    return context
-        .addSubquery(kind, Objects.requireNonNull(block).withColumns(columns, false))
-        .getFirst();
+    QueryBlock rows = Objects.requireNonNull(block).withColumns(columns, false);
+    // The reader groups header fields without assembling documents.
+    if (kind == UncorrelatedSubquery.Kind.SET
+        && rows.isPerDocument()
+        && values.stream().allMatch(HeaderField.class::isInstance)) {
+      rows = SelectAnalyzer.wrap(new Scope(context), rows, null, node).toDistinctBlock();
+    }
+    return context.addSubquery(kind, rows).getFirst();
   }
 }

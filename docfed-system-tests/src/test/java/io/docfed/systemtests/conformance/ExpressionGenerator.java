@@ -101,6 +101,7 @@ final class ExpressionGenerator {
               + "DISTINCT FROM "
               + generateValue(type, 0)
               + ")";
+      case 15 -> generateItemValue(type, depth) + pickOperator() + formatTypedLiteral(type);
       case 12 ->
           generateSubquery(_ -> "count(*)", false, depth)
               + pickOperator()
@@ -285,20 +286,30 @@ final class ExpressionGenerator {
           switch (attribute.type()) {
             case TEXT ->
                 functions.expand(
-                    "@ ‹~‖~*‖!~‖!~*› '‹^a‖e$‖^[A-C][0-9]$‖(me|ME) ?l*‖\\d{2,}‖^\\w+$‖[[:upper:]]{2}‖\\s.‖[^a-zA-Z]‖^85(01|02)›'",
-                    column, 0);
+                    random.nextInt(3) == 0
+                        ? "‹left(@, 2)‖substring(@, 1, 1)‖left(@, -1)› = '‹85‖a‖M1‖b_‖›'"
+                        : "@ ‹~‖~‖~*‖!~‖!~*› '‹^a‖e$‖^[A-C][0-9]$‖(me|ME) ?l*‖\\d{2,}‖^\\w+$‖[[:upper:]]{2}‖\\s.‖[^a-zA-Z]‖^85(01|02)‖^ac?m‖^M1|0‖^M2*1‖^P0[12]›'",
+                    column,
+                    0);
             case INTEGER, DECIMAL ->
                 column
                     + pickOperator()
                     + sets.generateLiteral(attribute)
                     + pick("::float8", "::real");
             case DATE, TIMESTAMP ->
-                functions.expand(
-                        "‹(@::timestamp AT TIME ZONE 'UTC' AT TIME ZONE {ZONE})‹‖::date›‖(@ ‹+‖-› INTERVAL '‹1 month‖1 day‖-1 year›')‖date_trunc('month', @::timestamp AT TIME ZONE {ZONE}, {ZONE}) AT TIME ZONE 'UTC'›",
-                        column,
-                        0)
-                    + pickOperator()
-                    + sets.generateLiteral(attribute);
+                random.nextInt(3) == 0
+                    ? functions
+                        .expand(
+                            "‹extract(year FROM @) # 2025‖date_part('year', @) # 2024‖to_char(@, 'YYYY-MM') # '2025-0‹1‖›'‖TIMESTAMP '2025-02-01' - @ # INTERVAL '1 month 1 day'›",
+                            column,
+                            0)
+                        .replace(" # ", pickOperator())
+                    : functions.expand(
+                            "‹(@::timestamp AT TIME ZONE 'UTC' AT TIME ZONE {ZONE})‹‖::date›‖(@ ‹+‖-› INTERVAL '‹1 month‖1 day‖-1 year›')‖date_trunc('month', @::timestamp AT TIME ZONE {ZONE}, {ZONE}) AT TIME ZONE 'UTC'›",
+                            column,
+                            0)
+                        + pickOperator()
+                        + sets.generateLiteral(attribute);
           };
       default -> column + pickOperator() + formatLiteral(attribute);
     };

@@ -1,0 +1,113 @@
+package io.docfed.planner.logical;
+
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.ComparisonOperator;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.Call;
+import io.docfed.model.expression.Expression.Comparison;
+import io.docfed.model.expression.Expression.InList;
+import io.docfed.model.expression.Expression.ItemAggregate;
+import io.docfed.model.expression.Expression.Like;
+import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.ScalarFunction;
+import io.docfed.model.schema.DataType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds to each predicate that only the mediator can evaluate a weaker one that sources can, so that
+ * the mediator sees few documents that do not match.
+ */
+final class ImpliedFilters {
+  private static final Expression FIRST_POSITION = new Literal(1L, DataType.INTEGER);
+
+  private ImpliedFilters() {}
+
+  /** Returns a condition that is true exactly where the given one is. */
+  static Expression addTo(Expression condition) {
+    return switch (condition) {
+      case Expression.And _ ->
+          Expressions.and(condition.children().stream().map(ImpliedFilters::addTo).toList());
+      case Expression.Or _, Expression.Exists _ -> condition.mapChildren(ImpliedFilters::addTo);
+      case Expression.Not(Expression.Exists exists) -> new Expression.Not(addTo(exists));
+      case Comparison comparison
+          when Expressions.isConstant(comparison.left())
+              && !Expressions.isConstant(comparison.right()) ->
+          Expressions.and(
+              derive(
+                  new Comparison(
+                      comparison.operator().commute(), comparison.right(), comparison.left())),
+              condition);
+      default -> Expressions.and(derive(condition), condition);
+    };
+  }
+
+  /** Returns TRUE if nothing is implied. */
+  private static Expression derive(Expression predicate) {
+    Expression operand = findOnlyOperand(predicate);
+    if (operand == null) {
+      return Expression.TRUE;
+    }
+    if (operand instanceof ItemAggregate item
+        && (item.function() == AggregateFunction.ONLY_VALUE
+            || item.function() == AggregateFunction.FIRST_VALUE)) {
+      // The value of one item satisfies the predicate only if that of some item does.
+      Expression value =
+          item.argument().children().isEmpty() ? null : item.argument().children().getLast();
+      return value instanceof Expression.ItemField
+          ? JoinNormalizer.quantify(
+              item.variable(),
+              addTo(
+                  Expressions.and(
+                      item.condition(), Expressions.replace(predicate, Map.of(operand, value)))))
+          : Expression.TRUE;
+    }
+    if (predicate instanceof Call call && call.function() == ScalarFunction.MATCH_REGEX) {
+      return call.children().getLast().equals(Expressions.FALSE)
+          ? matchPrefix(operand, ScalarFunction.REGEX_PREFIX_PATTERN, call.children().get(1))
+          : Expression.TRUE;
+    }
+    if (!(predicate instanceof Comparison comparison)) {
+      return Expression.TRUE;
+    }
+    return comparison.operator() == ComparisonOperator.EQUAL && isPrefix(operand)
+        ? matchPrefix(
+            operand.children().getFirst(), ScalarFunction.PREFIX_PATTERN, comparison.right())
+        : TimeBounds.derive(comparison);
+  }
+
+  /** Returns the operand that a predicate tests against constants, which is NULL if that is. */
+  private static @Nullable Expression findOnlyOperand(Expression predicate) {
+    List<Expression> operands = predicate.children();
+    boolean isTest =
+        predicate instanceof Comparison
+            || predicate instanceof InList
+            || predicate instanceof Like
+            || (predicate instanceof Call call && call.function() == ScalarFunction.MATCH_REGEX);
+    if (predicate instanceof Call call
+        && call.function() == ScalarFunction.ANY
+        && operands.size() == 3) {
+      return operands.getLast();
+    }
+    return isTest && operands.stream().skip(1).allMatch(Expressions::isConstant)
+        ? operands.getFirst()
+        : null;
+  }
+
+  private static boolean isPrefix(Expression text) {
+    return text instanceof Call call
+        && (call.function() == ScalarFunction.LEFT
+            || (call.function() == ScalarFunction.SUBSTRING
+                && call.children().get(1).equals(FIRST_POSITION)));
+  }
+
+  private static Expression matchPrefix(
+      Expression text, ScalarFunction function, Expression constant) {
+    Expression pattern =
+        Simplifier.foldConstants(new Call(function, List.of(constant), DataType.VARCHAR));
+    boolean isUseful =
+        text instanceof Expression.Leaf && !pattern.equals(new Literal("%", DataType.VARCHAR));
+    return isUseful ? new Like(text, pattern, false) : Expression.TRUE;
+  }
+}
