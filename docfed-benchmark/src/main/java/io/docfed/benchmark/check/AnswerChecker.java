@@ -4,9 +4,12 @@ import static io.docfed.benchmark.check.ObjectReader.Type.BOOLEAN;
 import static io.docfed.benchmark.check.ObjectReader.Type.INTEGER;
 import static io.docfed.benchmark.check.ObjectReader.Type.TEXT;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.benchmark.check.ObjectReader.Slot;
 import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.customs.CustomsGenerator;
+import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
 import java.io.InputStream;
@@ -35,7 +38,8 @@ public final class AnswerChecker {
   private final Slot nextCursor;
 
   private final long[] rowIds = new long[Search.LIMIT];
-  private @Nullable Search search;
+  private @Nullable Query search;
+  private Search.@Nullable Commodity itemFilter;
   private int rowCount;
   private long previousSortKey;
 
@@ -50,7 +54,15 @@ public final class AnswerChecker {
   }
 
   /** Checks the first {@code length} bytes, and throws {@link WrongAnswerException} on a fault. */
-  public Summary checkAnswer(Search answeredSearch, byte[] bytes, int length) {
+  public Summary checkAnswer(Query answeredSearch, byte[] bytes, int length) {
+    return checkAnswer(answeredSearch, answeredSearch.getItemFilter(), bytes, length);
+  }
+
+  /** Also evaluates {@code soughtItem} on each row, for {@link #getLastDossier}. */
+  @CanIgnoreReturnValue
+  Summary checkAnswer(
+      Query answeredSearch, Search.@Nullable Commodity soughtItem, byte[] bytes, int length) {
+    itemFilter = soughtItem;
     search = answeredSearch;
     rowCount = 0;
     JsonScanner scanner = new JsonScanner(bytes, length);
@@ -60,11 +72,16 @@ public final class AnswerChecker {
     if (!nextCursor.isNull) {
       throw new WrongAnswerException("an answer of %d rows has a next_cursor", rowCount);
     }
-    if (isComplete && answeredSearch.queryClass() == QueryClass.LOOKUP && rowCount != 1) {
+    if (isComplete && answeredSearch.getKind() == QueryClass.LOOKUP && rowCount != 1) {
       throw new WrongAnswerException("a lookup of an existing dossier has %d rows", rowCount);
     }
     return new Summary(
         rowCount, snapshot.number, isComplete, subqueryCount.number, bytesFromSources.number);
+  }
+
+  /** Returns the last row of a page of dossiers. The next check overwrites it. */
+  DossierFacts getLastDossier() {
+    return dossier;
   }
 
   /** Checks a streamed whole dossier. Throws UncheckedIOException if the stream fails. */
@@ -79,11 +96,11 @@ public final class AnswerChecker {
   }
 
   private void checkRow(JsonScanner scanner) {
-    Search current = Objects.requireNonNull(search);
+    Query current = Objects.requireNonNull(search);
     if (rowCount == Search.LIMIT) {
       throw new WrongAnswerException("the answer has more than %d rows", Search.LIMIT);
     }
-    if (current.queryClass() == QueryClass.COUNT_BY_PORT) {
+    if (current.getKind() == QueryClass.COUNT_BY_PORT) {
       checkGroup(scanner);
     } else {
       checkDossierRow(scanner, current);
@@ -102,11 +119,8 @@ public final class AnswerChecker {
     previousSortKey = portIndex;
   }
 
-  private void checkDossierRow(JsonScanner scanner, Search current) {
-    dossier.readDossier(
-        scanner,
-        Search.MAX_COLLECTION_SIZE,
-        current.queryClass() == QueryClass.COMMODITY_UNPAID ? current.commodity() : null);
+  private void checkDossierRow(JsonScanner scanner, Query current) {
+    dossier.readDossier(scanner, Search.MAX_COLLECTION_SIZE, itemFilter);
     long id = dossier.getId();
     if (!current.matches(dossier)) {
       throw new WrongAnswerException("dossier %d does not match the filter", id);

@@ -32,8 +32,11 @@ final class DossierReader implements DossierFacts {
   private final Slot port = header.addField("port", TEXT);
   private final Slot carrier = header.addField("carrier", TEXT);
   private final Slot transportMode = header.addField("transport_mode", TEXT);
+  private final Slot originCountry = header.addField("origin_country", TEXT);
+  private final Slot status = header.addField("status", TEXT);
   private final Slot lodgedAt;
   private final Slot declaredValue;
+  private final Slot containerNumber;
 
   private final CustomsGenerator data;
   private final List<Party> parties = new ArrayList<>();
@@ -51,11 +54,9 @@ final class DossierReader implements DossierFacts {
 
   DossierReader(CustomsGenerator data) {
     this.data = data;
-    header.addField("origin_country", TEXT_OFFSET);
-    header.addField("status", TEXT_OFFSET);
     lodgedAt = header.addField("lodged_at", TIMESTAMP);
     declaredValue = header.addField("declared_value", CENTS);
-    header.addNullableField("container_number", TEXT_OFFSET);
+    containerNumber = header.addNullableField("container_number", TEXT);
     header.addArrayField("parties", createPartyReader());
     header.addArrayField("line_items", createItemReader());
     header.addArrayField("inspections", createInspectionReader());
@@ -111,9 +112,13 @@ final class DossierReader implements DossierFacts {
       LineItems.Totals omitted = items.computeTotals(itemCount);
       totalValue += omitted.value();
       totalDuty += omitted.duty();
+      Search.Commodity sought = soughtCommodity;
       hasSoughtCommodity |=
-          soughtCommodity != null
-              && items.containsCommodity(soughtCommodity.codePrefix(), soughtCommodity.origin());
+          sought != null
+              && items.containsCommodity(
+                  sought.codePrefix(),
+                  sought.origin(),
+                  (lineNumber, value) -> lineNumber > itemCount && value >= sought.minValue());
     }
   }
 
@@ -147,6 +152,7 @@ final class DossierReader implements DossierFacts {
       totalDuty += duty.number;
       hasSoughtCommodity |=
           soughtCommodity != null
+              && value.number >= soughtCommodity.minValue()
               && scanner.startsWith((int) code.number, soughtCommodity.codePrefix())
               && scanner.startsWith((int) origin.number, soughtCommodity.origin());
     };
@@ -180,7 +186,7 @@ final class DossierReader implements DossierFacts {
     ObjectReader reader = new ObjectReader("a payment");
     Slot number = reader.addField("payment_number", INTEGER);
     Slot taxType = reader.addField("tax_type", TEXT);
-    Slot status = reader.addField("status", TEXT);
+    Slot paymentStatus = reader.addField("status", TEXT);
     Slot amount = reader.addField("amount", CENTS);
     Slot dueDate = reader.addField("due_date", DATE);
     Slot paidAt = reader.addNullableField("paid_at", TIMESTAMP);
@@ -191,7 +197,7 @@ final class DossierReader implements DossierFacts {
           new Payment(
               (int) number.number,
               taxType.text,
-              status.text,
+              paymentStatus.text,
               amount.number,
               dueDate.number,
               paidAt.isNull ? null : paidAt.number));
@@ -228,6 +234,26 @@ final class DossierReader implements DossierFacts {
   @Override
   public String getTransportMode() {
     return transportMode.text;
+  }
+
+  @Override
+  public String getOriginCountry() {
+    return originCountry.text;
+  }
+
+  @Override
+  public String getStatus() {
+    return status.text;
+  }
+
+  @Override
+  public @Nullable String getContainerNumber() {
+    return containerNumber.isNull ? null : containerNumber.text;
+  }
+
+  @Override
+  public List<Party> getParties() {
+    return parties;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.customs.Dossier;
 import io.docfed.benchmark.customs.DossierJson;
 import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.RevisedDossier;
 import io.docfed.benchmark.workload.Revision;
@@ -69,14 +70,14 @@ public final class ReferenceEvaluator {
   }
 
   /** Returns the expected rows. Only dossiers that have been amended have {@code _version}. */
-  public ArrayNode evaluateSearch(Search search, long snapshot) {
+  public ArrayNode evaluateSearch(Query search, long snapshot) {
     return evaluateSearch(search, snapshot, Deadline.unlimited());
   }
 
   /** Throws TIMEOUT soon after {@code deadline}, since a scan of billions of ids takes minutes. */
-  ArrayNode evaluateSearch(Search search, long snapshot, Deadline deadline) {
+  ArrayNode evaluateSearch(Query search, long snapshot, Deadline deadline) {
     ArrayNode rows = Json.MAPPER.createArrayNode();
-    if (search.queryClass() == QueryClass.COUNT_BY_PORT) {
+    if (search.getKind() == QueryClass.COUNT_BY_PORT) {
       Map<String, Integer> counts = new TreeMap<>();
       scanMatches(
           search,
@@ -104,28 +105,29 @@ public final class ReferenceEvaluator {
     return rows;
   }
 
-  private long computeMinCompetitiveId(Search search, Match worst) {
-    return switch (search.queryClass()) {
-      case TRADER_HISTORY -> Math.min(data.getDossierCount(), data.computeMinId(worst.sortKey()));
-      case TOP_VALUE -> 1;
-      default -> worst.id();
+  private long computeMinCompetitiveId(Query search, Match worst) {
+    return switch (search.getOrder()) {
+      case LODGED_DESCENDING ->
+          Math.min(data.getDossierCount(), data.computeMinId(worst.sortKey()));
+      case LODGED_ASCENDING, VALUE_DESCENDING -> 1;
+      case ID_DESCENDING -> worst.id();
     };
   }
 
   /** Visits matches by descending id. After each, {@code minIdSupplier} may raise the last id. */
   private void scanMatches(
-      Search search,
+      Query search,
       long snapshot,
       Deadline deadline,
       LongSupplier minIdSupplier,
       Consumer<DossierFacts> visitor) {
-    Search.Window window = search.window();
+    Search.Window window = search.getLodgedWindow();
     long minId =
         window == null ? 1 : Math.min(data.getDossierCount(), data.computeMinId(window.start()));
     long maxId =
         window == null ? getMaxId() : Math.min(getMaxId(), data.computeMaxId(window.end()));
-    if (search.queryClass() == QueryClass.LOOKUP) {
-      minId = search.dossierId();
+    if (search instanceof Search lookup && lookup.queryClass() == QueryClass.LOOKUP) {
+      minId = lookup.dossierId();
       maxId = minId;
     }
     int position = Arrays.binarySearch(amendedIds, maxId);

@@ -1,23 +1,19 @@
 package io.docfed.benchmark.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.docfed.benchmark.workload.QueryClass;
-import io.docfed.benchmark.workload.Search;
+import io.docfed.benchmark.workload.Query;
+import io.docfed.benchmark.workload.SearchKind;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a uniform sample of each class's answers during a run, and compares them in full with the
@@ -33,26 +29,21 @@ public final class SampleVerifier {
   public record Result(int comparedCount, int skippedCount, List<String> differences) {}
 
   /** An answer's body, with its rows in the field {@code rows}. */
-  public record Sample(Search search, long snapshot, byte[] body) {}
-
-  private final int samplesPerClass;
-  private final long[] offeredCounts = new long[QueryClass.values().length];
-
-  /** Interleaves the classes, so that a time budget shortens all of their samples alike. */
-  private final @Nullable Sample[] samples;
-
-  public SampleVerifier(int samplesPerClass) {
-    this.samplesPerClass = samplesPerClass;
-    samples = new Sample[samplesPerClass * offeredCounts.length];
+  public record Sample(Query search, long snapshot, byte[] body) {
+    String describeFault(String difference) {
+      return difference + " at snapshot " + snapshot + " in " + search;
+    }
   }
 
-  /** Calls {@code sampleSupplier} only if the answer enters the sample (reservoir sampling). */
-  public synchronized void offerAnswer(QueryClass queryClass, Supplier<Sample> sampleSupplier) {
-    long count = ++offeredCounts[queryClass.ordinal()];
-    long slot = count <= samplesPerClass ? count - 1 : ThreadLocalRandom.current().nextLong(count);
-    if (slot < samplesPerClass) {
-      samples[(int) slot * offeredCounts.length + queryClass.ordinal()] = sampleSupplier.get();
-    }
+  private final AnswerSample samples;
+
+  public SampleVerifier(int samplesPerClass) {
+    samples = new AnswerSample(samplesPerClass);
+  }
+
+  /** Calls {@code sampleSupplier} only if the answer enters the sample. */
+  public void offerAnswer(SearchKind kind, Supplier<Sample> sampleSupplier) {
+    samples.offerAnswer(kind, sampleSupplier);
   }
 
   /** Compares on all cores. A comparison that has not ended after {@code timeBudget} is skipped. */
@@ -64,10 +55,7 @@ public final class SampleVerifier {
   public Result verifySamples(
       ReferenceEvaluator evaluator, Duration timeBudget, UnaryOperator<JsonNode> normalizer) {
     Deadline deadline = Deadline.after(timeBudget);
-    ConcurrentLinkedQueue<Sample> queue = new ConcurrentLinkedQueue<>();
-    synchronized (this) {
-      Arrays.stream(samples).filter(Objects::nonNull).forEach(queue::add);
-    }
+    ConcurrentLinkedQueue<Sample> queue = new ConcurrentLinkedQueue<>(samples.listSamples());
     int sampleCount = queue.size();
     AtomicInteger comparedCount = new AtomicInteger();
     List<String> differences = new CopyOnWriteArrayList<>();
@@ -95,8 +83,7 @@ public final class SampleVerifier {
                         expected,
                         normalizer.apply(Json.parseTree(sample.body()).path("rows")));
                 if (difference != null) {
-                  differences.add(
-                      difference + " at snapshot " + sample.snapshot() + " in " + sample.search());
+                  differences.add(sample.describeFault(difference));
                 }
               }
             });

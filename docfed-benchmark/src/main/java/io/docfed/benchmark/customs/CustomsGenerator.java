@@ -144,22 +144,32 @@ public final class CustomsGenerator {
   }
 
   public Header generateHeader(long id) {
-    long containerBits = drawBits(Sequence.CONTAINER, id);
-    String containerNumber =
-        toFraction(containerBits) < 0.4
-            ? null
-            : CodeLists.formatCode("ZCNU", toIndex(hash(containerBits, 1), 10_000_000), 7);
     return new Header(
         id,
         generateMrn(id),
         CodeLists.PORTS.get(generatePortIndex(id)),
         CodeLists.CARRIERS.get(generateCarrierIndex(id)),
         generateTransportMode(id),
-        sampleCountry(drawBits(Sequence.ORIGIN, id)),
-        sampleStatus(drawBits(Sequence.STATUS, id)),
+        generateOriginCountry(id),
+        generateStatus(id),
         generateLodgedAt(id),
         generateLineItems(id).computeTotals(0).value(),
-        containerNumber);
+        generateContainerNumber(id));
+  }
+
+  public String generateOriginCountry(long id) {
+    return sampleCountry(drawBits(Sequence.ORIGIN, id));
+  }
+
+  public String generateStatus(long id) {
+    return sampleStatus(drawBits(Sequence.STATUS, id));
+  }
+
+  public @Nullable String generateContainerNumber(long id) {
+    long bits = drawBits(Sequence.CONTAINER, id);
+    return toFraction(bits) < 0.4
+        ? null
+        : CodeLists.formatCode("ZCNU", toIndex(hash(bits, 1), 10_000_000), 7);
   }
 
   /** Is unique because the hash is a bijection of the id. */
@@ -222,7 +232,7 @@ public final class CustomsGenerator {
         nomenclature,
         drawBits(Sequence.ITEMS, id),
         computeItemCount(id),
-        sampleCountry(drawBits(Sequence.ORIGIN, id)));
+        generateOriginCountry(id));
   }
 
   public List<Inspection> generateInspections(long id) {

@@ -19,6 +19,11 @@ public final class LineItems extends AbstractList<LineItem> implements RandomAcc
   /** Sums of {@code item_value} and {@code duty}, in cents. */
   public record Totals(long value, long duty) {}
 
+  /** A condition on the generated {@code item_value}, in cents, of one line. */
+  public interface ValueFilter {
+    boolean accepts(int lineNumber, long itemValue);
+  }
+
   private final Nomenclature nomenclature;
   private final long key;
   private final int size;
@@ -79,8 +84,12 @@ public final class LineItems extends AbstractList<LineItem> implements RandomAcc
     return new Totals(totalValue, totalDuty);
   }
 
-  /** Tells whether one item has both the origin and the code prefix, of at least two digits. */
-  public boolean containsCommodity(String codePrefix, String originCountry) {
+  /**
+   * Tells whether one item has the code prefix, of at least two digits, and the origin unless that
+   * is empty, and passes {@code valueFilter}.
+   */
+  public boolean containsCommodity(
+      String codePrefix, String originCountry, ValueFilter valueFilter) {
     int chapter = Nomenclature.parseChapter(codePrefix);
     boolean hasChapter = false;
     for (int candidate : chapters) {
@@ -89,7 +98,8 @@ public final class LineItems extends AbstractList<LineItem> implements RandomAcc
     for (int index = 0; hasChapter && index < size; index++) {
       long bits = hash(key, index);
       if (nomenclature.getCode(computeCode(bits)).startsWith(codePrefix)
-          && computeOrigin(bits).equals(originCountry)) {
+          && computeOrigin(bits).startsWith(originCountry)
+          && valueFilter.accepts(index + 1, computeValue(bits))) {
         return true;
       }
     }

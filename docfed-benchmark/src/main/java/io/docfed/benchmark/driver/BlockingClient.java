@@ -37,13 +37,16 @@ public final class BlockingClient {
 
   /** Returns the body of a complete answer, or throws. */
   public JsonNode runQuery(Map<String, ?> request) throws IOException {
-    Response response = postJson("/v1/query", Json.MAPPER.writeValueAsBytes(request));
-    JsonNode body =
-        response.status() == 200 ? Json.parseTree(response.body()) : Json.MAPPER.missingNode();
-    if (!body.path("complete").asBoolean()) {
+    return Json.parseTree(fetchAnswer(Json.MAPPER.writeValueAsBytes(request)));
+  }
+
+  /** Returns the unparsed body of a complete answer, or throws. */
+  byte[] fetchAnswer(byte[] request) throws IOException {
+    Response response = postJson("/v1/query", request);
+    if (response.status() != 200 || !Json.parseTree(response.body()).path("complete").asBoolean()) {
       throw new IOException("a query failed with " + response);
     }
-    return body;
+    return response.body();
   }
 
   public Response postJson(String path, byte[] body) throws IOException {

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.benchmark.check.AmendmentJournal;
+import io.docfed.benchmark.check.CheckResult;
 import io.docfed.benchmark.check.Json;
 import io.docfed.benchmark.check.ReferenceEvaluator;
-import io.docfed.benchmark.check.SampleVerifier;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
@@ -81,20 +81,14 @@ public final class LoadDriver {
         "the rate must be positive and the warm-up not negative, but they are %s and %s",
         rate,
         warmUp);
-    LoadSettings settings = workload.settings();
-    SampleVerifier samples = new SampleVerifier(settings.sampling().samplesPerClass());
-    RunRecorder recorder = sendTraffic(rate, warmUp, samples);
+    RunChecks checks = new RunChecks(workload);
+    RunRecorder recorder = sendTraffic(rate, warmUp, checks);
+    List<CheckResult> results = checks.finishChecks();
     resolveAmendments();
-    boolean isHistoryKnown = workload.journal().listUnknownAmendments().isEmpty();
-    ReferenceEvaluator evaluator =
-        new ReferenceEvaluator(workload.data(), workload.journal().listCommits());
-    return recorder.buildReport(
-        rate,
-        samples.verifySamples(
-            evaluator, isHistoryKnown ? settings.sampling().timeBudget() : Duration.ZERO));
+    return recorder.buildReport(rate, checks.verifySamples(), results);
   }
 
-  private RunRecorder sendTraffic(double rate, Duration warmUp, SampleVerifier samples)
+  private RunRecorder sendTraffic(double rate, Duration warmUp, RunChecks checks)
       throws IOException, InterruptedException {
     LoadSettings settings = workload.settings();
     boolean hasEpoll = Epoll.isAvailable();
@@ -107,7 +101,7 @@ public final class LoadDriver {
           new Bootstrap().channel(hasEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
       List<LoadWorker> workers = new ArrayList<>();
       for (int index = 0; index < settings.threadCount(); index++) {
-        workers.add(new LoadWorker(workload, samples, loops.next(), bootstrap, random.split()));
+        workers.add(new LoadWorker(workload, checks, loops.next(), bootstrap, random.split()));
         workers.getLast().openConnections(index);
       }
       RunRecorder recorder =
@@ -128,10 +122,12 @@ public final class LoadDriver {
           workers.stream()
               .map(worker -> worker.startTraffic(recorder, workerRate, amendmentRate))
               .toList();
+      Runnable awaitProbes = checks.startProbes(recorder.getEndTime(), random.split());
       try (var _ = new HugeFetcher(workload, recorder)) {
         recorder.awaitEnd();
         finishes.forEach(CompletableFuture::join);
       }
+      awaitProbes.run();
       return recorder;
     } finally {
       var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

@@ -2,6 +2,7 @@ package io.docfed.benchmark.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.docfed.benchmark.workload.Mix;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public record LoadSettings(
     @Nullable Double amendmentRate,
     int connectionCount,
     int threadCount,
+    Mix mix,
     boolean uniformParameters,
     boolean useViews,
     Compression compression,
@@ -38,8 +40,16 @@ public record LoadSettings(
   /** Multiplies the search rate from {@code start} after the warm-up, for {@code duration}. */
   public record Burst(double factor, Duration start, Duration duration) {}
 
-  /** How many answers are compared in full, and for how long after each run. */
-  public record Sampling(int samplesPerClass, Duration timeBudget) {}
+  /**
+   * How many answers of each class are checked for missing rows.
+   *
+   * @param samplesPerClass compared with the reference evaluation after the run
+   * @param crossChecksPerClass compared with {@code "use_views": false} after the run
+   * @param probesPerClass further queries during the run, each with a known match
+   * @param timeBudget of each of these checks after the run
+   */
+  public record Sampling(
+      int samplesPerClass, int crossChecksPerClass, int probesPerClass, Duration timeBudget) {}
 
   public LoadSettings {
     checkArgument(
@@ -61,8 +71,10 @@ public record LoadSettings(
     checkArgument(
         burst.factor() > 0, "the burst factor must be positive, but is %s", burst.factor());
     checkArgument(
-        sampling.samplesPerClass() >= 0,
-        "the sample count must not be negative, but is %s",
-        sampling.samplesPerClass());
+        sampling.samplesPerClass() >= 0
+            && sampling.crossChecksPerClass() >= 0
+            && sampling.probesPerClass() >= 0,
+        "a count is negative in %s",
+        sampling);
   }
 }

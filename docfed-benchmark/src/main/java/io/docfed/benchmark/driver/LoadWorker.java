@@ -12,7 +12,7 @@ import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.Amendment;
-import io.docfed.benchmark.workload.Search;
+import io.docfed.benchmark.workload.Query;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -37,7 +37,7 @@ final class LoadWorker {
   private static final int MIN_AMENDMENT_CONNECTIONS = 16;
 
   private final Workload workload;
-  private final SampleVerifier samples;
+  private final RunChecks checks;
   private final EventLoop loop;
   private final SplittableRandom random;
   private final AnswerChecker checker;
@@ -53,12 +53,12 @@ final class LoadWorker {
 
   LoadWorker(
       Workload workload,
-      SampleVerifier samples,
+      RunChecks checks,
       EventLoop loop,
       Bootstrap bootstrap,
       SplittableRandom random) {
     this.workload = workload;
-    this.samples = samples;
+    this.checks = checks;
     this.loop = loop;
     this.random = random;
     checker = new AnswerChecker(workload.data());
@@ -96,7 +96,9 @@ final class LoadWorker {
                   (time, source) ->
                       searchPool.submitExchange(
                           new SearchExchange(
-                              recorder, time, workload.searches().drawSearch(source))))
+                              recorder,
+                              time,
+                              workload.searches().drawQuery(workload.settings().mix(), source))))
               .run();
           if (amendmentRate > 0) {
             new ArrivalStream(
@@ -181,10 +183,10 @@ final class LoadWorker {
 
   private final class SearchExchange extends Exchange {
     private final RunRecorder recorder;
-    private final Search search;
+    private final Query search;
     private long requiredSnapshot;
 
-    SearchExchange(RunRecorder recorder, long scheduledTime, Search search) {
+    SearchExchange(RunRecorder recorder, long scheduledTime, Query search) {
       super(scheduledTime);
       this.recorder = recorder;
       this.search = search;
@@ -225,8 +227,9 @@ final class LoadWorker {
             "stale read: snapshot %d after the acknowledgement of %d",
             answer.snapshot(), requiredSnapshot);
       }
-      samples.offerAnswer(
-          search.queryClass(),
+      checks.offerAnswer(
+          search,
+          recorder.getEndTime() - scheduledTime,
           () -> new SampleVerifier.Sample(search, answer.snapshot(), Arrays.copyOf(bytes, length)));
       return new Completion(
           Outcome.OK,
@@ -239,8 +242,7 @@ final class LoadWorker {
 
     @Override
     void recordCompletion(long sentTime, long completionTime, Completion completion) {
-      recorder.recordSearch(
-          search.queryClass(), scheduledTime, sentTime, completionTime, completion);
+      recorder.recordSearch(search.getKind(), scheduledTime, sentTime, completionTime, completion);
     }
 
     @Override

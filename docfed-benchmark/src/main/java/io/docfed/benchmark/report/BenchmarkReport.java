@@ -4,6 +4,7 @@ import io.docfed.benchmark.check.Json;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,12 @@ public record BenchmarkReport(
         headline);
   }
 
-  public static BenchmarkReport readFile(Path file) throws IOException {
-    return Json.MAPPER.readValue(file.toFile(), BenchmarkReport.class);
+  public static List<BenchmarkReport> readFiles(List<Path> files) throws IOException {
+    List<BenchmarkReport> reports = new ArrayList<>();
+    for (Path file : files) {
+      reports.add(Json.MAPPER.readValue(file.toFile(), BenchmarkReport.class));
+    }
+    return reports;
   }
 
   public long countWrongAnswers() {

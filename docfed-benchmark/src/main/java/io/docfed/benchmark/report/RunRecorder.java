@@ -1,7 +1,8 @@
 package io.docfed.benchmark.report;
 
+import io.docfed.benchmark.check.CheckResult;
 import io.docfed.benchmark.check.SampleVerifier;
-import io.docfed.benchmark.workload.QueryClass;
+import io.docfed.benchmark.workload.SearchKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,9 +35,7 @@ public final class RunRecorder {
 
     RunReport.Period buildPeriod(long nanos, CpuMeter.Reading before, CpuMeter.Reading after) {
       Map<String, RunReport.Series> reports = new LinkedHashMap<>();
-      Stream.concat(
-              Arrays.stream(QueryClass.values()).map(QueryClass::getLabel),
-              series.keySet().stream().sorted())
+      Stream.concat(RunReport.streamSearchLabels(), series.keySet().stream().sorted())
           .forEach(
               name ->
                   Optional.ofNullable(series.get(name))
@@ -62,6 +61,7 @@ public final class RunRecorder {
   private final CpuMeter cpuMeter;
   private final List<CpuMeter.Reading> cpuReadings = new CopyOnWriteArrayList<>();
   private final long startTime;
+  private final long startEpochSecond;
   private final long warmTime;
   private final long endTime;
   private final PeriodRecorder cold;
@@ -82,6 +82,7 @@ public final class RunRecorder {
     secondMissCounts = new long[secondLatencies.length];
     cpuReadings.add(cpuMeter.readCpu());
     startTime = System.nanoTime();
+    startEpochSecond = Math.round(System.currentTimeMillis() / 1000.0);
     warmTime = startTime + warmUp.toNanos();
     endTime = warmTime + duration.toNanos();
   }
@@ -104,13 +105,13 @@ public final class RunRecorder {
   }
 
   public synchronized void recordSearch(
-      QueryClass queryClass,
+      SearchKind kind,
       long scheduledTime,
       long sentTime,
       long completionTime,
       Completion completion) {
     Completion result = applyTimeout(completionTime - scheduledTime, completion);
-    recordRequest(queryClass.getLabel(), scheduledTime, completionTime, result);
+    recordRequest(kind.getLabel(), scheduledTime, completionTime, result);
     long latencyMicros = (completionTime - scheduledTime) / 1000;
     PeriodRecorder period = findPeriod(scheduledTime);
     period.searches.recordRequest(latencyMicros, result);
@@ -157,18 +158,23 @@ public final class RunRecorder {
   }
 
   /** Needs {@link #awaitEnd} to have returned. */
+  public RunReport buildReport(double offeredRate, SampleVerifier.Result verification) {
+    return buildReport(offeredRate, verification, List.of());
+  }
+
+  /** Needs {@link #awaitEnd} to have returned. */
   public synchronized RunReport buildReport(
-      double offeredRate, SampleVerifier.Result verification) {
+      double offeredRate, SampleVerifier.Result verification, List<CheckResult> checks) {
     List<RunReport.Second> seconds =
         IntStream.range(0, secondLatencies.length)
             .filter(second -> secondLatencies[second].getTotalCount() > 0)
             .mapToObj(
                 second ->
-                    new RunReport.Second(
+                    RunReport.Second.create(
                         second,
-                        secondLatencies[second].getTotalCount(),
+                        startEpochSecond + second,
                         secondMissCounts[second],
-                        SeriesRecorder.getPercentileMillis(secondLatencies[second], 99)))
+                        secondLatencies[second]))
             .toList();
     return new RunReport(
         offeredRate,
@@ -178,7 +184,10 @@ public final class RunRecorder {
         warm.buildPeriod(endTime - warmTime, cpuReadings.get(1), cpuReadings.get(2)),
         seconds,
         verification,
-        wrongCount + verification.differences().size(),
+        checks,
+        wrongCount
+            + verification.differences().size()
+            + checks.stream().mapToInt(check -> check.faults().size()).sum(),
         missExamples.values().stream().flatMap(List::stream).toList());
   }
 

@@ -1,11 +1,15 @@
 package io.docfed.benchmark.report;
 
+import io.docfed.benchmark.check.CheckResult;
 import io.docfed.benchmark.check.SampleVerifier;
-import io.docfed.benchmark.workload.QueryClass;
+import io.docfed.benchmark.workload.Mix;
+import io.docfed.benchmark.workload.SearchKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param offeredRate searches a second, or 0 for a closed loop
  * @param cold the warm-up period, if there was one
  * @param warm the measured period
- * @param wrongCount wrong responses of either period, and samples that differ from the reference
+ * @param wrongCount wrong responses of either period, and the faults that the checks found
  * @param missExamples the first few misses of each outcome
  */
 public record RunReport(
@@ -24,6 +28,7 @@ public record RunReport(
     Period warm,
     List<Second> seconds,
     SampleVerifier.Result verification,
+    List<CheckResult> checks,
     long wrongCount,
     List<String> missExamples) {
   public static final String AMENDMENT_SERIES = "amendment";
@@ -32,6 +37,11 @@ public record RunReport(
   public static final String HOTTEST_AMENDMENT_SERIES = "amendment_hottest";
 
   public static final String HUGE_FETCH_SERIES = "huge_fetch";
+
+  public RunReport {
+    // The field is absent from the files of earlier versions.
+    checks = Objects.requireNonNullElse(checks, List.of());
+  }
 
   /**
    * One period of the run.
@@ -59,6 +69,7 @@ public record RunReport(
    * @param p99 like the other percentiles, counts every miss as taking the timeout
    * @param successP99 of the correct answers alone
    * @param overloadedP99 of the 429 responses alone
+   * @param histogram of the latencies in microseconds, for {@link ReportMerger}
    */
   public record Series(
       long count,
@@ -73,10 +84,35 @@ public record RunReport(
       double meanRows,
       double meanResponseBytes,
       double meanSubqueries,
-      double meanBytesFromSources) {}
+      double meanBytesFromSources,
+      @Nullable String histogram,
+      @Nullable String successHistogram,
+      @Nullable String overloadedHistogram) {}
 
   /** The searches scheduled in one second, counted from the start of the warm-up. */
-  public record Second(int second, long count, long missCount, double p99) {}
+  public record Second(
+      int second,
+      long epochSecond,
+      long count,
+      long missCount,
+      double p99,
+      @Nullable String histogram) {
+    static Second create(int second, long epochSecond, long missCount, Histogram latencies) {
+      return new Second(
+          second,
+          epochSecond,
+          latencies.getTotalCount(),
+          missCount,
+          SeriesRecorder.getPercentileMillis(latencies, 99),
+          Histograms.encodeHistogram(latencies));
+    }
+  }
+
+  static Stream<String> streamSearchLabels() {
+    return Arrays.stream(Mix.values())
+        .flatMap(mix -> mix.listKinds().stream())
+        .map(SearchKind::getLabel);
+  }
 
   /** Returns the missed requests of every kind in the measured period. */
   public long countMisses() {
@@ -94,8 +130,8 @@ public record RunReport(
     return wrongCount == 0
         && warm.searches().count() > 0
         && warm.searches().p99() <= bound
-        && Arrays.stream(QueryClass.values())
-            .map(queryClass -> warm.series().get(queryClass.getLabel()))
+        && streamSearchLabels()
+            .map(label -> warm.series().get(label))
             .allMatch(series -> series == null || series.p99() <= classBound)
         && Stream.of(AMENDMENT_SERIES, HUGE_FETCH_SERIES)
             .map(name -> warm.series().get(name))

@@ -38,6 +38,18 @@ final class SeriesRecorder {
     }
   }
 
+  void addSeries(RunReport.Series series) {
+    series.outcomes().forEach((outcome, count) -> outcomes.merge(outcome, count, Long::sum));
+    latencies.add(Histograms.decodeHistogram(series.histogram()));
+    successLatencies.add(Histograms.decodeHistogram(series.successHistogram()));
+    overloadedLatencies.add(Histograms.decodeHistogram(series.overloadedHistogram()));
+    long successCount = series.count() - series.missCount();
+    rowCount += Math.round(series.meanRows() * successCount);
+    responseBytes += Math.round(series.meanResponseBytes() * successCount);
+    subqueryCount += Math.round(series.meanSubqueries() * successCount);
+    bytesFromSources += Math.round(series.meanBytesFromSources() * successCount);
+  }
+
   RunReport.Series buildSeries() {
     long count = latencies.getTotalCount();
     double successCount = Math.max(1, successLatencies.getTotalCount());
@@ -54,6 +66,9 @@ final class SeriesRecorder {
         rowCount / successCount,
         responseBytes / successCount,
         subqueryCount / successCount,
-        bytesFromSources / successCount);
+        bytesFromSources / successCount,
+        Histograms.encodeHistogram(latencies),
+        Histograms.encodeHistogram(successLatencies),
+        Histograms.encodeHistogram(overloadedLatencies));
   }
 }

@@ -1,6 +1,7 @@
 package io.docfed.benchmark.report;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.docfed.benchmark.check.CheckResult;
 import io.docfed.benchmark.check.SampleVerifier;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -34,6 +35,18 @@ public final class TextReport {
     verification.differences().stream()
         .limit(MAX_DIFFERENCES)
         .forEach(difference -> report.appendLine("different: %s", difference));
+    for (CheckResult check : run.checks()) {
+      report.appendLine(
+          "%s: %d answers, %d wrong, %d skipped; by class %s",
+          check.name(),
+          check.countChecked(),
+          check.faults().size(),
+          check.skippedCount(),
+          check.checkedCounts());
+      check.faults().stream()
+          .limit(MAX_DIFFERENCES)
+          .forEach(fault -> report.appendLine("wrong: %s", fault));
+    }
     return report.text.toString();
   }
 

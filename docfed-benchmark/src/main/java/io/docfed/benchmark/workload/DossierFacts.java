@@ -1,8 +1,10 @@
 package io.docfed.benchmark.workload;
 
 import io.docfed.benchmark.customs.Inspection;
+import io.docfed.benchmark.customs.Party;
 import io.docfed.benchmark.customs.Payment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the filters and orders read from a dossier, whether generated or parsed from an answer. */
 public interface DossierFacts {
@@ -15,6 +17,14 @@ public interface DossierFacts {
   String getCarrier();
 
   String getTransportMode();
+
+  String getOriginCountry();
+
+  String getStatus();
+
+  @Nullable String getContainerNumber();
+
+  List<Party> getParties();
 
   long getLodgedAt();
 

@@ -3,7 +3,7 @@ package io.docfed.benchmark.workload;
 import java.util.Locale;
 
 /** The ten classes of search, with their share of the traffic and their filter. */
-public enum QueryClass {
+public enum QueryClass implements SearchKind {
   CARRIER_FAILED_UNPAID(
       30,
       "d.carrier = :carrier AND "
@@ -54,6 +54,7 @@ public enum QueryClass {
     return percent;
   }
 
+  @Override
   public String getLabel() {
     return label;
   }

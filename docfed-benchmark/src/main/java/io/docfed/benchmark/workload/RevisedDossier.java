@@ -10,11 +10,13 @@ import io.docfed.benchmark.customs.Header;
 import io.docfed.benchmark.customs.Inspection;
 import io.docfed.benchmark.customs.LineItem;
 import io.docfed.benchmark.customs.LineItems;
+import io.docfed.benchmark.customs.Party;
 import io.docfed.benchmark.customs.Payment;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A generated dossier under a revision. Each fact is computed when it is read. */
 public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
@@ -45,6 +47,26 @@ public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
   }
 
   @Override
+  public String getOriginCountry() {
+    return data.generateOriginCountry(id);
+  }
+
+  @Override
+  public String getStatus() {
+    return requireNonNullElse(revision.status(), data.generateStatus(id));
+  }
+
+  @Override
+  public @Nullable String getContainerNumber() {
+    return data.generateContainerNumber(id);
+  }
+
+  @Override
+  public List<Party> getParties() {
+    return data.generateParties(id);
+  }
+
+  @Override
   public long getLodgedAt() {
     return data.generateLodgedAt(id);
   }
@@ -72,7 +94,16 @@ public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
 
   @Override
   public boolean hasCommodity(Search.Commodity commodity) {
-    return data.generateLineItems(id).containsCommodity(commodity.codePrefix(), commodity.origin());
+    Long revisedValue = revision.itemValue();
+    return data.generateLineItems(id)
+        .containsCommodity(
+            commodity.codePrefix(),
+            commodity.origin(),
+            (lineNumber, value) ->
+                (revisedValue != null && lineNumber == generateAmendableItem().lineNumber()
+                        ? revisedValue
+                        : value)
+                    >= commodity.minValue());
   }
 
   @Override
@@ -117,7 +148,7 @@ public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
             generated.carrier(),
             generated.transportMode(),
             generated.originCountry(),
-            requireNonNullElse(revision.status(), generated.status()),
+            getStatus(),
             generated.lodgedAt(),
             getDeclaredValue(),
             generated.containerNumber());

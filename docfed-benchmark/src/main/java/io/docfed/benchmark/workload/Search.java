@@ -1,16 +1,12 @@
 package io.docfed.benchmark.workload;
 
 import io.docfed.benchmark.customs.CodeLists;
-import io.docfed.benchmark.customs.DossierJson;
 import io.docfed.benchmark.customs.Inspection;
 import io.docfed.benchmark.customs.Payment;
-import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,25 +25,48 @@ public record Search(
     String transportMode,
     Commodity commodity,
     long threshold,
-    @Nullable Window window) {
+    @Nullable Window window)
+    implements Query {
   public static final int LIMIT = 50;
   public static final int MAX_COLLECTION_SIZE = 500;
 
-  private static final Map<Integer, SqlTemplate> TEMPLATES = new ConcurrentHashMap<>();
+  static final String WINDOW = "d.lodged_at >= :start AND d.lodged_at < :end";
 
   /** A range of {@code lodged_at} in epoch seconds, with an exclusive end. */
-  public record Window(long start, long end) {}
+  public record Window(long start, long end) {
+    boolean contains(long time) {
+      return time >= start && time < end;
+    }
+  }
 
-  /** Conditions that one line item must meet together. */
-  public record Commodity(String codePrefix, String origin) {}
+  /**
+   * Conditions that one line item must meet together.
+   *
+   * @param origin empty for any origin
+   * @param minValue of {@code item_value}, in cents
+   */
+  public record Commodity(String codePrefix, String origin, long minValue) {
+    public Commodity(String codePrefix, String origin) {
+      this(codePrefix, origin, 0);
+    }
+  }
+
+  public static Search createLookup(long id) {
+    return new Search(QueryClass.LOOKUP, id, null, "", "", 0, "", new Commodity("", ""), 0, null);
+  }
+
+  @Override
+  public SearchKind getKind() {
+    return queryClass;
+  }
 
   /** Returns the WHERE clause over {@code dossiers d}, with {@code :name} placeholders. */
   public String buildFilter() {
     String filter = mrn == null ? queryClass.getFilter() : "d.mrn = :mrn";
-    return window == null ? filter : filter + " AND d.lodged_at >= :start AND d.lodged_at < :end";
+    return window == null ? filter : filter + " AND " + WINDOW;
   }
 
-  /** Returns a Long, a String, or a LocalDateTime in UTC. */
+  @Override
   public Object getParameter(String name) {
     return switch (name) {
       case "id" -> dossierId;
@@ -67,60 +86,54 @@ public record Search(
     };
   }
 
-  /** Returns the body for {@code POST /v1/query}. */
-  public byte[] encodeRequest(Duration timeout, boolean useViews) {
-    int variant = queryClass.ordinal() * 4 + (mrn == null ? 0 : 2) + (window == null ? 0 : 1);
-    SqlTemplate template = TEMPLATES.computeIfAbsent(variant, _ -> SqlTemplate.parse(buildSql()));
-    return DossierJson.toBytes(
-        json -> {
-          json.writeStartObject();
-          json.writeStringField("sql", template.sql());
-          json.writeArrayFieldStart("parameters");
-          for (String name : template.parameterNames()) {
-            switch (getParameter(name)) {
-              case Long number -> json.writeNumber(number);
-              case LocalDateTime time ->
-                  json.writeString(time.toInstant(ZoneOffset.UTC).toString());
-              case Object text -> json.writeString(text.toString());
-            }
-          }
-          json.writeEndArray();
-          json.writeNumberField("max_collection_size", MAX_COLLECTION_SIZE);
-          json.writeNumberField("timeout_ms", timeout.toMillis());
-          if (!useViews) {
-            json.writeBooleanField("use_views", false);
-          }
-          json.writeEndObject();
-        });
-  }
-
-  /** Evaluates the filter without SQL or engine code, reading the cheapest facts first. */
+  /** Reads the cheapest facts first. */
+  @Override
   public boolean matches(DossierFacts dossier) {
     return matchesClassFilter(dossier)
-        && (window == null
-            || (dossier.getLodgedAt() >= window.start() && dossier.getLodgedAt() < window.end()));
+        && (window == null || window.contains(dossier.getLodgedAt()));
   }
 
-  /** Returns the value of {@link QueryClass#getOrderField}. */
-  public long getSortKey(DossierFacts dossier) {
+  @Override
+  public SortOrder getOrder() {
     return switch (queryClass) {
-      case TRADER_HISTORY -> dossier.getLodgedAt();
-      case TOP_VALUE -> dossier.getDeclaredValue();
-      default -> dossier.getId();
+      case TRADER_HISTORY -> SortOrder.LODGED_DESCENDING;
+      case TOP_VALUE -> SortOrder.VALUE_DESCENDING;
+      default -> SortOrder.ID_DESCENDING;
     };
   }
 
-  private String buildSql() {
+  @Override
+  public @Nullable Window getLodgedWindow() {
+    return window;
+  }
+
+  @Override
+  public @Nullable Commodity getItemFilter() {
+    return queryClass == QueryClass.COMMODITY_UNPAID ? commodity : null;
+  }
+
+  @Override
+  public Search withThreshold(long newThreshold) {
+    return new Search(
+        queryClass,
+        dossierId,
+        mrn,
+        carrier,
+        port,
+        traderIndex,
+        transportMode,
+        commodity,
+        newThreshold,
+        window);
+  }
+
+  @Override
+  public String buildSql() {
     return queryClass == QueryClass.COUNT_BY_PORT
         ? "SELECT d.port, count(*) AS dossier_count FROM dossiers d WHERE "
             + buildFilter()
             + " GROUP BY d.port ORDER BY d.port"
-        : "SELECT * FROM dossiers d WHERE "
-            + buildFilter()
-            + " ORDER BY d."
-            + queryClass.getOrderField()
-            + " DESC LIMIT "
-            + LIMIT;
+        : getOrder().buildPageSql(buildFilter());
   }
 
   private boolean matchesClassFilter(DossierFacts dossier) {
@@ -152,7 +165,7 @@ public record Search(
     };
   }
 
-  private static boolean hasFailed(DossierFacts dossier, @Nullable String testType) {
+  static boolean hasFailed(DossierFacts dossier, @Nullable String testType) {
     List<Inspection> inspections = dossier.getInspections();
     for (int index = 0; index < inspections.size(); index++) {
       Inspection inspection = inspections.get(index);

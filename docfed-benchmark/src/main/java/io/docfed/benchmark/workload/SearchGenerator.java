@@ -10,11 +10,13 @@ import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.customs.Nomenclature;
 import io.docfed.benchmark.customs.ZipfDistribution;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** Draws searches in the proportions of the mix. Immutable: the caller supplies the randomness. */
 public final class SearchGenerator {
   private static final List<QueryClass> CLASSES = List.of(QueryClass.values());
+  private static final List<QueryShape> SHAPES = List.of(QueryShape.values());
   private static final AliasTable CLASS_TABLE =
       new AliasTable(CLASSES.stream().mapToDouble(QueryClass::getPercent).toArray());
 
@@ -65,6 +67,44 @@ public final class SearchGenerator {
         new Search.Commodity(codePrefix, CodeLists.COUNTRIES.get(drawIndex(origins, random))),
         drawLogUniform(1000, 100_000, random),
         hasWindow ? drawWindow(random) : null);
+  }
+
+  public Query drawQuery(Mix mix, RandomGenerator random) {
+    return mix == Mix.STANDARD
+        ? drawSearch(random)
+        : drawQuery(SHAPES.get(random.nextInt(SHAPES.size())), random);
+  }
+
+  public Query drawQuery(SearchKind kind, RandomGenerator random) {
+    return switch (kind) {
+      case QueryClass queryClass -> drawSearch(queryClass, random);
+      case QueryShape shape ->
+          drawShapeSearch(
+              shape, drawSearch(QueryClass.TOP_VALUE, random), drawContainerNumber(random), random);
+    };
+  }
+
+  ShapeSearch drawShapeSearch(
+      QueryShape shape, Search common, String containerNumber, RandomGenerator random) {
+    return new ShapeSearch(
+        shape,
+        common,
+        random.nextBoolean() ? "HELD" : "SEIZED",
+        CodeLists.selectElement(CodeLists.TAX_TYPES, random.nextLong()),
+        CodeLists.selectElement(CodeLists.LABS, random.nextLong()),
+        CodeLists.selectElement(CodeLists.TEST_TYPES, random.nextLong()),
+        CodeLists.CARRIERS.get(drawIndex(carriers, random)),
+        containerNumber);
+  }
+
+  /** Returns the number of a container that some dossier has, if ten draws find one. */
+  private String drawContainerNumber(RandomGenerator random) {
+    return random
+        .longs(10, 1, data.getDossierCount() + 1)
+        .mapToObj(data::generateContainerNumber)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse("");
   }
 
   private static Search.Window drawWindow(RandomGenerator random) {

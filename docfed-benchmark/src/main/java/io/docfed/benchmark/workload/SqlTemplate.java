@@ -2,6 +2,8 @@ package io.docfed.benchmark.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,6 +15,13 @@ import java.util.regex.Pattern;
  */
 public record SqlTemplate(String sql, List<String> parameterNames) {
   private static final Pattern PLACEHOLDER = Pattern.compile("(?<![:\\w]):([a-z][a-z0-9_]*)");
+
+  private static final Map<String, SqlTemplate> CACHE = new ConcurrentHashMap<>();
+
+  /** For the few statements of a workload: the cache never evicts. */
+  static SqlTemplate parseCached(String text) {
+    return CACHE.computeIfAbsent(text, SqlTemplate::parse);
+  }
 
   public static SqlTemplate parse(String text) {
     List<String> names = new ArrayList<>();

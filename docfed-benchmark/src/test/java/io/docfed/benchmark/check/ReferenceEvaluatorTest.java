@@ -43,12 +43,13 @@ class ReferenceEvaluatorTest {
       long id = commit.amendment().dossierId();
       JsonNode request = Json.parseTree(commit.amendment().encodeRequest(data));
       if (request.has("create")) {
-        assertThat(evaluator.evaluateSearch(createLookup(id), commit.snapshot() - 1)).isEmpty();
+        assertThat(evaluator.evaluateSearch(Search.createLookup(id), commit.snapshot() - 1))
+            .isEmpty();
         documents.put(id, (ObjectNode) request.get("create"));
       } else {
         applyRequest(
             documents.computeIfAbsent(
-                id, _ -> (ObjectNode) evaluator.evaluateSearch(createLookup(id), 0).get(0)),
+                id, _ -> (ObjectNode) evaluator.evaluateSearch(Search.createLookup(id), 0).get(0)),
             request);
       }
       ObjectNode document = documents.get(id).put("_version", commit.version());
@@ -56,7 +57,7 @@ class ReferenceEvaluatorTest {
               JsonDifference.findDifference(
                   "",
                   document,
-                  evaluator.evaluateSearch(createLookup(id), commit.snapshot()).get(0)))
+                  evaluator.evaluateSearch(Search.createLookup(id), commit.snapshot()).get(0)))
           .isNull();
       if (!document.has("_truncated")) {
         assertThat(document.get("declared_value").decimalValue())
@@ -164,10 +165,5 @@ class ReferenceEvaluatorTest {
         .valueStream()
         .map(item -> item.get(field).decimalValue())
         .reduce(BigDecimal.ZERO, BigDecimal::add);
-  }
-
-  private static Search createLookup(long id) {
-    return new Search(
-        QueryClass.LOOKUP, id, null, "", "", 0, "", new Search.Commodity("", ""), 0, null);
   }
 }

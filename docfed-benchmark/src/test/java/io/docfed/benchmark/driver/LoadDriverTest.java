@@ -13,6 +13,7 @@ import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.Amendment;
+import io.docfed.benchmark.workload.Mix;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -163,7 +164,7 @@ class LoadDriverTest {
               1500,
               2,
               20,
-              rate -> new RunReport(rate, null, null, List.of(), null, 0, List.of()),
+              rate -> new RunReport(rate, null, null, List.of(), null, List.of(), 0, List.of()),
               run -> run.offeredRate() <= limit);
       assertThat(best.offeredRate()).isBetween(limit / 1.05, limit);
     }
@@ -177,7 +178,7 @@ class LoadDriverTest {
         20,
         rate -> {
           assertThat(rate).isLessThanOrEqualTo(9000 * 1.1);
-          return new RunReport(rate, null, null, List.of(), null, 0, List.of());
+          return new RunReport(rate, null, null, List.of(), null, List.of(), 0, List.of());
         },
         run -> run.offeredRate() <= 9000);
   }
@@ -196,6 +197,7 @@ class LoadDriverTest {
             amendmentRate,
             60,
             2,
+            Mix.STANDARD,
             false,
             true,
             Compression.ZSTD,
@@ -203,7 +205,7 @@ class LoadDriverTest {
             1,
             new LoadSettings.HugeFetches(0, 0, 0, 1),
             new LoadSettings.Burst(1, Duration.ZERO, Duration.ZERO),
-            new LoadSettings.Sampling(10, Duration.ofMinutes(1)));
+            new LoadSettings.Sampling(10, 0, 0, Duration.ofMinutes(1)));
     return new LoadDriver(target, settings, data, journal).runTraffic(50, Duration.ZERO);
   }
 

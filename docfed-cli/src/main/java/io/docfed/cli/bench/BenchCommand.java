@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Run the customs benchmark against a cluster, and check every answer.",
-    subcommands = {ShapesCommand.class, PlotCommand.class})
+    subcommands = {ShapesCommand.class, PlotCommand.class, MergeCommand.class})
 public final class BenchCommand implements Callable<Integer> {
   private static final int LATER_WARM_UP_SECONDS = 3;
 

@@ -29,10 +29,7 @@ final class PlotCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<BenchmarkReport> reports = new ArrayList<>();
-    for (Path file : reportFiles) {
-      reports.add(BenchmarkReport.readFile(file));
-    }
+    List<BenchmarkReport> reports = BenchmarkReport.readFiles(reportFiles);
     try {
       Files.writeString(outputFile, LatencyPlot.drawSvg(reports));
     } catch (IllegalArgumentException e) {

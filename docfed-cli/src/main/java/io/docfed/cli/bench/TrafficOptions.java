@@ -2,6 +2,7 @@ package io.docfed.cli.bench;
 
 import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
+import io.docfed.benchmark.workload.Mix;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,13 @@ final class TrafficOptions {
       paramLabel = "R",
       description = "Amendments a second. Default: a tenth of the search rate.")
   private @Nullable Double amendmentRate;
+
+  @Option(
+      names = "--mix",
+      paramLabel = "standard|other",
+      description =
+          "The benchmark's classes, or ten other shapes in equal shares. Default: standard.")
+  private Mix mix = Mix.STANDARD;
 
   @Option(
       names = "--uniform",
@@ -107,9 +115,22 @@ final class TrafficOptions {
   private int samplesPerClass = 100;
 
   @Option(
+      names = "--cross-checks",
+      paramLabel = "N",
+      description = "Answers of each class to compare with the sources' own after each run.")
+  private int crossChecksPerClass;
+
+  @Option(
+      names = "--probes",
+      paramLabel = "N",
+      description =
+          "Further searches of each class during each run, which must hold a known match.")
+  private int probesPerClass;
+
+  @Option(
       names = "--verify-time",
       paramLabel = "S",
-      description = "The time budget of that comparison. Default: ${DEFAULT-VALUE}.")
+      description = "The time budget of each check after a run. Default: ${DEFAULT-VALUE}.")
   private int verificationSeconds = 30;
 
   /** Throws IllegalArgumentException for a value out of range. */
@@ -119,6 +140,7 @@ final class TrafficOptions {
         amendmentRate,
         connectionCount,
         threadCount,
+        mix,
         uniform,
         !noViews,
         compression,
@@ -128,6 +150,10 @@ final class TrafficOptions {
             hugeRate, hugeReaderCount, slowReaderCount, slowBytesPerSecond),
         new LoadSettings.Burst(
             burstFactor, Duration.ofSeconds(burstStartSeconds), Duration.ofSeconds(burstSeconds)),
-        new LoadSettings.Sampling(samplesPerClass, Duration.ofSeconds(verificationSeconds)));
+        new LoadSettings.Sampling(
+            samplesPerClass,
+            crossChecksPerClass,
+            probesPerClass,
+            Duration.ofSeconds(verificationSeconds)));
   }
 }
