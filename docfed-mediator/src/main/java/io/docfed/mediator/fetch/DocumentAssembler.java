@@ -28,6 +28,9 @@ public final class DocumentAssembler {
   /** What the sources of one target may return for a full batch. Rows beyond it are streamed. */
   private static final int TARGET_BYTES = 4 << 20;
 
+  /** The documents of a smaller batch get no more bytes each than those of this size. */
+  private static final int MIN_BUDGETED_BATCH_SIZE = 32;
+
   /** A grown batch still fits TARGET_BYTES if its documents are this much larger than the last. */
   private static final int GROWTH_MARGIN = 4;
 
@@ -144,7 +147,7 @@ public final class DocumentAssembler {
         new TargetFetch.Batch(
             ids,
             partsByDocument,
-            TARGET_BYTES / Math.max(initialBatchSize, ids.size()),
+            TARGET_BYTES / Math.max(MIN_BUDGETED_BATCH_SIZE, ids.size()),
             RowBlock.MAX_BATCHED_ROWS);
     // Views answer in the same round as the sources. What they do not cover takes a second one.
     Map<TargetFetch, Supplier<IdList>> copyFetches = new LinkedHashMap<>();
