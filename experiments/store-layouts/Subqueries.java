@@ -34,10 +34,17 @@ final class Subqueries {
         shapes.put("sum of duty, 500 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(500)), Order.IDENTITY_DESCENDING, 500,
             List.of(new Output.ItemSum(Atom.of(Stores.SCHEMA.getCollection("line_items")), Stores.getField("line_items.duty")))));
       }
-      case "lab" -> shapes.put("failed, radiological", () -> find(Selection.of(atom(equal("inspections.result", "FAILED"), equal("inspections.test_type", "RADIOLOGICAL"))), 2000));
+      case "lab" -> {
+        shapes.put("failed, radiological", () -> find(Selection.of(atom(equal("inspections.result", "FAILED"), equal("inspections.test_type", "RADIOLOGICAL"))), 2000));
+        shapes.put("many: failed", () -> find(Selection.of(failed), 20_000));
+      }
       case "treasury" -> {
         shapes.put("unpaid duty, 500 ids", () -> find(Selection.of(unpaidDuty.get()).withIds(drawIds(500)), 500));
         shapes.put("unpaid duty over T, 3000", () -> find(Selection.of(unpaidDuty.get()), 3000));
+        Atom largeUnpaidDuty = atom(equal("payments.tax_type", "DUTY"), equal("payments.status", "UNPAID"), new FieldFilter.Range(Stores.getField("payments.amount"), 500_000, Long.MAX_VALUE));
+        shapes.put("many: unpaid duty over 5000", () -> find(Selection.of(largeUnpaidDuty), 20_000));
+        shapes.put("many: the same, 5000 ids", () -> find(Selection.of(largeUnpaidDuty).withIds(drawIds(5000)), 5000));
+        shapes.put("many: unpaid, 5000 ids", () -> find(Selection.of(atom(equal("payments.status", "UNPAID"))).withIds(drawIds(5000)), 5000));
         shapes.put("narrow amount range", () -> {
           long amount = random.nextLong(10_000, 100_000);
           return find(Selection.of(atom(new FieldFilter.Range(Stores.getField("payments.amount"), amount, amount + 1))), 3000);
@@ -55,6 +62,9 @@ final class Subqueries {
         shapes.put("trader_history", () -> new Subquery.Find(Selection.of(atom(window()), atom(equal("parties.trader_id", CodeLists.formatTraderId(drawZipf(generator.getTraderCount()))))), newest, 50, List.of()));
         shapes.put("carrier, value, 64", () -> find(Selection.of(atom(carrier(), above("declared_value"))), 64));
         shapes.put("top 1000 values of a window", () -> new Subquery.Find(Selection.of(atom(window())), new Order(Stores.getField("declared_value"), true), 1000, List.of()));
+        shapes.put("many: carrier", () -> find(Selection.of(atom(carrier())), 20_000));
+        shapes.put("many: carrier, 5000 ids", () -> find(Selection.of(atom(carrier())).withIds(drawIds(5000)), 5000));
+        shapes.put("many: value of 5000 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(5000)), Order.IDENTITY_DESCENDING, 5000, List.of(new Output.HeaderValue(Stores.getField("declared_value")))));
         shapes.put("bounds of a window", () -> new Subquery.Bounds(Selection.of(atom(window()))));
         if (source.equals(Stores.VIEW_ALL)) {
           shapes.put("port of 50 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(50)), Order.IDENTITY_DESCENDING, 50, List.of(new Output.HeaderValue(Stores.getField("port")))));

@@ -45,7 +45,6 @@ final class EmbeddedStore implements Store {
   private final StateHolder holder;
   private final ImportStaging staging;
   private final Compactor compactor;
-  private final ModificationCheck modificationCheck = new ModificationCheck();
   private final Prefetcher prefetcher = new Prefetcher();
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -72,7 +71,7 @@ final class EmbeddedStore implements Store {
               schema,
               settings,
               durable,
-              new ReadValidator(path, settings.validation()));
+              new ReadValidator(path));
       Manifest manifest = new Manifest(path.resolve("manifest"), durable);
       try {
         if (durable) {
@@ -132,7 +131,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public void write(StoreWrite write) {
-    checkFiles();
+    scrubber.checkIntact();
     List<DocumentChange> changes = List.copyOf(write.changes());
     checkChanges(changes);
     long previousPosition = getPosition();
@@ -191,7 +190,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public void linkFiles(Path target) {
-    checkFiles();
+    scrubber.checkIntact();
     // A segment is deleted only after a transition has replaced it, or a discard.
     staging.runLocked(() -> holder.runLocked(() -> linkCurrentFiles(target)));
   }
@@ -240,13 +239,8 @@ final class EmbeddedStore implements Store {
     scrubber.scrub();
   }
 
-  private void checkFiles() {
-    scrubber.checkIntact();
-    modificationCheck.runIfDue(holder.peek().checkpoint().getSegments());
-  }
-
   private <T> T runRead(ReadOptions options, BiFunction<StoreState, ReadContext, T> reader) {
-    checkFiles();
+    scrubber.checkIntact();
     try (StateHolder.Lease lease = holder.acquire()) {
       return directory
           .validator()

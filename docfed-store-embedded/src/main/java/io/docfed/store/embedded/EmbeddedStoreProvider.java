@@ -44,10 +44,7 @@ public final class EmbeddedStoreProvider implements StoreProvider {
       throw new UncheckedIOException(e);
     }
     return EmbeddedStore.open(
-        new StoreSchema(schema, shard.source()),
-        directory,
-        durable,
-        StoreSettings.createDefault(directory));
+        new StoreSchema(schema, shard.source()), directory, durable, StoreSettings.createDefault());
   }
 
   @Override

@@ -26,7 +26,7 @@ record SegmentDirectory(
     StoreSettings settings,
     boolean durable,
     ReadValidator validator) {
-  /** Appends documents to a writer, and has no other effect. */
+  /** Appends documents to a writer. */
   interface DocumentCopier {
     void copyDocuments(SegmentWriter writer) throws IOException;
   }
@@ -65,7 +65,6 @@ record SegmentDirectory(
       return validator
           .runRead(
               () -> {
-                writer.discardOutput();
                 copier.copyDocuments(writer);
                 return writer;
               })
@@ -87,7 +86,6 @@ record SegmentDirectory(
     try {
       validator.runRead(
           () -> {
-            Files.deleteIfExists(file);
             new SegmentReindexer(schema, segment)
                 .writeCopy(file, settings.segmentLimits().maxHeapBytes(), durable);
             return file;

@@ -1,10 +1,6 @@
 package io.docfed.store.embedded;
 
-import io.docfed.store.embedded.segment.DiskReadCounter;
-import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
-import java.nio.file.Path;
-import java.time.Duration;
 
 /**
  * The sizes at which a store flushes and cuts segments.
@@ -22,8 +18,7 @@ record StoreSettings(
     int maxCopiedRowCount,
     long maxHeapRowCount,
     SegmentWriter.Limits segmentLimits,
-    long minDeferredVerificationBytes,
-    ReadValidator.Settings validation) {
+    long minDeferredVerificationBytes) {
   private static final int ROWS_PER_FLUSHED_DOCUMENT = 16;
   private static final int CHANGES_PER_FLUSHED_DOCUMENT = 8;
   private static final int HEAP_FRACTION = 8;
@@ -32,16 +27,14 @@ record StoreSettings(
   private static final int HEAP_BYTES_PER_DELTA_ROW = 2048;
 
   /** Segments are as large as the heap allows, since each one adds a fixed cost to a search. */
-  static StoreSettings createDefault(Path directory) {
+  static StoreSettings createDefault() {
     long heapBytes = Math.min(Runtime.getRuntime().maxMemory() / HEAP_FRACTION, 256L << 20);
     return new StoreSettings(
         512,
         1024,
         Math.max(1 << 16, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DELTA_ROW),
         new SegmentWriter.Limits(8 << 20, 1L << 30, heapBytes),
-        32 << 20,
-        new ReadValidator.Settings(
-            DiskReadCounter.forDirectory(directory), Duration.ofMillis(100)));
+        32 << 20);
   }
 
   int getFlushRowCount() {

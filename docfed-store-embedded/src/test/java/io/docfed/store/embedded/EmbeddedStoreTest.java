@@ -245,13 +245,7 @@ class EmbeddedStoreTest {
     StoreSchema tagSchema =
         new StoreSchema(schema, TestCatalog.createSource(schema, List.of(tags)));
     StoreSettings settings =
-        new StoreSettings(
-            16,
-            3,
-            200_000,
-            SmallSegmentsConformanceTest.SETTINGS.segmentLimits(),
-            0,
-            SmallSegmentsConformanceTest.SETTINGS.validation());
+        new StoreSettings(16, 3, 200_000, SmallSegmentsConformanceTest.SETTINGS.segmentLimits(), 0);
     DocumentId id = DocumentId.of(1);
     List<Row> rows =
         IntStream.range(100_000, 200_000).mapToObj(i -> Row.of("tag-" + i, 1L, 1L)).toList();
@@ -335,13 +329,7 @@ class EmbeddedStoreTest {
             new StoreConfig(
                 StoreConfig.EMBEDDED_TYPE, List.of(), source.store().storedSums(), Map.of()));
     StoreSettings settings =
-        new StoreSettings(
-            16,
-            3,
-            2048,
-            new SegmentWriter.Limits(200, 1 << 30, 1 << 24),
-            0,
-            SmallSegmentsConformanceTest.SETTINGS.validation());
+        new StoreSettings(16, 3, 2048, new SegmentWriter.Limits(200, 1 << 30, 1 << 24), 0);
     try (Store store =
         EmbeddedStore.open(new StoreSchema(schema, unindexed), directory, true, settings)) {
       exerciser.importDocuments(store, 0.9);

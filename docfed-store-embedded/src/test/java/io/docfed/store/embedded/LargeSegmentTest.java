@@ -29,10 +29,7 @@ class LargeSegmentTest {
             new ReferenceStore(schema));
     try (Store store =
         EmbeddedStore.open(
-            new StoreSchema(schema, source),
-            directory,
-            false,
-            StoreSettings.createDefault(directory))) {
+            new StoreSchema(schema, source), directory, false, StoreSettings.createDefault())) {
       exerciser.importDocuments(store, 0.7);
       exerciser.importDocuments(store, 0.9);
       exerciser.applyWrites(store, 50);

@@ -16,7 +16,6 @@ import io.docfed.source.store.conformance.ReferenceStore;
 import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
-import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.IOException;
@@ -31,7 +30,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +103,7 @@ class SilentDamageTest {
     assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs", "btrfs", "overlay");
     try (EmbeddedStore store = openDefaultStore()) {
       Path file = importSegment(store);
-      readRepeatedly(store);
+      exerciser.checkContent(store);
       overwriteFirstPageOnDisk(file);
       if (isReadByOtherProcess) {
         Process reader =
@@ -120,10 +118,9 @@ class SilentDamageTest {
 
   @Test
   void findsWriteOfAnotherProgram() throws IOException {
-    try (EmbeddedStore store = openStoreWithoutDiskReads()) {
+    try (EmbeddedStore store = openDefaultStore()) {
       Path file = importSegment(store);
       exerciser.checkContent(store);
-      Uninterruptibles.sleepUninterruptibly(ModificationCheck.INTERVAL);
       invertBlock(file, 0);
       assertReadFails(store, file + " is corrupt");
     }
@@ -221,14 +218,6 @@ class SilentDamageTest {
         .hasMessageContaining(message);
   }
 
-  /** Reads for longer than the quiet period, after which blocks are marked. */
-  private void readRepeatedly(EmbeddedStore store) {
-    Deadline deadline = Deadline.after(Duration.ofMillis(500));
-    while (!deadline.isExpired()) {
-      exerciser.checkContent(store);
-    }
-  }
-
   /** Direct I/O changes the disk's bytes and evicts the cached page. */
   private static void overwriteFirstPageOnDisk(Path file) throws Exception {
     FileTime modifiedTime = Files.getLastModifiedTime(file);
@@ -262,30 +251,16 @@ class SilentDamageTest {
   }
 
   private EmbeddedStore openDefaultStore() {
-    return openStore(StoreSettings.createDefault(directory));
+    return openStore(StoreSettings.createDefault());
   }
 
-  private EmbeddedStore openStoreWithoutDiskReads() {
-    return openStore(createSettings(() -> 0));
-  }
-
-  /** Opens a store that verifies the blocks of every read. */
   private EmbeddedStore openStore() {
-    return openStore(createSettings(System::nanoTime));
+    return openStore(
+        new StoreSettings(16, 3, 2048, new SegmentWriter.Limits(10_000, 1 << 30, 1 << 20), 0));
   }
 
   private EmbeddedStore openStore(StoreSettings settings) {
     return EmbeddedStore.open(new StoreSchema(schema, source), directory, true, settings);
-  }
-
-  private static StoreSettings createSettings(LongSupplier diskReadCounter) {
-    return new StoreSettings(
-        16,
-        3,
-        2048,
-        new SegmentWriter.Limits(10_000, 1 << 30, 1 << 20),
-        0,
-        new ReadValidator.Settings(diskReadCounter, Duration.ZERO));
   }
 
   private Path importSegment(EmbeddedStore store) throws IOException {

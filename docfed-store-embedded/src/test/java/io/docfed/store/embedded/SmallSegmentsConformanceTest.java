@@ -4,11 +4,9 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.StoreConformanceSuite;
-import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -16,18 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
  * frequent.
  */
 class SmallSegmentsConformanceTest extends StoreConformanceSuite {
-  /** Reads then use marks, run again, and verify twice. */
-  private static final Duration DISK_READ_INTERVAL = Duration.ofMillis(3);
-
   static final StoreSettings SETTINGS =
-      new StoreSettings(
-          16,
-          3,
-          2048,
-          new SegmentWriter.Limits(400, 1 << 20, 12_000),
-          1 << 20,
-          new ReadValidator.Settings(
-              () -> System.nanoTime() / DISK_READ_INTERVAL.toNanos(), Duration.ofMillis(1)));
+      new StoreSettings(16, 3, 2048, new SegmentWriter.Limits(400, 1 << 20, 12_000), 1 << 20);
 
   @TempDir Path directory;
 

@@ -30,24 +30,11 @@ final class DeltaSearch extends SourceSearch {
   @Override
   void scan(int start, int end, boolean descending, int expectedCount, BatchSink sink) {
     IdList boundIds = getIds(start, end);
-    if (boundIds != null && boundIds.size() < end - start) {
-      scanIds(
-          boundIds,
-          start,
-          end,
-          descending,
-          (ordinals, count) -> sink.accept(ordinals, filter(ordinals, count)));
+    BatchSink tests = (ordinals, count) -> sink.accept(ordinals, filter(ordinals, count));
+    if (boundIds == null) {
+      scanAll(start, end, descending, tests);
     } else {
-      scanAll(
-          start,
-          end,
-          descending,
-          (ordinals, count) ->
-              sink.accept(
-                  ordinals,
-                  filter(
-                      ordinals,
-                      boundIds == null ? count : filterByIds(boundIds, ordinals, count))));
+      scanIds(boundIds, start, end, descending, tests);
     }
   }
 

@@ -1,10 +1,11 @@
 package io.docfed.store.embedded.search;
 
+import io.docfed.model.id.IdList;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.store.embedded.segment.Prefetcher;
-import io.docfed.store.embedded.segment.SegmentRead;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.RowSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What one read may see, and when it stops. For one thread. */
@@ -15,6 +16,8 @@ public final class ReadContext {
   private final ReadOptions options;
   private final Prefetcher prefetcher;
   private int uncheckedRowCount;
+  private @Nullable DocumentSource excludingSource;
+  private int[] excludedOrdinals = {};
 
   public ReadContext(ReadOptions options, Prefetcher prefetcher) {
     this.options = options;
@@ -25,13 +28,12 @@ public final class ReadContext {
     return prefetcher;
   }
 
-  /** Throws TIMEOUT soon after the deadline ends, and validates a long read in parts. */
+  /** Throws TIMEOUT soon after the deadline ends. */
   void recordWork(int rowCount) {
     uncheckedRowCount += rowCount;
     if (uncheckedRowCount >= ROWS_PER_DEADLINE_CHECK) {
       uncheckedRowCount = 0;
       options.deadline().check();
-      SegmentRead.getCurrent().validateIfLarge();
     }
   }
 
@@ -44,13 +46,35 @@ public final class ReadContext {
 
   /** Moves the visible ordinals to the front, and returns their count. */
   int filterVisible(DocumentSource source, int[] ordinals, int count) {
+    boolean showsAllImports = source.getMaxImportPosition() <= options.maxImportPosition();
     int visibleCount = 0;
     for (int i = 0; i < count; i++) {
-      if (isVisible(source, ordinals[i])) {
+      if (source.isLive(ordinals[i])
+          && (showsAllImports
+              || source.getImportPosition(ordinals[i]) <= options.maxImportPosition())) {
         ordinals[visibleCount++] = ordinals[i];
       }
     }
-    return visibleCount;
+    return options.excludedIds().isEmpty()
+        ? visibleCount
+        : removeExcluded(source, ordinals, visibleCount);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int removeExcluded(DocumentSource source, int[] ordinals, int count) {
+    if (source != excludingSource) {
+      IdList ids = options.excludedIds().within(source.idRange());
+      int[] found = new int[ids.size()];
+      excludedOrdinals = Arrays.copyOf(found, source.findOrdinals(ids, 0, ids.size(), found, 0));
+      excludingSource = source;
+    }
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (Arrays.binarySearch(excludedOrdinals, ordinals[i]) < 0) {
+        ordinals[keptCount++] = ordinals[i];
+      }
+    }
+    return keptCount;
   }
 
   /**

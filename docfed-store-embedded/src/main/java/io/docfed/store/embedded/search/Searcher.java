@@ -1,5 +1,6 @@
 package io.docfed.store.embedded.search;
 
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
@@ -19,6 +20,7 @@ import io.docfed.store.embedded.state.RowSet;
 import io.docfed.store.embedded.state.SegmentView;
 import io.docfed.store.embedded.state.StoreState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -88,29 +90,39 @@ public final class Searcher {
   }
 
   private Hits findByIdentity(List<DocumentSource> sources, boolean descending, int limit) {
-    Hits hits = Hits.EMPTY;
+    List<Hits> parts = new ArrayList<>();
+    long hitCount = 0;
+    IdRange range = IdRange.ALL;
     for (int sourceNumber = 0; sourceNumber < sources.size(); sourceNumber++) {
       DocumentSource source = sources.get(sourceNumber);
-      IdList ids = hits.ids();
-      IdRange range =
-          ids.size() < limit
-              ? IdRange.ALL
-              : descending ? IdRange.above(ids.getFirst()) : IdRange.below(ids.getLast());
       SourceSearch search = selection.prepare(source, range);
-      if (search != null) {
-        // Hits that precede the whole source keep their rank.
-        int precedingCount =
-            descending
-                ? ids.size() - ids.findLowerBound(source.getId(search.to - 1))
-                : ids.findLowerBound(source.getId(search.from));
-        hits =
-            hits.merge(
-                collect(sourceNumber, search, descending, Math.max(1, limit - precedingCount)),
-                limit,
-                descending);
+      if (search == null) {
+        continue;
+      }
+      // Hits that precede the whole source keep their rank.
+      int precedingCount = 0;
+      if (!parts.isEmpty()) {
+        DocumentId firstId = source.getId(descending ? search.to - 1 : search.from);
+        for (Hits part : parts) {
+          int index = part.ids().findLowerBound(firstId);
+          precedingCount += descending ? part.ids().size() - index : index;
+        }
+      }
+      Hits found = collect(sourceNumber, search, descending, Math.max(1, limit - precedingCount));
+      if (found.ids().isEmpty()) {
+        continue;
+      }
+      parts.add(found);
+      hitCount += found.ids().size();
+      if (hitCount >= limit) {
+        Hits hits = Hits.mergeAll(parts).limit(limit, descending);
+        parts.clear();
+        parts.add(hits);
+        IdList ids = hits.ids();
+        range = descending ? IdRange.above(ids.getFirst()) : IdRange.below(ids.getLast());
       }
     }
-    return hits;
+    return Hits.mergeAll(parts);
   }
 
   private static Hits collect(
@@ -125,14 +137,10 @@ public final class Searcher {
           ordinals.addElements(ordinals.size(), batch, 0, Math.min(count, limit - ordinals.size()));
           return ordinals.size() < limit;
         });
-    IdList.Builder ids = new IdList.Builder(ordinals.size());
-    long[] locations = new long[ordinals.size()];
-    for (int i = 0; i < locations.length; i++) {
-      int ordinal = ordinals.getInt(descending ? locations.length - 1 - i : i);
-      search.source.addIdTo(ids, ordinal);
-      locations[i] = Hits.getLocation(sourceNumber, ordinal);
+    if (descending) {
+      IntArrays.reverse(ordinals.elements(), 0, ordinals.size());
     }
-    return new Hits(ids.build(), locations);
+    return Hits.of(sourceNumber, search.source, ordinals.elements(), ordinals.size());
   }
 
   private Column readColumn(List<DocumentSource> sources, Hits hits, Output output) {

@@ -19,8 +19,8 @@ final class SegmentSearch extends SourceSearch {
   /** Up to this many bound ids are probed without consulting zone maps or indexes. */
   private static final int MAX_UNPLANNED_IDS = 32;
 
-  /** The cost of locating one document that a driver yields, in postings read. */
-  private static final double PROBE_COST = 3;
+  /** The cost of turning an id into an ordinal or back, in postings read. */
+  private static final double ID_COST = 4;
 
   /** The rest of a matched document is skipped by a new scan if it has more rows than this. */
   private static final int MAX_REREAD_ROWS = 1024;
@@ -90,15 +90,17 @@ final class SegmentSearch extends SourceSearch {
   void scan(int start, int end, boolean descending, int expectedCount, BatchSink sink) {
     IdList boundIds = getIds(start, end);
     RowMatcher driver = null;
-    double matchCount = boundIds == null ? end - start : boundIds.size();
-    double bestCost = matchCount * estimateProbeCost(0);
+    double matchCount = boundIds == null ? end - start : estimateHeldCount(boundIds, start, end);
+    double bestCost =
+        (boundIds == null ? 0 : Math.min(boundIds.size(), end - start) * ID_COST / 2)
+            + matchCount * estimateProbeCost(0, (end - start) / matchCount);
     for (int i = 0; planned && i < matchers.length; i++) {
       int rowCount = countRows(matchers[i], start, end);
       double candidateCount = Math.min(end - start, matchers[i].estimateMatchCount(rowCount));
       double probeCost =
           boundIds != null
-              ? PROBE_COST
-              : matchers.length > 1 ? estimateProbeCost(i == 0 ? 1 : 0) : 0;
+              ? ID_COST
+              : estimateProbeCost(i == 0 ? 1 : 0, (end - start) / Math.max(1, candidateCount));
       double cost = matchers[i].estimateCost(rowCount) + candidateCount * probeCost;
       matchCount *= candidateCount / (end - start);
       if (cost < bestCost || (driver == null && boundIds == null)) {
@@ -124,12 +126,22 @@ final class SegmentSearch extends SourceSearch {
     }
   }
 
-  /** A probe reads all of a document's rows. */
-  private double estimateProbeCost(int matcherIndex) {
-    return PROBE_COST
-        + (matcherIndex < matchers.length
-            ? (double) matchers[matcherIndex].table().rowCount() / source.size()
-            : 0);
+  /** A partition holds only its share of the ids in a range. */
+  private double estimateHeldCount(IdList boundIds, int start, int end) {
+    double span =
+        boundIds.size() < 2 || boundIds.isText()
+            ? 1
+            : (double) boundIds.getLong(boundIds.size() - 1) - boundIds.getLong(0);
+    return Math.max(1, boundIds.size() * Math.min(1, (end - start) / Math.max(1, span)));
+  }
+
+  /** A probe reads all rows of documents that lie documentGap apart. */
+  private double estimateProbeCost(int matcherIndex, double documentGap) {
+    if (matcherIndex >= matchers.length) {
+      return 0;
+    }
+    double rowCount = (double) matchers[matcherIndex].table().rowCount() / source.size();
+    return rowCount + RowMatcher.estimateTestCost(documentGap * rowCount);
   }
 
   private int filter(

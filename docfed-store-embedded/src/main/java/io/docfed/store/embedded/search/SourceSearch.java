@@ -4,6 +4,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.state.DocumentSource;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the documents of a selection in one source. Ranges of ordinals exclude their end. */
@@ -20,12 +21,19 @@ abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch {
   /** No document from this ordinal on matches. */
   int to;
 
+  /** The ordinals that cover all bound ids. */
+  private final int firstFrom;
+
+  private final int firstTo;
+
   SourceSearch(DocumentSource source, IdRange range, @Nullable IdList ids, ReadContext context) {
     this.source = source;
     this.ids = ids;
     this.context = context;
     from = source.findStart(range);
     to = source.findEnd(range);
+    firstFrom = from;
+    firstTo = to;
   }
 
   /**
@@ -41,26 +49,40 @@ abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch {
 
   /** Returns the bound ids that could lie in start..end, or null if none are bound. */
   final @Nullable IdList getIds(int start, int end) {
-    return ids == null || (start <= from && end >= to)
+    return ids == null || (start <= firstFrom && end >= firstTo)
         ? ids
         : ids.within(IdRange.closed(source.getId(start), source.getId(end - 1)));
   }
 
-  /** Passes on the ordinals in start..end of the bound ids, live or not. */
+  /**
+   * Passes on the ordinals in start..end of the result of {@link #getIds}, live or not. It walks
+   * the shorter of the two sequences.
+   */
   final void scanIds(IdList boundIds, int start, int end, boolean descending, BatchSink sink) {
+    if (end - start < boundIds.size()) {
+      scanAll(
+          start,
+          end,
+          descending,
+          (ordinals, count) -> sink.accept(ordinals, filterByIds(boundIds, ordinals, count)));
+      return;
+    }
     int[] ordinals = new int[BatchSink.BATCH_SIZE];
-    for (int index = 0; index < boundIds.size(); ) {
-      int count = 0;
-      for (int batchEnd = Math.min(boundIds.size(), index + ordinals.length);
-          index < batchEnd;
-          index++) {
-        int ordinal =
-            source.findOrdinal(boundIds, descending ? boundIds.size() - 1 - index : index);
-        ordinals[count] = ordinal;
-        count += start <= ordinal && ordinal < end ? 1 : 0;
+    int count = 0;
+    for (int done = 0; done < boundIds.size(); ) {
+      int size = Math.min(boundIds.size() - done, ordinals.length - count);
+      int first = descending ? boundIds.size() - done - size : done;
+      int newCount = source.findOrdinals(boundIds, first, first + size, ordinals, count);
+      if (descending) {
+        IntArrays.reverse(ordinals, count, newCount);
       }
-      if (!sink.accept(ordinals, count)) {
-        return;
+      count = newCount;
+      done += size;
+      if (count >= ordinals.length / 2 || done == boundIds.size()) {
+        if (!sink.accept(ordinals, count)) {
+          return;
+        }
+        count = 0;
       }
     }
   }
@@ -81,12 +103,21 @@ abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch {
 
   /** Moves the ordinals whose ids are among boundIds to the front, and returns their count. */
   final int filterByIds(IdList boundIds, int[] ordinals, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    boolean descending = ordinals[0] > ordinals[count - 1];
+    IntArrays.reverse(ordinals, 0, descending ? count : 0);
+    IdList batchIds = source.getIds(ordinals, count);
     int matchCount = 0;
+    int index = boundIds.findLowerBound(batchIds.getFirst());
     for (int i = 0; i < count; i++) {
-      if (boundIds.contains(source.getId(ordinals[i]))) {
+      index = boundIds.advance(index, batchIds, i);
+      if (index < boundIds.size() && boundIds.compare(index, batchIds, i) == 0) {
         ordinals[matchCount++] = ordinals[i];
       }
     }
+    IntArrays.reverse(ordinals, 0, descending ? matchCount : 0);
     return matchCount;
   }
 }

@@ -1,7 +1,7 @@
 package io.docfed.store.embedded.search;
 
-import io.docfed.model.id.IdList;
 import io.docfed.store.embedded.state.DocumentSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -55,16 +55,16 @@ final class TopHits {
     long[] sorted = new long[size];
     Arrays.setAll(sorted, i -> locations[i] & ~NULL_FLAG);
     Arrays.sort(sorted);
-    Hits hits = Hits.EMPTY;
+    List<Hits> parts = new ArrayList<>();
+    int[] ordinals = new int[size];
     for (int start = 0, end = 0; start < size; start = end) {
       int sourceNumber = Hits.getSourceNumber(sorted[start]);
-      IdList.Builder ids = new IdList.Builder(size - start);
-      while (end < size && Hits.getSourceNumber(sorted[end]) == sourceNumber) {
-        sources.get(sourceNumber).addIdTo(ids, Hits.getOrdinal(sorted[end++]));
+      for (; end < size && Hits.getSourceNumber(sorted[end]) == sourceNumber; end++) {
+        ordinals[end - start] = Hits.getOrdinal(sorted[end]);
       }
-      hits = hits.merge(new Hits(ids.build(), Arrays.copyOfRange(sorted, start, end)), size, true);
+      parts.add(Hits.of(sourceNumber, sources.get(sourceNumber), ordinals, end - start));
     }
-    return hits;
+    return Hits.mergeAll(parts);
   }
 
   private void offerKey(long key, long location) {

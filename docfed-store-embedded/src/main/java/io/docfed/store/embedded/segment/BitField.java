@@ -19,7 +19,7 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
   }
 
   long get(int row) {
-    return (memory.getLong(getAddress(row)) >>> shift) & mask;
+    return mask == 0 ? 0 : (memory.getLong(getAddress(row)) >>> shift) & mask;
   }
 
   void verify(int[] rows, int count) {

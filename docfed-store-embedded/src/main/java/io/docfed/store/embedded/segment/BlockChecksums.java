@@ -1,35 +1,49 @@
 package io.docfed.store.embedded.segment;
 
-import static io.docfed.store.embedded.segment.BlockSet.WORD_BITS;
-
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * The CRC-32C of each block of a segment's sections, and which blocks the {@link ReadValidator} has
- * marked as intact.
- */
+/** The CRC-32C of each block of a segment's sections. Thread-safe. */
 final class BlockChecksums {
   /** Blocks divide a page, so a verification reads no page that the access itself would not. */
   private static final int BLOCK_BITS = 10;
 
   static final int BLOCK_BYTES = 1 << BLOCK_BITS;
 
+  private static final int MAX_TAG_COUNT = 2048;
+  private static final int MIN_TOUCHED_COUNT = 4;
+
+  /** A checksum is computed on a copy, because a failed read in its intrinsic would end the JVM. */
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES]);
+
   private final Path path;
   private final MemorySegment sections;
   private final MemorySegment checksums;
 
-  /** One bit for each block. Written only under the lock of the validator. */
-  private final int[] marks;
+  private final ReadValidator validator;
 
+  /** A direct-mapped cache of the verified blocks, each below the epoch of its verification. */
+  private final long[] verifiedTags;
+
+  /** Keeps the compiler from removing the loads of {@link #touchBlocks}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
+
+  /** For a file that is written or verified in full. */
   BlockChecksums(Path path, MemorySegment file, long sectionBytes) {
+    this(path, file, sectionBytes, new ReadValidator(path));
+  }
+
+  BlockChecksums(Path path, MemorySegment file, long sectionBytes, ReadValidator validator) {
     this.path = path;
+    this.validator = validator;
     sections = file.asSlice(0, sectionBytes);
     checksums = file.asSlice(sectionBytes, getTableBytes(sectionBytes));
-    marks = new int[(getBlockCount(sectionBytes) >> WORD_BITS) + 1];
+    verifiedTags =
+        new long[Math.min(MAX_TAG_COUNT, 2 * Integer.highestOneBit(getBlockCount(sectionBytes)))];
   }
 
   static long getTableBytes(long sectionBytes) {
@@ -59,13 +73,16 @@ final class BlockChecksums {
   void verifyRange(long offset, long length) {
     int firstBlock = (int) (offset >>> BLOCK_BITS);
     int lastBlock = (int) ((offset + length - 1) >> BLOCK_BITS);
-    if (firstBlock != lastBlock || !isMarked(firstBlock)) {
-      verifyUnmarkedBlocks(firstBlock, lastBlock);
+    if (firstBlock != lastBlock || !isVerified(firstBlock)) {
+      verifyBlocks(firstBlock, lastBlock);
     }
   }
 
   /** Verifies length bytes at offset + index * stride, for the first count indexes. */
   void verifyElements(long offset, int stride, int length, int[] indexes, int count) {
+    if (count > MIN_TOUCHED_COUNT && !isVerified(getBlock(offset + (long) indexes[0] * stride))) {
+      touchBlocks(offset, stride, indexes, count);
+    }
     // The last element's final block is known to be intact.
     long intactStart = Long.MIN_VALUE / 2;
     for (int i = 0; i < count; i++) {
@@ -77,40 +94,50 @@ final class BlockChecksums {
     }
   }
 
+  /** Starts the TLB and cache misses of all blocks together, before each is verified in turn. */
+  private void touchBlocks(long offset, int stride, int[] indexes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int block = getBlock(offset + (long) indexes[i] * stride);
+      sum += sections.get(ValueLayout.JAVA_BYTE, getOffset(block));
+      sum += checksums.getAtIndex(SegmentFile.INT, block);
+    }
+    if (sum == Integer.MIN_VALUE + 1) {
+      touchedSum = sum;
+    }
+  }
+
+  private static int getBlock(long offset) {
+    return (int) (offset >>> BLOCK_BITS);
+  }
+
   void verifyAll() {
     byte[] buffer = new byte[BLOCK_BYTES];
     IntStream.range(0, getBlockCount(sections.byteSize()))
         .forEach(block -> verifyBlock(block, buffer));
   }
 
-  /** Verifies the blocks, marked or not. */
-  void verifyBlocks(BlockSet blocks) {
-    byte[] buffer = new byte[BLOCK_BYTES];
-    blocks.forEach(block -> verifyBlock(block, buffer));
+  private boolean isVerified(int block) {
+    return verifiedTags[block & (verifiedTags.length - 1)] == getTag(block);
   }
 
-  void markBlocks(BlockSet blocks) {
-    blocks.forEach(block -> marks[block >>> WORD_BITS] |= 1 << block);
+  private long getTag(int block) {
+    return validator.getEpoch() << (Integer.SIZE - 1) | block;
   }
 
-  void clearMarks() {
-    Arrays.fill(marks, 0);
-  }
-
-  private boolean isMarked(int block) {
-    return (marks[block >>> WORD_BITS] & (1 << block)) != 0;
-  }
-
-  private void verifyUnmarkedBlocks(int firstBlock, int lastBlock) {
-    int block = firstBlock;
-    while (block <= lastBlock) {
-      int markedCount = BlockSet.getRunLength(marks[block >>> WORD_BITS], block);
-      block += markedCount > 0 ? markedCount : SegmentRead.getCurrent().verifyOnce(this, block);
+  private void verifyBlocks(int firstBlock, int lastBlock) {
+    for (int block = firstBlock; block <= lastBlock; block++) {
+      int slot = block & (verifiedTags.length - 1);
+      long tag = getTag(block);
+      if (verifiedTags[slot] != tag) {
+        verifyBlock(block, BUFFER.get());
+        verifiedTags[slot] = tag;
+      }
     }
   }
 
   /** Overwrites the buffer, which has {@link #BLOCK_BYTES} bytes. */
-  void verifyBlock(int block, byte[] buffer) {
+  private void verifyBlock(int block, byte[] buffer) {
     if (checksums.getAtIndex(SegmentFile.INT, block)
         != SegmentFile.computeChecksum(buffer, 0, copyBlock(block, buffer))) {
       throw new CorruptSegmentException(path, "the block at offset " + getOffset(block));

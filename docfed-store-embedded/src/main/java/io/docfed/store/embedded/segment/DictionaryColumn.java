@@ -67,8 +67,6 @@ final class DictionaryColumn implements StoredColumn {
     List<String> decoded = strings;
     if (decoded == null) {
       decoded = IntStream.range(0, dictionary.size()).mapToObj(dictionary::getString).toList();
-      // The strings outlive this read.
-      SegmentRead.getCurrent().validate();
       strings = decoded;
     }
     return decoded;

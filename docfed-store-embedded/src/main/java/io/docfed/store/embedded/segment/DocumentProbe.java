@@ -24,7 +24,7 @@ final class DocumentProbe {
   int filter(int[] ordinals, int count) {
     for (int i = 0; i < count; i++) {
       starts[i] = table.getFirstRow(ordinals[i]);
-      ends[i] = table.getFirstRow(ordinals[i] + 1);
+      ends[i] = table.getEndRow(ordinals[i], starts[i]);
     }
     int rowCount = 0;
     for (int i = 0; i < count; i++) {

@@ -3,6 +3,8 @@ package io.docfed.store.embedded.segment;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A segment's ids in ascending order. A document's ordinal is its position here. */
 public sealed interface IdIndex {
@@ -22,6 +24,9 @@ public sealed interface IdIndex {
   final class Numeric implements IdIndex {
     private static final int IDS_PER_BUCKET = 2;
 
+    /** Ordinals that lie this close together are decoded fastest from the file. */
+    private static final int MAX_DENSE_GAP = 24;
+
     private final int count;
     private final long min;
     private final long max;
@@ -29,6 +34,9 @@ public sealed interface IdIndex {
     private final int shift;
     private final PackedArray ids;
     private final PackedArray bucketEnds;
+
+    /** A thread that still sees null reads the file. */
+    private @Nullable RankedBitmap bitmap;
 
     Numeric(int count, SegmentLayout.Bounds bounds, SectionAllocator sections) {
       this.count = count;
@@ -82,6 +90,10 @@ public sealed interface IdIndex {
       if (consecutive) {
         return (int) (id - min);
       }
+      RankedBitmap copy = bitmap;
+      if (copy != null) {
+        return copy.countBelow(id);
+      }
       int bucket = getBucket(id);
       return ids.findLowerBound(
           bucket == 0 ? 0 : bucketEnds.getInt(bucket - 1), bucketEnds.getInt(bucket), id);
@@ -90,12 +102,62 @@ public sealed interface IdIndex {
     @Override
     public int find(IdList list, int index) {
       long id = list.getLong(index);
+      RankedBitmap copy = bitmap;
+      if (copy != null) {
+        return id < min || id > max || copy.getBit(id) == 0 ? -1 : copy.countBelow(id);
+      }
       int ordinal = findLowerBound(id);
       return ordinal < count && getLong(ordinal) == id ? ordinal : -1;
     }
 
+    public boolean hasBitmap() {
+      return bitmap != null;
+    }
+
+    /** Appends the ordinals of the list's ids from..to, which lie in this index's range. */
+    public int findAll(IdList list, int from, int to, int[] ordinals, int count) {
+      RankedBitmap copy = Objects.requireNonNull(bitmap);
+      int newCount = count;
+      for (int index = from; index < to; index++) {
+        ordinals[newCount] = index;
+        newCount += copy.getBit(list.getLong(index));
+      }
+      for (int i = count; i < newCount; i++) {
+        ordinals[i] = copy.countBelow(list.getLong(ordinals[i]));
+      }
+      return newCount;
+    }
+
+    /** Returns the ids of the ascending ordinals. */
+    public IdList getAll(int[] ordinals, int ordinalCount) {
+      long[] values = new long[ordinalCount];
+      for (int start = 0; start < ordinalCount; start += BatchSink.BATCH_SIZE) {
+        int end = Math.min(ordinalCount, start + BatchSink.BATCH_SIZE);
+        if (!consecutive && ordinals[end - 1] - ordinals[start] < MAX_DENSE_GAP * (end - start)) {
+          ids.verify(ordinals[start], ordinals[end - 1]);
+          for (int i = start; i < end; i++) {
+            values[i] = ids.getUnverified(ordinals[i]);
+          }
+        } else {
+          for (int i = start; i < end; i++) {
+            values[i] = getLong(ordinals[i]);
+          }
+        }
+      }
+      return IdList.wrap(values, 0, ordinalCount);
+    }
+
+    void buildBitmap(ReadValidator validator) {
+      bitmap = consecutive ? null : RankedBitmap.tryCopy(validator, ids, count);
+    }
+
+    void releaseBitmap() {
+      RankedBitmap.release(bitmap);
+    }
+
     private long getLong(int ordinal) {
-      return consecutive ? min + ordinal : ids.get(ordinal);
+      RankedBitmap copy = bitmap;
+      return consecutive ? min + ordinal : copy != null ? copy.get(ordinal) : ids.get(ordinal);
     }
 
     private int getBucket(long id) {

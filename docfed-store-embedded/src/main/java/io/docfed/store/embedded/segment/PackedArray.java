@@ -3,6 +3,9 @@ package io.docfed.store.embedded.segment;
 /** Integers stored as fixed-width offsets from a base value. Each element is set at most once. */
 record PackedArray(Memory memory, long offset, int width, long mask, long base) {
   long get(int index) {
+    if (width == 0) {
+      return base;
+    }
     memory.verifyRange(getAddress(index), Long.BYTES);
     return getUnverified(index);
   }
@@ -11,6 +14,12 @@ record PackedArray(Memory memory, long offset, int width, long mask, long base) 
   void verify(int first, int last) {
     long start = getAddress(first);
     memory.verifyRange(start, getAddress(last) + Long.BYTES - start);
+  }
+
+  /** Asks the kernel for the pages of the elements from first to last, without waiting. */
+  void requestPages(int first, int last) {
+    long start = getAddress(first);
+    MemoryAdvice.requestPages(memory.segment(), start, getAddress(last) + 1 - start);
   }
 
   /** Requires {@link #verify}. */

@@ -1,7 +1,9 @@
 package io.docfed.store.embedded.segment;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongHeaps;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /** The disjoint posting lists that one lookup selected. Costs are in postings read. */
 final class PostingLists {
@@ -13,8 +15,13 @@ final class PostingLists {
   /** The cost of each further step of that search, whose cache misses do not overlap. */
   private static final int SEARCH_STEP_COST = 3;
 
-  /** The test of a listed row, which is seldom in a CPU cache. */
-  private static final int RESIDUAL_COST = 4;
+  /** The cost of sorting one posting among those of other lists. */
+  private static final int MERGE_COST = 2;
+
+  private static final int MAX_WINDOW_POSTING_COUNT = 2048;
+
+  /** Leaves room for the test bit below an offset within a window. */
+  private static final int MAX_WINDOW_ROW_COUNT = 1 << 29;
 
   /** Receives a batch of rows. Returns false to stop the scan. */
   interface Sink {
@@ -68,8 +75,9 @@ final class PostingLists {
         ? 0
         : (double) listCount * (MIN_LIST_COST + SEARCH_STEP_COST * log2(postingCount / listCount))
             + fraction
-                * (postingCount * (1 + log2(listCount) / 2.0)
-                    + (double) testedPostingCount * RESIDUAL_COST);
+                * (postingCount * (listCount > 1 ? 1.0 + MERGE_COST : 1)
+                    + testedPostingCount
+                        * RowMatcher.estimateTestCost(tableRowCount / (testedPostingCount + 1.0)));
   }
 
   /** Passes on the listed rows in from..to. Returns false if the sink stopped the scan. */
@@ -79,9 +87,6 @@ final class PostingLists {
     int stopRow = descending ? 1 - from : to;
     int[] positions = new int[listCount];
     int[] stops = new int[listCount];
-    // An entry is a list's next row above the list's number.
-    long[] heap = new long[listCount];
-    int heapSize = 0;
     int firstRow = descending ? to : from;
     for (int list = 0; list < listCount; list++) {
       int start = getStart(list);
@@ -90,35 +95,97 @@ final class PostingLists {
       int position = postings.findLowerBoundNear(start, end, guess, firstRow);
       positions[list] = descending ? position - 1 : position;
       stops[list] = descending ? start - 1 : end;
-      if (positions[list] != stops[list]) {
-        heap[heapSize++] = (postings.get(positions[list]) * step) << Integer.SIZE | list;
-      }
     }
-    LongHeaps.makeHeap(heap, heapSize, null);
+    if (listCount != 1) {
+      return listCount == 0 || new Merge(positions, stops, step).scan(stopRow, sink);
+    }
     int[] batch = new int[BatchSink.BATCH_SIZE];
-    while (heapSize > 1) {
-      int count = 0;
-      long testMask = 0;
-      while (heapSize > 1 && count < batch.length && heap[0] >> Integer.SIZE < stopRow) {
-        int list = (int) heap[0];
-        testMask |= (long) getTestBit(list) << count;
-        batch[count++] = (int) (heap[0] >> Integer.SIZE) * step;
-        positions[list] += step;
-        heap[0] =
+    return scanList(positions[0], stops[0], step, stopRow, -getTestBit(0), batch, sink);
+  }
+
+  /**
+   * Merges the lists in growing windows of rows. Copying each list's part of a window and sorting
+   * them is several times cheaper than a heap, whose branches cannot be predicted.
+   */
+  private final class Merge {
+    private final int[] positions;
+    private final int[] stops;
+    private final int step;
+
+    /** Each list's next row, multiplied by step. */
+    private final int[] nextRows = new int[listCount];
+
+    /** Each is a row's offset in the window, above its test bit. */
+    private int[] entries = new int[2 * BatchSink.BATCH_SIZE];
+
+    private int entryCount;
+
+    Merge(int[] positions, int[] stops, int step) {
+      this.positions = positions;
+      this.stops = stops;
+      this.step = step;
+      for (int list = 0; list < listCount; list++) {
+        nextRows[list] =
             positions[list] == stops[list]
-                ? heap[--heapSize]
-                : (postings.get(positions[list]) * step) << Integer.SIZE | list;
-        LongHeaps.downHeap(heap, heapSize, 0, null);
-      }
-      if (count == 0 || !sink.accept(batch, count, testMask)) {
-        return count == 0;
+                ? Integer.MAX_VALUE
+                : postings.getInt(positions[list]) * step;
       }
     }
-    if (heapSize == 0) {
-      return true;
+
+    boolean scan(int stopRow, Sink sink) {
+      int[] batch = new int[BatchSink.BATCH_SIZE];
+      long targetCount = Math.max(BatchSink.BATCH_SIZE, listCount / 4);
+      while (true) {
+        int windowStart = Ints.min(nextRows);
+        if (windowStart >= stopRow) {
+          return true;
+        }
+        long rowCount = Math.min(targetCount * tableRowCount / postingCount, MAX_WINDOW_ROW_COUNT);
+        int windowEnd = (int) Math.min(stopRow, windowStart + rowCount);
+        entryCount = 0;
+        for (int list = 0; list < listCount; list++) {
+          while (nextRows[list] < windowEnd) {
+            copyPostings(list, windowStart, windowEnd);
+          }
+        }
+        Arrays.sort(entries, 0, entryCount);
+        for (int start = 0; start < entryCount; start += batch.length) {
+          int count = Math.min(batch.length, entryCount - start);
+          long testMask = 0;
+          for (int i = 0; i < count; i++) {
+            batch[i] = (windowStart + (entries[start + i] >> 1)) * step;
+            testMask |= (entries[start + i] & 1L) << i;
+          }
+          if (!sink.accept(batch, count, testMask)) {
+            return false;
+          }
+        }
+        targetCount = Math.min(2 * targetCount, Math.max(MAX_WINDOW_POSTING_COUNT, 4L * listCount));
+      }
     }
-    int list = (int) heap[0];
-    return scanList(positions[list], stops[list], step, stopRow, -getTestBit(list), batch, sink);
+
+    /** Appends up to one batch of the list's rows before windowEnd. */
+    private void copyPostings(int list, int windowStart, int windowEnd) {
+      int position = positions[list];
+      int remainingCount = Math.abs(stops[list] - position) - 1;
+      int count = Math.min(BatchSink.BATCH_SIZE, remainingCount);
+      int last = position + count * step;
+      postings.verify(Math.min(position, last), Math.max(position, last));
+      entries = IntArrays.grow(entries, entryCount + count + 1, entryCount);
+      int testBit = getTestBit(list);
+      int row = nextRows[list];
+      if (count == 0) {
+        entries[entryCount++] = (row - windowStart) << 1 | testBit;
+        row = Integer.MAX_VALUE;
+      }
+      while (row < windowEnd && position != last) {
+        entries[entryCount++] = (row - windowStart) << 1 | testBit;
+        position += step;
+        row = (int) postings.getUnverified(position) * step;
+      }
+      positions[list] = position;
+      nextRows[list] = row;
+    }
   }
 
   private boolean scanList(

@@ -16,6 +16,9 @@ public final class RowMatcher {
   /** The cost of testing the next row of a scan, in postings read. */
   private static final double SCAN_COST = 0.3;
 
+  /** The cost of testing a row that has its page and its checksum block to itself. */
+  private static final double SCATTERED_TEST_COST = 30;
+
   /** Fewer rows than this are tested one by one, without zone maps or postings. */
   static final int MIN_SCAN_ROWS = 256;
 
@@ -111,6 +114,11 @@ public final class RowMatcher {
       postingCount = Math.min(postingCount, lists.postingCount());
     }
     return unsatisfiable ? 0 : (double) postingCount * rowCount / table.rowCount();
+  }
+
+  /** Estimates the cost of testing a row, if the tested rows lie rowGap apart. */
+  public static double estimateTestCost(double rowGap) {
+    return 2 + Math.min(SCATTERED_TEST_COST, rowGap * SCAN_COST / 2);
   }
 
   /** Estimates the cost of {@link #scan} over rowCount rows, in postings read. */

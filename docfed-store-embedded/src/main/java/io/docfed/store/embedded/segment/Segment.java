@@ -7,7 +7,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,6 @@ public final class Segment {
   private final SegmentData data;
   private final IdRange idRange;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
-  private long modifiedMillis;
 
   private Segment(
       Path path,
@@ -45,9 +46,8 @@ public final class Segment {
     this.arena = arena;
     this.importPosition = importPosition;
     byteSize = file.byteSize();
-    modifiedMillis = path.toFile().lastModified();
     SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
-    checksums = new BlockChecksums(path, file, footer.sectionBytes());
+    checksums = new BlockChecksums(path, file, footer.sectionBytes(), validator);
     layout = footer.layout();
     data =
         SegmentData.allocate(
@@ -75,7 +75,9 @@ public final class Segment {
       if (file.byteSize() >= MIN_RANDOM_ACCESS_BYTES) {
         MemoryAdvice.adviseRandom(file);
       }
-      return new Segment(path, schema, importPosition, validator, arena, file);
+      Segment segment = new Segment(path, schema, importPosition, validator, arena, file);
+      SegmentLoader.scheduleLoad(segment);
+      return segment;
     } catch (IOException | RuntimeException e) {
       arena.close();
       throw e;
@@ -90,16 +92,6 @@ public final class Segment {
       new BlockChecksums(path, file, SegmentFile.readFooter(path, file).sectionBytes()).verifyAll();
     } catch (InternalError e) {
       throw new CorruptSegmentException(path, e);
-    }
-  }
-
-  /** Makes reads verify their blocks again if the file's modification time has changed. */
-  public synchronized void clearMarksIfModified() {
-    long currentMillis = path.toFile().lastModified();
-    // The time of a file that a merge has deleted is 0.
-    if (currentMillis != modifiedMillis && currentMillis != 0) {
-      modifiedMillis = currentMillis;
-      validator.clearMarks();
     }
   }
 
@@ -167,13 +159,37 @@ public final class Segment {
     return data.tables()[fragmentIndex];
   }
 
+  public long getMaxImportPosition() {
+    return layout.importPositions().max() + importPosition;
+  }
+
+  void buildBitmaps() {
+    if (data.ids() instanceof IdIndex.Numeric ids) {
+      ids.buildBitmap(validator);
+    }
+    streamTables().forEach(table -> table.buildBitmap(validator));
+  }
+
+  private Stream<Table> streamTables() {
+    return layout.tables().stream()
+        .map(table -> Objects.requireNonNull(findTable(table.fragmentIndex())));
+  }
+
+  /** Returns false if the last reference is gone. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
   public void retain() {
     referenceCount.incrementAndGet();
   }
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      validator.removeSegment(checksums);
+      if (data.ids() instanceof IdIndex.Numeric ids) {
+        ids.releaseBitmap();
+      }
+      streamTables().forEach(Table::releaseBitmap);
       arena.close();
     }
   }

@@ -120,7 +120,6 @@ public final class SegmentReindexer {
       buffer.setSize(0);
       segment.data().memory().appendTo(buffer, offset, (int) Math.min(COPY_BYTES, end - offset));
       target.putBytes(targetOffset + offset - start, buffer.array(), 0, buffer.size());
-      SegmentRead.getCurrent().validateIfLarge();
     }
   }
 

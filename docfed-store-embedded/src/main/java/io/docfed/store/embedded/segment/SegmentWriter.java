@@ -103,7 +103,8 @@ public final class SegmentWriter implements AutoCloseable {
   }
 
   /** Deletes the documents and files since the last {@link #finish}. */
-  public void discardOutput() throws IOException {
+  @Override
+  public void close() throws IOException {
     if (spool != null) {
       spool.close();
       spool = null;
@@ -112,11 +113,6 @@ public final class SegmentWriter implements AutoCloseable {
       Files.deleteIfExists(path);
     }
     paths.clear();
-  }
-
-  @Override
-  public void close() throws IOException {
-    discardOutput();
   }
 
   private void endSegment() throws IOException {

@@ -40,6 +40,9 @@ public final class Table {
   private final long indexesStart;
   private final long indexesEnd;
 
+  /** A copy of firstRows. A thread that still sees null reads the file. */
+  private @Nullable RankedBitmap firstRowBitmap;
+
   /**
    * @param importPosition becomes the header's {@code _version} if that is 0 in every row
    */
@@ -125,12 +128,26 @@ public final class Table {
 
   /** Returns the document's first row. Its rows end at the first row of ordinal + 1. */
   public int getFirstRow(int ordinal) {
-    return oneRowPerDocument ? ordinal : firstRows.getInt(ordinal);
+    if (oneRowPerDocument) {
+      return ordinal;
+    }
+    RankedBitmap bitmap = firstRowBitmap;
+    return bitmap == null ? firstRows.getInt(ordinal) : (int) bitmap.get(ordinal);
+  }
+
+  /** Returns the first row of ordinal + 1, given that of ordinal. */
+  public int getEndRow(int ordinal, int firstRow) {
+    RankedBitmap bitmap = firstRowBitmap;
+    return bitmap == null ? getFirstRow(ordinal + 1) : (int) bitmap.getNext(ordinal, firstRow);
   }
 
   public int getOrdinal(int row) {
     if (oneRowPerDocument) {
       return row;
+    }
+    RankedBitmap bitmap = firstRowBitmap;
+    if (bitmap != null) {
+      return bitmap.countBelow(row + 1L) - 1;
     }
     int ordinal = blockOrdinals.getInt(row >> BLOCK_BITS);
     if (ordinalDeltas.mask() != 0) {
@@ -235,6 +252,16 @@ public final class Table {
       case DictionaryColumn column -> column.compile(filter);
       case TextColumn column -> column.compile(filter);
     };
+  }
+
+  void buildBitmap(ReadValidator validator) {
+    if (!oneRowPerDocument) {
+      firstRowBitmap = RankedBitmap.tryCopy(validator, firstRows, documentCount + 1);
+    }
+  }
+
+  void releaseBitmap() {
+    RankedBitmap.release(firstRowBitmap);
   }
 
   /** Rows must be set in ascending order. */

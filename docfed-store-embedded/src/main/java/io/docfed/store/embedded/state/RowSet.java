@@ -26,15 +26,12 @@ public record RowSet(
   static final RowSet EMPTY = new RowSet(null, 0, 0, 0, IntArrays.EMPTY_ARRAY, NO_ROWS);
 
   static RowSet of(@Nullable Table table, int ordinal) {
-    return table == null
-        ? EMPTY
-        : new RowSet(
-            table,
-            ordinal,
-            table.getFirstRow(ordinal),
-            table.getFirstRow(ordinal + 1),
-            IntArrays.EMPTY_ARRAY,
-            NO_ROWS);
+    if (table == null) {
+      return EMPTY;
+    }
+    int from = table.getFirstRow(ordinal);
+    return new RowSet(
+        table, ordinal, from, table.getEndRow(ordinal, from), IntArrays.EMPTY_ARRAY, NO_ROWS);
   }
 
   public int size() {

@@ -3,6 +3,7 @@ package io.docfed.store.embedded.state;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.store.embedded.segment.IdIndex;
 import io.docfed.store.embedded.segment.Segment;
 import java.util.Comparator;
 import java.util.List;
@@ -78,6 +79,25 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
   }
 
   @Override
+  public int findOrdinals(IdList ids, int from, int to, int[] ordinals, int count) {
+    return segment.ids() instanceof IdIndex.Numeric numbers && numbers.hasBitmap()
+        ? numbers.findAll(ids, from, to, ordinals, count)
+        : DocumentSource.super.findOrdinals(ids, from, to, ordinals, count);
+  }
+
+  @Override
+  public IdList getIds(int[] ordinals, int count) {
+    return segment.ids() instanceof IdIndex.Numeric numbers
+        ? numbers.getAll(ordinals, count)
+        : DocumentSource.super.getIds(ordinals, count);
+  }
+
+  @Override
+  public long getMaxImportPosition() {
+    return segment.getMaxImportPosition();
+  }
+
+  @Override
   public int size() {
     return segment.getDocumentCount();
   }
@@ -104,7 +124,7 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
 
   @Override
   public boolean isLive(int ordinal) {
-    return !shadowed.contains(ordinal);
+    return shadowed.cardinality() == 0 || !shadowed.contains(ordinal);
   }
 
   @Override

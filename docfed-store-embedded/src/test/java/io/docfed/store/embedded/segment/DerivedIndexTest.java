@@ -16,7 +16,6 @@ import io.docfed.model.value.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +53,7 @@ class DerivedIndexTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsFewMorePostingsThanMatches(boolean isReindexed) throws IOException {
-    ReadValidator validator =
-        new ReadValidator(directory, new ReadValidator.Settings(() -> 0, Duration.ZERO));
+    ReadValidator validator = new ReadValidator(directory);
     Segment segment =
         Segment.open(writeSegment(createStoreSchema(!isReindexed)), schema, 0, validator);
     if (isReindexed) {

@@ -6,13 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulates a page that is read from the disk again at each point of a read. */
 class ReadValidatorTest {
@@ -22,11 +17,10 @@ class ReadValidatorTest {
 
   private final byte[] bytes = new byte[SECTION_BYTES + 2 * Integer.BYTES];
   private final MemorySegment file = MemorySegment.ofArray(bytes);
-  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES);
+  private final ReadValidator validator = new ReadValidator(PATH);
+  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES, validator);
   private final WriteChecksum written = new WriteChecksum();
   private final Memory memory = new Memory(file, checksums, null);
-  private final AtomicLong diskReadCount = new AtomicLong();
-  private final ReadValidator validator = createValidator(Duration.ZERO);
 
   /** The dictionary's only byte is at OFFSET. */
   @BeforeEach
@@ -38,24 +32,16 @@ class ReadValidatorTest {
   }
 
   @Test
-  void skipsVerifiedBlockOnlyUntilDiskRead() {
-    assertThat(validator.runRead(this::readWord)).isEqualTo('a');
-    bytes[OFFSET + Long.BYTES] = 1;
-    assertThat(validator.runRead(this::readWord)).isEqualTo('a');
-    diskReadCount.incrementAndGet();
+  void verifiesABlockOnceInEachRead() {
+    long word =
+        validator.runRead(
+            () -> {
+              memory.verifyRange(OFFSET, Long.BYTES);
+              bytes[OFFSET + Long.BYTES] = 1;
+              return readWord();
+            });
+    assertThat(word).isEqualTo('a');
     assertCorrupt(validator, this::readWord);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void findsDamageBetweenVerificationAndUse(int quietHours) {
-    assertCorrupt(
-        createValidator(Duration.ofHours(quietHours)),
-        () -> {
-          memory.verifyRange(OFFSET, Long.BYTES);
-          reloadByte('b');
-          return memory.getUnverifiedLong(OFFSET);
-        });
   }
 
   @Test
@@ -63,21 +49,6 @@ class ReadValidatorTest {
     validator.runRead(this::readWord);
     reloadByte('\0');
     assertCorrupt(validator, () -> 1 / readWord());
-  }
-
-  @Test
-  void retriesOnceWhileOtherReadsAndDiskReadsContinue() {
-    AtomicInteger runCount = new AtomicInteger();
-    long word =
-        validator.runRead(
-            () -> {
-              runCount.incrementAndGet();
-              validator.runRead(this::readWord);
-              reloadByte('a');
-              return readWord();
-            });
-    assertThat(word).isEqualTo('a');
-    assertThat(runCount).hasValue(2);
   }
 
   @Test
@@ -97,10 +68,6 @@ class ReadValidatorTest {
         .isInstanceOf(CorruptSegmentException.class);
   }
 
-  private ReadValidator createValidator(Duration quietPeriod) {
-    return new ReadValidator(PATH, new ReadValidator.Settings(diskReadCount::get, quietPeriod));
-  }
-
   private static DictionaryColumn createColumn(Memory memory) {
     SectionAllocator sections = new SectionAllocator(memory);
     return new DictionaryColumn(
@@ -114,7 +81,6 @@ class ReadValidatorTest {
   }
 
   private void reloadByte(char value) {
-    diskReadCount.incrementAndGet();
     bytes[OFFSET] = (byte) value;
   }
 
