@@ -2,6 +2,8 @@ package io.docfed.view.build;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -28,6 +30,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,8 @@ public final class DocumentBatch implements Iterable<Document> {
   private final Queue<Rows> rowResponses = new ConcurrentLinkedQueue<>();
   private final Queue<Sums> sumResponses = new ConcurrentLinkedQueue<>();
 
+  private volatile boolean isPartial;
+
   private DocumentBatch(ReadPlan plan, SourceCalls calls, IdList ids) {
     this.plan = plan;
     this.calls = calls;
@@ -63,10 +68,50 @@ public final class DocumentBatch implements Iterable<Document> {
   }
 
   /** Reads from all shards concurrently. Ids that do not belong in the view are left out. */
-  public static DocumentBatch fetch(ReadPlan plan, SourceCalls calls, IdBatch ids) {
+  static DocumentBatch fetch(ReadPlan plan, SourceCalls calls, IdBatch ids) {
     DocumentBatch batch = new DocumentBatch(plan, calls, ids.ids());
     calls.mapConcurrently(plan.reads(), read -> batch.readShard(read, ids));
     return batch;
+  }
+
+  /** Like {@link #fetch}, but a partition of the header may be unreachable. */
+  public static DocumentBatch fetchReachable(ReadPlan plan, SourceCalls calls, IdList ids) {
+    DocumentBatch batch = new DocumentBatch(plan, calls, ids);
+    calls.mapConcurrently(
+        plan.reads(),
+        read -> {
+          try {
+            return batch.readShard(read, new IdBatch(ids, Map.of(), false));
+          } catch (DocfedException e) {
+            if (e.code() != ErrorCode.SOURCE_UNREACHABLE || !holdsHeader(read)) {
+              throw e;
+            }
+            batch.rowResponses.removeIf(
+                rows -> rows.read().shard().index() == read.shard().index());
+            batch.isPartial = true;
+            return IdList.EMPTY;
+          }
+        });
+
+    return batch;
+  }
+
+  private static boolean holdsHeader(ReadPlan.ShardRead read) {
+    return !read.projections().isEmpty() && read.projections().getFirst().fragment().isHeader();
+  }
+
+  /** Returns the ids that the batch answers for. Any other may lie in an unreachable partition. */
+  public IdList listDecidedIds() {
+    if (!isPartial) {
+      return ids;
+    }
+    return IdList.unionAll(
+        rowResponses.stream()
+            .filter(rows -> holdsHeader(rows.read()))
+            .map(
+                rows ->
+                    rows.result().ids().select(index -> rows.result().getTotalCount(index, 0) > 0))
+            .toList());
   }
 
   IdList getIds() {

@@ -10,8 +10,4 @@ import java.util.Map;
  * @param idsByShard for some shards, exactly those of the ids that they hold
  * @param isDense whether these are all documents between the first and the last id
  */
-public record IdBatch(IdList ids, Map<Shard, IdList> idsByShard, boolean isDense) {
-  public static IdBatch of(IdList ids) {
-    return new IdBatch(ids, Map.of(), false);
-  }
-}
+record IdBatch(IdList ids, Map<Shard, IdList> idsByShard, boolean isDense) {}

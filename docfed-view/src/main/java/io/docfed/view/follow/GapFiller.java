@@ -12,7 +12,6 @@ import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.SourceClient;
 import io.docfed.view.build.DocumentBatch;
-import io.docfed.view.build.IdBatch;
 import io.docfed.view.build.ReadPlan;
 import io.docfed.view.build.SourceCalls;
 import io.docfed.view.build.ViewEnvironment;
@@ -57,17 +56,15 @@ public final class GapFiller {
     while (!lifetime.isExpired()) {
       CompletableFuture<Boolean> progress = follower.getNextProgress();
       boolean hasFailed = false;
+      long startNanos = System.nanoTime();
       for (SliceWriter writer : follower.listWriters()) {
         Set<DocumentId> openIds = writer.getSlice().getState().openGaps().keySet();
         for (List<DocumentId> ids : Iterables.partition(openIds, BATCH_SIZE)) {
-          if (!tryFillBatch(writer, IdList.copyOf(ids))) {
-            hasFailed = true;
-            break;
-          }
+          hasFailed |= !tryFillBatch(writer, IdList.copyOf(ids));
         }
       }
       if (hasFailed) {
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        LockSupport.parkNanos(Math.max(RETRY_DELAY.toNanos(), System.nanoTime() - startNanos));
       } else {
         progress
             .copy()
@@ -82,8 +79,7 @@ public final class GapFiller {
     Runnable canceller = deadline::cancel;
     lifetime.addCancelListener(canceller);
     try {
-      fillBatch(writer, ids, deadline);
-      return true;
+      return fillBatch(writer, ids, deadline);
     } catch (RuntimeException e) {
       LOG.debug("Cannot fetch the documents that entered {}", writer.getSlice(), e);
       return false;
@@ -92,7 +88,8 @@ public final class GapFiller {
     }
   }
 
-  private void fillBatch(SliceWriter writer, IdList ids, Deadline deadline) {
+  /** Returns false if a document may lie in an unreachable partition. */
+  private boolean fillBatch(SliceWriter writer, IdList ids, Deadline deadline) {
     Slice slice = writer.getSlice();
     Snapshot snapshot = environment.log().readSnapshot(deadline);
     ReadPlan plan =
@@ -102,18 +99,20 @@ public final class GapFiller {
         new SourceCalls(
             environment.sources(), new SourceClient.CallOptions(snapshot, deadline, false, 0));
     Map<DocumentId, Document> documents = new HashMap<>();
-    IdList fetchedIds = ids;
+    DocumentBatch batch = DocumentBatch.fetchReachable(plan, calls, ids);
+    IdList decidedIds = batch.listDecidedIds();
+    IdList fetchedIds = decidedIds;
     long rowCount = 0;
-    for (Document document : DocumentBatch.fetch(plan, calls, IdBatch.of(ids))) {
+    for (Document document : batch) {
       long documentRowCount = document.rowsByFragment().stream().mapToLong(List::size).sum();
       if (documentRowCount > maxRowCount) {
         slice.discard(
             "document " + document.id() + " entered it with over " + maxRowCount + " rows");
-        return;
+        return true;
       }
       rowCount += documentRowCount;
       if (rowCount > maxRowCount) {
-        fetchedIds = ids.within(IdRange.below(document.id()));
+        fetchedIds = decidedIds.within(IdRange.below(document.id()));
         break;
       }
       documents.put(document.id(), slice.getView().source().select(copyRows(document)));
@@ -123,6 +122,7 @@ public final class GapFiller {
         () -> slice.getState().position().number() < lastCommit, RETRY_DELAY.toNanos());
     IdList closedIds = fetchedIds;
     slice.runOrDiscard(() -> writer.closeGaps(closedIds, documents, snapshot));
+    return decidedIds.size() == ids.size();
   }
 
   /** Reads the collections that are streamed from their sources. */

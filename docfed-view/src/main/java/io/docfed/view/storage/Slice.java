@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -48,6 +49,7 @@ public final class Slice implements AutoCloseable {
 
   private final MaterializedView view;
   private final Path directory;
+  private final Executor deleter;
   private final Store store;
   private final VersionedStore versions;
 
@@ -64,8 +66,9 @@ public final class Slice implements AutoCloseable {
   private LogPosition savedPosition = LogPosition.START;
 
   /** Creates an empty slice, to be filled by {@link #beginLoad} and {@link #completeBuild}. */
-  Slice(MaterializedView view, Path directory, SliceDescriptor descriptor) {
+  Slice(MaterializedView view, Path directory, SliceDescriptor descriptor, Executor deleter) {
     this.view = view;
+    this.deleter = deleter;
     this.directory = directory;
     this.descriptor = descriptor;
     store =
@@ -80,8 +83,8 @@ public final class Slice implements AutoCloseable {
   }
 
   /** Opens a stored slice. Throws if it is incomplete or damaged. */
-  static Slice open(MaterializedView view, Path directory) throws IOException {
-    Slice slice = new Slice(view, directory, SliceDescriptor.load(directory));
+  static Slice open(MaterializedView view, Path directory, Executor deleter) throws IOException {
+    Slice slice = new Slice(view, directory, SliceDescriptor.load(directory), deleter);
     try {
       slice.readState();
       slice.measureContent();
@@ -260,7 +263,7 @@ public final class Slice implements AutoCloseable {
     }
     if (isDiscarded) {
       // The last user may be a search, which must not wait for a merge to stop.
-      Thread.ofPlatform().daemon().name("view-delete").start(this::deleteFiles);
+      deleter.execute(this::deleteFiles);
     } else {
       store.close();
     }

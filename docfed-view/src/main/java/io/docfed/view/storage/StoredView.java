@@ -15,6 +15,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +29,15 @@ public final class StoredView implements AutoCloseable {
 
   private final MaterializedView definition;
   private final Path directory;
+  private final ExecutorService deleter =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("view-delete").factory(),
+          (task, _) -> task.run());
 
   /** Disjoint and ascending. A closed slice stays until the next addition. */
   private volatile List<Slice> slices = List.of();
@@ -52,7 +65,7 @@ public final class StoredView implements AutoCloseable {
 
   private void openSlice(Path path) {
     try {
-      addSlice(Slice.open(definition, path));
+      addSlice(Slice.open(definition, path, deleter));
     } catch (IOException | RuntimeException e) {
       LOG.info("Deleting the unusable slice {}: {}", path, e.toString());
       try {
@@ -65,7 +78,7 @@ public final class StoredView implements AutoCloseable {
 
   /** Returns a new, empty slice, which is not read until it is {@linkplain #addSlice added}. */
   public Slice createSlice(SliceDescriptor descriptor) {
-    return new Slice(definition, createSlicePath(), descriptor);
+    return new Slice(definition, createSlicePath(), descriptor, deleter);
   }
 
   /** Returns an unused path. Unless it becomes a slice, the next start deletes it. */
@@ -76,7 +89,7 @@ public final class StoredView implements AutoCloseable {
   /** Opens the files of a peer's slice, like {@link #createSlice}. */
   public Slice openCopy(Path path, SliceDescriptor descriptor) throws IOException {
     descriptor.save(path);
-    return Slice.open(definition, path);
+    return Slice.open(definition, path, deleter);
   }
 
   /** Takes ownership of the slice. */
@@ -133,5 +146,6 @@ public final class StoredView implements AutoCloseable {
   @Override
   public void close() {
     slices.parallelStream().forEach(Slice::close);
+    deleter.close();
   }
 }

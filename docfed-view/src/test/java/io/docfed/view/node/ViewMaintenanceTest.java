@@ -120,6 +120,22 @@ class ViewMaintenanceTest extends ViewFixture {
   }
 
   @Test
+  void stoppedPartitionKeepsOnlyItsOwnEnteringDocumentsUncovered() throws IOException {
+    ViewHost host = startWithOneOrder();
+    DocumentId other = DocumentId.of(6);
+    sources.amendDocument(other, Orders.createOrder(other, "S", List.of()));
+    sources.stoppedSources.add("south");
+
+    sources.amendDocument(other, Orders.createOrder(other, "S", Orders.createItems(1, "REFUND")));
+    long last =
+        sources.amendDocument(ID, Orders.createOrder(ID, "N", Orders.createItems(1, "REFUND")));
+
+    waitUntil(
+        () ->
+            checkRead(host, "refunds", last).equals(new Coverage(List.of(), IdList.of(other), 1)));
+  }
+
+  @Test
   void documentThatLeftTheFilterIsEvictedAfterTheRetention() throws IOException {
     ViewHost host = startWithOneOrder();
     sources.amendDocument(ID, Orders.createOrder(ID, "N", Orders.createItems(1, "REFUND")));
