@@ -30,7 +30,7 @@ USAGE
 }
 
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
-dossier_count=3000000 seed=1 cores=0-15 duration=12 rate_per_core=30 memory_gb=24 port=21400
+dossier_count=3000000 seed=1 cores=0-15 duration=12 rate_per_core=40 memory_gb=24 port=21400
 work_directory=${TMPDIR:-/tmp}/docfed-peers
 steps=()
 while (($#)); do
@@ -104,10 +104,10 @@ start_federation() {
 
 measure_without_views() {
   local name=$1 rate=$((rate_per_core * core_count))
-  start_federation "$@"
+  start_federation "$@" --no-views
   run_docfed bench --dossiers "$dossier_count" --seed "$seed" --no-views --amendment-rate 0 --huge-rate 0 \
-    --rate "$((rate / 4)),$((rate / 2)),$((rate / 2)),$((3 * rate / 4)),$rate" --rate-step 1.25 --max-trials 7 \
-    --max-p99 700 --max-class-p99 10000 --samples 10 --warm-up "$((5 * duration))" --duration "$duration" \
+    --rate "$((rate / 2)),$((3 * rate / 4)),$((3 * rate / 4)),$rate,$rate" --rate-step 1.25 --max-trials 6 \
+    --max-p99 700 --max-class-p99 10000 --samples 5 --warm-up "$((8 * duration))" --duration "$duration" \
     --process "postgresql=$postgresql_pid" --label "$name, without views" --json "$result_directory/$name.json" |
     tee "$result_directory/$name.txt"
   stop_servers
@@ -140,7 +140,7 @@ for step in "${steps[@]}"; do
         --process "trino=$trino_pid" --process "pgbouncer=$pgbouncer_pid"
       ;;
     adopt)
-      start_federation docfed-managed
+      start_federation docfed-managed --no-views
       stop_servers
       ;;
     docfed-managed)

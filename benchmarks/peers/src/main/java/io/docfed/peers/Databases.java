@@ -61,13 +61,18 @@ record Databases(int port) {
   }
 
   /**
-   * Returns the edited federation file. A port's database holds only that port's rows, as the
-   * partition bounds of postgres_fdw also assume, so the mapping makes the port a constant.
+   * Returns the edited federation file. A read-only source would test each row for its view. But a
+   * port's database holds only that port's rows, as the partition bounds of postgres_fdw also
+   * assume, so the mapping makes the port a constant.
    */
-  static String makeSourcesReadOnly(String federationText) throws IOException {
+  static String editFederation(String federationText, boolean isReadOnly, boolean hasNoViews)
+      throws IOException {
     YAMLMapper mapper = new YAMLMapper();
     ObjectNode federation = (ObjectNode) mapper.readTree(federationText);
-    for (JsonNode source : federation.path("sources")) {
+    if (hasNoViews) {
+      federation.putObject("materialized_views");
+    }
+    for (JsonNode source : isReadOnly ? federation.path("sources") : mapper.createObjectNode()) {
       ((ObjectNode) source).put("read_only", true);
       if (source.has("parameters")) {
         source

@@ -68,6 +68,11 @@ public final class PeerBenchmark implements Callable<Integer> {
       description = "The action FEDERATION attaches the databases read-only.")
   private boolean isReadOnly;
 
+  @Option(
+      names = "--no-views",
+      description = "The action FEDERATION declares no materialized view.")
+  private boolean hasNoViews;
+
   @Option(names = "--trino-port")
   private int trinoPort;
 
@@ -122,7 +127,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     if (action == Action.FEDERATION) {
       String federation = new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
       String assigned = CustomsStores.assignStores(federation, databases::assignStore);
-      System.out.print(isReadOnly ? Databases.makeSourcesReadOnly(assigned) : assigned);
+      System.out.print(Databases.editFederation(assigned, isReadOnly, hasNoViews));
       return 0;
     }
     if (action == Action.DOCFED) {

@@ -16,14 +16,18 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.store.BatchingStore;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +55,7 @@ final class SubqueryService implements AutoCloseable {
   private final ShardStorage storage;
   private final CapabilityCheck capabilityCheck;
   private final SubqueryScheduler scheduler;
+  private final SubqueryBatcher batcher;
   private final Executor responseExecutor;
   private final AtomicLong activeCount = new AtomicLong();
   private final LongAdder servedCount = new LongAdder();
@@ -61,6 +66,7 @@ final class SubqueryService implements AutoCloseable {
     this.state = state;
     this.storage = storage;
     capabilityCheck = new CapabilityCheck(source);
+    batcher = new SubqueryBatcher(storage);
     scheduler = new SubqueryScheduler(source.store().isEmbedded());
     String delay = System.getenv().getOrDefault(DELAY_VARIABLE, "");
     String millis =
@@ -119,7 +125,14 @@ final class SubqueryService implements AutoCloseable {
     state.runAfterCommit(
         request.lastCommit,
         call.getDeadline(),
-        () -> scheduler.schedule(subquery, header.bulk(), call.getDeadline(), request),
+        () -> {
+          if (source.store().isEmbedded()
+              || header.bulk()
+              || !conflicts.isEmpty()
+              || !batcher.trySubmit(request)) {
+            scheduler.schedule(subquery, header.bulk(), call.getDeadline(), request);
+          }
+        },
         request::fail);
   }
 
@@ -146,10 +159,11 @@ final class SubqueryService implements AutoCloseable {
 
   @Override
   public void close() {
+    batcher.close();
     scheduler.close();
   }
 
-  private final class Request implements SubqueryScheduler.Task {
+  private final class Request implements SubqueryScheduler.Task, SubqueryBatcher.Request {
     private final ServerCall call;
     private final Subquery<?> subquery;
     private final long snapshot;
@@ -175,7 +189,26 @@ final class SubqueryService implements AutoCloseable {
     public void run(Deadline deadline) {
       long runNanos = System.nanoTime();
       Object result = storage.call(data -> execute(data, deadline));
-      byte[] response = SubqueryCodec.encodeResponse(result, System.nanoTime() - runNanos);
+      respond(result, System.nanoTime() - runNanos);
+    }
+
+    @Override
+    public @Nullable Supplier<? extends Optional<?>> tryAddTo(
+        ShardData data, BatchingStore.Batch batch) {
+      call.getDeadline().check();
+      return data.versions.getPosition() < lastCommit
+          ? null
+          : data.versions.tryAddToBatch(batch, subquery, snapshot, call.getDeadline());
+    }
+
+    @Override
+    public void runAlone() {
+      scheduler.schedule(subquery, false, call.getDeadline(), this);
+    }
+
+    @Override
+    public void respond(Object result, long serviceNanos) {
+      byte[] response = SubqueryCodec.encodeResponse(result, serviceNanos);
       responseExecutor.execute(() -> call.respond(response));
       activeCount.decrementAndGet();
       servedCount.increment();

@@ -14,6 +14,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.BatchingStore;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
@@ -22,7 +23,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +117,38 @@ public final class VersionedStore {
         };
     history.checkReadable(snapshot);
     return (R) result;
+  }
+
+  /**
+   * Like {@link #execute} within a batch of the store, for a subquery whose documents do not change
+   * after the snapshot. See {@link BatchingStore.Batch#tryAdd}.
+   */
+  public <R> @Nullable Supplier<Optional<R>> tryAddToBatch(
+      BatchingStore.Batch batch, Subquery<R> subquery, long snapshot, Deadline deadline) {
+    Selection selection =
+        switch (subquery) {
+          case Subquery.Find find -> find.selection();
+          case Subquery.Count count -> count.selection();
+          case Subquery.Bounds bounds -> bounds.selection();
+          case Subquery.Fetch fetch -> new Selection(IdRange.ALL, fetch.ids(), List.of());
+          default -> null;
+        };
+    if (selection == null) {
+      return null;
+    }
+    ChangedDocuments changed =
+        new ChangedDocuments(history, snapshot, selection.range(), selection.ids());
+    Supplier<Optional<R>> stored =
+        changed.refresh().isEmpty()
+            ? batch.tryAdd(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY))
+            : null;
+    return stored == null
+        ? null
+        : () -> {
+          Optional<R> result = changed.refresh().isEmpty() ? stored.get() : Optional.empty();
+          history.checkReadable(snapshot);
+          return result;
+        };
   }
 
   private SnapshotRead beginRead(Selection selection, long snapshot, Deadline deadline) {

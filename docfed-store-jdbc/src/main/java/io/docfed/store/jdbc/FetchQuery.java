@@ -17,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * that counts rows if a block is cut short.
  *
  * <p>A small result comes in one round trip. A large one comes through a cursor, which is closed
- * once the result is full.
+ * once the result is full. For one use.
  */
 final class FetchQuery {
   private static final int MAX_ROWS_WITHOUT_CURSOR = 4096;
@@ -45,6 +46,10 @@ final class FetchQuery {
    */
   private int @Nullable [] totalCounts;
 
+  /** Null while the result of {@link #prepareSmallFetch} is read, which then may lack counts. */
+  private @Nullable Connection connection;
+
+  private boolean lacksCounts;
   private int nextBlock;
   private int readRowCount;
 
@@ -56,24 +61,40 @@ final class FetchQuery {
     idRelation =
         Sql.of(
             "unnest({}) WITH ORDINALITY t(id, n)",
-            scope.tables().getFirst().getIdentity().bindIds(ids));
+            scope.tables().getFirst().getIdentity().bindHiddenIds(ids));
+  }
+
+  /** Returns null if the result is empty, a continuation, or likely to be large. */
+  @Nullable ReadStatement<FetchResult> prepareSmallFetch() {
+    int blockCount = ids.size() * projections.size();
+    if (fetch.afterKey() != null || blockCount == 0 || blockCount >= MAX_ROWS_WITHOUT_CURSOR / 2) {
+      return null;
+    }
+    return new ReadStatement<>(
+        Sql.of("{} LIMIT {}", selectBlocks(this::selectRows), MAX_ROWS_WITHOUT_CURSOR),
+        true,
+        ReadStatement.classifySize(ids.size()),
+        rows -> {
+          FetchResult result = readResult(rows);
+          return readRowCount < MAX_ROWS_WITHOUT_CURSOR && !lacksCounts
+              ? Optional.of(result)
+              : Optional.empty();
+        });
   }
 
   FetchResult run(Connection connection) throws SQLException {
     if (ids.isEmpty() || projections.isEmpty()) {
       return new FetchResult.Builder(fetch).build();
     }
-    Sql query = selectBlocks(this::selectRows);
-    if (fetch.afterKey() == null && ids.size() * projections.size() < MAX_ROWS_WITHOUT_CURSOR / 2) {
-      FetchResult result =
-          readResult(connection, Sql.of("{} LIMIT {}", query, MAX_ROWS_WITHOUT_CURSOR), 0);
-      if (readRowCount < MAX_ROWS_WITHOUT_CURSOR) {
-        return result;
-      }
-    }
+    this.connection = connection;
     // The driver uses a cursor only in a transaction, which the pool rolls back.
     connection.setAutoCommit(false);
-    return readResult(connection, query, CURSOR_ROW_COUNT);
+    try (PreparedStatement statement = selectBlocks(this::selectRows).prepare(connection)) {
+      statement.setFetchSize(CURSOR_ROW_COUNT);
+      try (ResultSet rows = statement.executeQuery()) {
+        return readResult(rows);
+      }
+    }
   }
 
   /**
@@ -133,49 +154,41 @@ final class FetchQuery {
         rows, nextKey == null ? Sql.FALSE : key.matchRange("r", nextKey.storedValue(), null));
   }
 
-  private FetchResult readResult(Connection connection, Sql query, int fetchSize)
-      throws SQLException {
-    try (PreparedStatement statement = query.prepare(connection)) {
-      statement.setFetchSize(fetchSize);
-      try (ResultSet rows = statement.executeQuery()) {
-        nextBlock = 0;
-        readRowCount = 0;
-        advance(rows);
-        FetchResult.Builder result = new FetchResult.Builder(fetch, 8192);
-        for (int document = 0; document < ids.size() && nextBlock != NO_BLOCK; document++) {
-          int firstBlock = document * projections.size();
-          if (result.isFull() || nextBlock < firstBlock + projections.size()) {
-            readDocument(connection, rows, document, result);
-          }
-        }
-        return result.build();
+  private FetchResult readResult(ResultSet rows) throws SQLException {
+    advance(rows);
+    FetchResult.Builder result = new FetchResult.Builder(fetch, 8192);
+    for (int document = 0;
+        document < ids.size() && nextBlock != NO_BLOCK && !lacksCounts;
+        document++) {
+      int firstBlock = document * projections.size();
+      if (result.isFull() || nextBlock < firstBlock + projections.size()) {
+        readDocument(rows, document, result);
       }
     }
+    return result.build();
   }
 
-  private void readDocument(
-      Connection connection, ResultSet rows, int document, FetchResult.Builder result)
+  private void readDocument(ResultSet rows, int document, FetchResult.Builder result)
       throws SQLException {
     int block = document * projections.size();
     if (result.isFull()
-        && Arrays.stream(countRows(connection), block, block + projections.size()).sum() == 0) {
+        && Arrays.stream(countRows(), block, block + projections.size()).sum() == 0) {
       return;
     }
     result.addDocument(ids.get(document));
     int firstIndex = FIRST_VALUE_INDEX;
     for (RowProjection projection : projections) {
       if (result.isFull()) {
-        result.endBlock(0, countRows(connection)[block]);
+        result.endBlock(0, countRows()[block]);
       } else {
-        readBlock(connection, rows, block, firstIndex, result);
+        readBlock(rows, block, firstIndex, result);
       }
       firstIndex += projection.fields().size();
       block++;
     }
   }
 
-  private void readBlock(
-      Connection connection, ResultSet rows, int block, int firstIndex, FetchResult.Builder result)
+  private void readBlock(ResultSet rows, int block, int firstIndex, FetchResult.Builder result)
       throws SQLException {
     RowProjection projection = projections.get(block % projections.size());
     MappedTable table = scope.getTable(projection.fragment());
@@ -187,8 +200,7 @@ final class FetchQuery {
     }
     int totalCount = rowCount;
     if (nextBlock == block) {
-      totalCount =
-          Math.max(rowCount + 1, fetch.afterKey() == null ? countRows(connection)[block] : 0);
+      totalCount = Math.max(rowCount + 1, fetch.afterKey() == null ? countRows()[block] : 0);
       if (!result.isFull()) {
         advance(rows);
       }
@@ -208,9 +220,13 @@ final class FetchQuery {
     }
   }
 
-  private int[] countRows(Connection connection) throws SQLException {
+  private int[] countRows() throws SQLException {
     if (totalCounts == null) {
       int[] counts = new int[ids.size() * projections.size()];
+      if (connection == null) {
+        lacksCounts = true;
+        return counts;
+      }
       selectBlocks(
               index ->
                   Sql.of(

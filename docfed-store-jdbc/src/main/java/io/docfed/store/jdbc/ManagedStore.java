@@ -111,9 +111,7 @@ final class ManagedStore extends PostgresStore {
   @Override
   <T> T read(ReadOptions options, Read<T> read) {
     while (true) {
-      writer.checkOpen();
-      boolean hidesImports = importPosition > options.maxImportPosition();
-      String importTable = hidesImports ? documentTable : null;
+      String importTable = showsAllRows(options) ? null : documentTable;
       T result =
           tables.callWithBinding(
               binding ->
@@ -127,10 +125,28 @@ final class ManagedStore extends PostgresStore {
                                   options,
                                   importTable,
                                   binding.precondition()))));
-      if (hidesImports || importPosition <= options.maxImportPosition()) {
+      if (importTable != null || showsAllRows(options)) {
         return result;
       }
     }
+  }
+
+  @Override
+  Binding getBinding() {
+    return tables.getBinding();
+  }
+
+  @Override
+  boolean showsAllRows(ReadOptions options) {
+    writer.checkOpen();
+    return importPosition <= options.maxImportPosition();
+  }
+
+  @Override
+  boolean isCached(Subquery<?> subquery) {
+    return !sumCaches.isEmpty()
+        && subquery instanceof Subquery.Find find
+        && sumCaches.stream().anyMatch(cache -> cache.canAnswer(find));
   }
 
   @Override

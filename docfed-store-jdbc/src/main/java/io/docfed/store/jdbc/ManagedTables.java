@@ -24,7 +24,9 @@ final class ManagedTables {
    *
    * @param precondition true, or an error if the definitions have changed
    */
-  record Binding(CatalogVersion version, List<MappedTable> tables, Sql precondition) {}
+  record Binding(
+      CatalogVersion version, List<MappedTable> tables, Sql precondition, ReadPipeline pipeline)
+      implements PostgresStore.Binding {}
 
   private final PostgresSettings settings;
   private final WriterSession writer;
@@ -61,12 +63,20 @@ final class ManagedTables {
     CatalogVersion version = settings.readCatalogVersion(connection);
     Sql sameVersion =
         requireEqual(formatCall("get_catalog_version", version), Sql.quoteLiteral(version.text()));
+    Sql precondition = Sql.and(sameStateCondition, sameVersion);
     return new Binding(
-        version, settings.bindTables(connection), Sql.and(sameStateCondition, sameVersion));
+        version,
+        settings.bindTables(connection),
+        precondition,
+        new ReadPipeline(writer.getDatabase(), precondition));
   }
 
   private String formatCall(String functionName, CatalogVersion version) {
     return settings.getSideTable(functionName) + "(" + String.join(", ", version.arguments()) + ")";
+  }
+
+  Binding getBinding() {
+    return binding;
   }
 
   List<MappedTable> list() {

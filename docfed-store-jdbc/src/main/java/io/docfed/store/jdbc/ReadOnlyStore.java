@@ -3,8 +3,6 @@ package io.docfed.store.jdbc;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
@@ -30,31 +28,44 @@ final class ReadOnlyStore extends PostgresStore {
    *
    * @param transactionStart the statements that precede the snapshot of a transaction
    */
-  private record Binding(
+  private record CheckedBinding(
       CatalogVersion version,
       List<MappedTable> tables,
       ValueCheck valueCheck,
-      Sql transactionStart) {}
+      Sql transactionStart,
+      Sql sameVersion,
+      ReadPipeline pipeline)
+      implements Binding {
+    /** Without checks a subquery is one statement, whose snapshot is taken after its locks. */
+    @Override
+    public boolean needsChecks(Subquery<?> subquery) {
+      return valueCheck.isNeeded(subquery);
+    }
+  }
 
   /** Verifies the result of a read. */
   private interface ResultCheck<T> {
     void run(Connection connection, ValueCheck valueCheck, T result) throws SQLException;
   }
 
-  private volatile Binding binding;
+  private volatile CheckedBinding binding;
 
-  private ReadOnlyStore(PostgresSettings settings, Binding binding) {
-    super(settings, new Database(settings, "SET default_transaction_read_only = on"));
-    this.binding = binding;
+  private ReadOnlyStore(PostgresSettings settings, Database database) {
+    super(settings, database);
+    binding = Database.callDirectly(settings, this::bindTables);
   }
 
   static Store open(PostgresSettings settings) {
-    return new ReadOnlyStore(
-        settings, Database.callDirectly(settings, connection -> bindTables(connection, settings)));
+    Database database = new Database(settings, "SET default_transaction_read_only = on");
+    try {
+      return new ReadOnlyStore(settings, database);
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
   }
 
-  private static Binding bindTables(Connection connection, PostgresSettings settings)
-      throws SQLException {
+  private CheckedBinding bindTables(Connection connection) throws SQLException {
     CatalogVersion version = settings.readCatalogVersion(connection);
     List<MappedTable> tables = settings.bindTables(connection);
     List<Sql> statements =
@@ -66,8 +77,18 @@ final class ReadOnlyStore extends PostgresStore {
         statements.add(lock);
       }
     }
-    return new Binding(
-        version, tables, new ValueCheck(connection, tables), Sql.join("; ", statements));
+    Sql sameVersion =
+        Sql.of(
+            "{} = {}",
+            CatalogVersion.formatExpression(version.arguments()),
+            Sql.quoteLiteral(version.text()));
+    return new CheckedBinding(
+        version,
+        tables,
+        new ValueCheck(connection, tables),
+        Sql.join("; ", statements),
+        sameVersion,
+        new ReadPipeline(database, sameVersion));
   }
 
   /**
@@ -94,7 +115,7 @@ final class ReadOnlyStore extends PostgresStore {
 
   private <T> T readAndCheck(ReadOptions options, Read<T> read, ResultCheck<T> check) {
     while (true) {
-      Binding current = binding;
+      CheckedBinding current = binding;
       Optional<T> result = Optional.empty();
       try {
         result =
@@ -113,48 +134,38 @@ final class ReadOnlyStore extends PostgresStore {
       if (result.isPresent()) {
         return result.get();
       }
-      binding = database.call(options.deadline(), connection -> bindTables(connection, settings));
+      binding = database.call(options.deadline(), this::bindTables);
     }
   }
 
   /** Returns nothing if the definitions have changed. The pool ends the transaction. */
   private static <T> Optional<T> readInTransaction(
-      Connection connection, Binding used, ReadOptions options, Read<T> read, ResultCheck<T> check)
+      Connection connection,
+      CheckedBinding used,
+      ReadOptions options,
+      Read<T> read,
+      ResultCheck<T> check)
       throws SQLException {
     connection.setAutoCommit(false);
     used.transactionStart().execute(connection);
     T result = read.run(connection, new ReadScope(used.tables(), options, null, Sql.TRUE));
     check.run(connection, used.valueCheck(), result);
-    CatalogVersion version = used.version();
-    return Sql.of("SELECT {}", CatalogVersion.formatExpression(version.arguments()))
-            .queryStrings(connection)
-            .contains(version.text())
+    return Sql.of("SELECT WHERE {}", used.sameVersion()).queryExists(connection)
         ? Optional.of(result)
         : Optional.empty();
   }
 
   @Override
-  public FindResult find(Subquery.Find find, ReadOptions options) {
+  <T> T readSubquery(Subquery<T> subquery, ReadOptions options, Read<T> read) {
     return readAndCheck(
         options,
-        (connection, scope) -> new SelectionQuery(scope, find.selection()).find(connection, find),
-        (connection, valueCheck, result) -> valueCheck.checkFind(connection, find, result.ids()));
+        read,
+        (connection, valueCheck, result) -> valueCheck.checkResult(connection, subquery, result));
   }
 
   @Override
-  public FetchResult fetch(Subquery.Fetch fetch, ReadOptions options) {
-    return readAndCheck(
-        options,
-        (connection, scope) -> new FetchQuery(scope, fetch).run(connection),
-        (connection, valueCheck, _) -> valueCheck.checkFetch(connection, fetch));
-  }
-
-  @Override
-  public long count(Selection selection, ReadOptions options) {
-    return readAndCheck(
-        options,
-        (connection, scope) -> new SelectionQuery(scope, selection).count(connection),
-        (connection, valueCheck, _) -> valueCheck.checkCount(connection, selection));
+  Binding getBinding() {
+    return binding;
   }
 
   /** Narrower bounds could exclude a row that {@link ValueCheck} must report. */

@@ -16,13 +16,12 @@ import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * the bound ids, else a collection's table. The other atoms become EXISTS conditions.
  */
 final class SelectionQuery {
+  /** Up to this many ids are looked up one by one. */
+  private static final int MAX_PROBED_ID_COUNT = 256;
+
   private record Match(DocumentId id, @Nullable Object[] outputs) {}
 
   private final ReadScope scope;
@@ -49,35 +51,50 @@ final class SelectionQuery {
         bound == null
             ? null
             : bound.within(selection.range()).subtract(scope.options().excludedIds());
-    // The span of many ids bounds the index scan that the planner may prefer to looking each up.
-    range = ids == null ? selection.range() : reusesPlan() ? IdRange.ALL : ids.getRange();
     atoms = selection.atoms();
     firstTable = scope.tables().getFirst();
+    if (ids != null) {
+      // The span of many ids bounds the index scan that the planner may prefer to looking each up.
+      range = ids.size() <= MAX_PROBED_ID_COUNT ? IdRange.ALL : ids.getRange();
+    } else {
+      // A row whose id is below the smallest is then returned and reported.
+      range =
+          selection.range().contains(firstTable.getSmallestId())
+              ? new IdRange(null, selection.range().end())
+              : selection.range();
+    }
   }
 
-  long count(Connection connection) throws SQLException {
-    return Sql.of("SELECT count(*) FROM ({}) d", selectDocuments(null, List.of()))
-        .queryRows(connection, reusesPlan(), row -> row.getLong(1))
-        .getFirst();
+  ReadStatement<Long> prepareCount() {
+    return new ReadStatement<>(
+        Sql.of("SELECT count(*) FROM ({}) d", selectDocuments(null, List.of())),
+        isLookup(),
+        classifySize(0),
+        rows -> Optional.of(Sql.readRows(rows, row -> row.getLong(1)).getFirst()));
   }
 
-  /**
-   * The best plan for a filter depends on how common its values are, and only a plan for known
-   * values can use a partial index. A few ids are always looked up one by one.
-   */
-  private boolean reusesPlan() {
-    return ids != null && ids.size() <= MappedColumn.MAX_PROBED_ID_COUNT;
-  }
-
-  FindResult find(Connection connection, Subquery.Find find) throws SQLException {
+  ReadStatement<FindResult> prepareFind(Subquery.Find find) {
     Sql grouping = selectGroups(find);
-    List<Match> matches =
-        (grouping == null ? selectMatches(find) : grouping)
-            .queryRows(
-                connection,
-                grouping != null || reusesPlan(),
-                row -> readMatch(find.outputs(), row));
-    return buildResult(matches, find.outputs().size());
+    return new ReadStatement<>(
+        grouping == null ? selectMatches(find) : grouping,
+        grouping != null || (isLookup() && find.order().field() == null),
+        classifySize(find.limit()),
+        rows ->
+            Optional.of(
+                buildResult(
+                    Sql.readRows(rows, row -> readMatch(find.outputs(), row)),
+                    find.outputs().size())));
+  }
+
+  /** Returns whether the subquery has a few ids and no filter, whose index could serve it too. */
+  private boolean isLookup() {
+    return ids != null
+        && ids.size() <= MAX_PROBED_ID_COUNT
+        && atoms.stream().allMatch(atom -> atom.filters().isEmpty());
+  }
+
+  private int classifySize(int limit) {
+    return ids == null ? ReadStatement.classifySize(limit) : ReadStatement.classifySize(ids.size());
   }
 
   /**
@@ -140,13 +157,22 @@ final class SelectionQuery {
     Sql order =
         orderField == null
             ? Sql.of("1 {}", direction)
-            : Sql.of("{} {}, 1 DESC", firstTable.getField(orderField).getSortKey("t"), direction);
+            : Sql.of("{} {}, 1 DESC", selectOrderKey(orderField), direction);
     return Sql.of(
         "SELECT {} FROM ({} ORDER BY {} LIMIT {}) d",
         Sql.join(", ", selectList),
         selectDocuments(orderField, headerFields),
         order,
         Sql.bindLong(find.limit()));
+  }
+
+  /**
+   * The planner assumes that the table has every bound id, and would walk the field's index until
+   * it has found enough of them. A partition has few, so this hides the index from it.
+   */
+  private Sql selectOrderKey(Field field) {
+    Sql key = firstTable.getField(field).getSortKey("t");
+    return ids == null ? key : Sql.of("coalesce({}, {})", key, key);
   }
 
   /** Returns a query with the columns id, h1, h2, ... and one row for each selected document. */
@@ -180,7 +206,7 @@ final class SelectionQuery {
         new ArrayList<>(List.of(scope.matchVisible(id), table.matchRange("t", range)));
     IdList excludedIds = scope.options().excludedIds();
     if (ids != null) {
-      conditions.add(identity.matchIds("t", ids));
+      conditions.add(isLookup() ? identity.probeIds("t", ids) : identity.matchIds("t", ids));
     } else if (!excludedIds.isEmpty()) {
       conditions.add(Sql.of("({}) IS NOT TRUE", identity.matchIds("t", excludedIds)));
     }
@@ -223,7 +249,7 @@ final class SelectionQuery {
     return Sql.of(
         "SELECT t.id{} AS id FROM unnest({}) t(id) WHERE {}",
         identity.getValueType().equals("text") ? " COLLATE \"C\"" : "",
-        identity.bindIds(bound),
+        isLookup() ? identity.bindHiddenIds(bound) : identity.bindIds(bound),
         Sql.and(conditions));
   }
 
@@ -269,8 +295,10 @@ final class SelectionQuery {
   private FindResult buildResult(List<Match> matches, int outputCount) {
     matches.sort(Comparator.comparing(Match::id));
     IdList.Builder foundIds = new IdList.Builder(matches.size());
-    List<Column> columns =
-        Stream.generate(() -> new Column(matches.size())).limit(outputCount).toList();
+    List<Column> columns = new ArrayList<>(outputCount);
+    while (columns.size() < outputCount) {
+      columns.add(new Column(matches.size()));
+    }
     for (int i = 0; i < matches.size(); i++) {
       Match match = matches.get(i);
       if (i > 0 && match.id().equals(matches.get(i - 1).id())) {

@@ -8,6 +8,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
@@ -18,9 +19,12 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +42,12 @@ final class ValueCheck {
   /** By fragment: a row {@code t} that belongs to no document. */
   private final Map<Fragment, Sql> invalidIds = new HashMap<>();
 
+  /** The fields whose columns may hold an undecidable or inexact value. */
+  private final Set<Field> suspectFields = new HashSet<>();
+
+  /** The indexes of the fragments that need a check whichever of their fields a subquery uses. */
+  private final BitSet suspectFragments = new BitSet();
+
   ValueCheck(Connection connection, List<MappedTable> tables) throws SQLException {
     this.tables = tables;
     for (MappedTable table : tables) {
@@ -50,12 +60,79 @@ final class ValueCheck {
       for (Field field : table.getMapping().view().fields()) {
         if (table.getField(field) instanceof MappedColumn column) {
           undecidableValues.put(field, column.matchUndecidableValue(connection, "t"));
+          if (!Sql.or(List.of(matchUndecidableValue(field), column.matchInexactValue("t")))
+              .equals(Sql.FALSE)) {
+            suspectFields.add(field);
+          }
         }
       }
+      Fragment fragment = table.getMapping().fragment();
+      suspectFragments.set(
+          fragment.index(),
+          !table.hasUniqueKey()
+              || !Sql.FALSE.equals(invalidIds.get(fragment))
+              || (!table.isHeader() && suspectFields.contains(fragment.keyField()))
+              || hasSuspectField(table.getMapping().view().selection()));
     }
   }
 
-  void checkFind(Connection connection, Subquery.Find find, IdList foundIds) throws SQLException {
+  /**
+   * Returns false if the tables' definitions exclude every row that {@link #checkResult} could
+   * find.
+   */
+  boolean isNeeded(Subquery<?> subquery) {
+    if (!suspectFragments.isEmpty()) {
+      return true;
+    }
+    return switch (subquery) {
+      case Subquery.Find find ->
+          !suspectFields.isEmpty()
+              && (isSuspect(find.selection())
+                  || suspectFields.contains(find.order().field())
+                  || find.outputs().stream().anyMatch(this::isSuspect));
+      case Subquery.Fetch fetch ->
+          fetch.projections().stream()
+              .anyMatch(projection -> hasSuspectField(projection.atom().filters()));
+      case Subquery.Count(Selection selection) ->
+          isSuspect(selection) || countsNegativeIds(selection);
+      default -> false;
+    };
+  }
+
+  private boolean isSuspect(Selection selection) {
+    return selection.atoms().stream().anyMatch(atom -> hasSuspectField(atom.filters()));
+  }
+
+  private boolean isSuspect(Output output) {
+    return switch (output) {
+      case Output.HeaderValue _ -> false;
+      case Output.ItemCount(Atom atom) -> hasSuspectField(atom.filters());
+      case Output.ItemSum(Atom atom, Field field) ->
+          suspectFields.contains(field) || hasSuspectField(atom.filters());
+    };
+  }
+
+  private boolean hasSuspectField(List<FieldFilter> filters) {
+    return filters.stream().anyMatch(filter -> suspectFields.contains(filter.field()));
+  }
+
+  /** A find reports such an id when it returns it. */
+  private boolean countsNegativeIds(Selection selection) {
+    return selection.ids() == null && selection.range().contains(tables.getFirst().getSmallestId());
+  }
+
+  /** Must run in the snapshot of the result. */
+  void checkResult(Connection connection, Subquery<?> subquery, Object result) throws SQLException {
+    switch (subquery) {
+      case Subquery.Find find -> checkFind(connection, find, ((FindResult) result).ids());
+      case Subquery.Fetch fetch -> checkFetch(connection, fetch);
+      case Subquery.Count(Selection selection) -> checkCount(connection, selection);
+      default -> {}
+    }
+  }
+
+  private void checkFind(Connection connection, Subquery.Find find, IdList foundIds)
+      throws SQLException {
     Selection selection = find.selection();
     Field orderField = find.order().field();
     List<Field> orderFields = orderField == null ? List.of() : List.of(orderField);
@@ -82,16 +159,23 @@ final class ValueCheck {
     }
   }
 
-  void checkCount(Connection connection, Selection selection) throws SQLException {
+  private void checkCount(Connection connection, Selection selection) throws SQLException {
     checkSkippedRows(connection, selection, List.of());
     checkMatchedRows(connection, selection);
+    for (MappedTable table : countsNegativeIds(selection) ? tables : List.<MappedTable>of()) {
+      table.checkNoRow(
+          connection,
+          table.getRelation(),
+          Sql.and(table.matchIdBelowSmallest("t"), matchOwnFilters(table, selection)),
+          List.of());
+    }
     if (tables.getFirst().isHeader()) {
       checkKeys(connection, tables.getFirst(), selection);
     }
   }
 
   /** A continuation compares the key, so that is checked too. */
-  void checkFetch(Connection connection, Subquery.Fetch fetch) throws SQLException {
+  private void checkFetch(Connection connection, Subquery.Fetch fetch) throws SQLException {
     for (RowProjection projection : fetch.projections()) {
       Fragment fragment = projection.fragment();
       checkRows(
@@ -119,11 +203,16 @@ final class ValueCheck {
 
   private void checkKeys(Connection connection, MappedTable table, Selection selection)
       throws SQLException {
-    List<Sql> conditions = new ArrayList<>(List.of(matchIds(table, selection)));
-    selection.atoms().stream()
-        .filter(atom -> atom.fragment().equals(table.getMapping().fragment()))
-        .forEach(atom -> conditions.add(table.matchFilters("t", atom.filters())));
-    table.checkKeys(connection, Sql.and(conditions));
+    table.checkKeys(
+        connection, Sql.and(matchIds(table, selection), matchOwnFilters(table, selection)));
+  }
+
+  private static Sql matchOwnFilters(MappedTable table, Selection selection) {
+    return Sql.and(
+        selection.atoms().stream()
+            .filter(atom -> atom.fragment().equals(table.getMapping().fragment()))
+            .map(atom -> table.matchFilters("t", atom.filters()))
+            .toList());
   }
 
   /**
@@ -155,21 +244,15 @@ final class ValueCheck {
           selection,
           Sql.or(Lists.transform(fields, this::matchUndecidableValue)),
           fields);
-      if (selection.ids() == null && !matchInvalidId(table, selection.range()).equals(Sql.FALSE)) {
+      Sql invalidId = invalidIds.getOrDefault(atom.fragment(), Sql.FALSE);
+      if (selection.ids() == null && !invalidId.equals(Sql.FALSE)) {
         table.checkNoRow(
             connection,
             Sql.of("{}", table.getSqlName()),
-            Sql.and(matchInvalidId(table, selection.range()), matchPossibly(atom)),
+            Sql.and(invalidId, matchPossibly(atom)),
             List.of());
       }
     }
-  }
-
-  private Sql matchInvalidId(MappedTable table, IdRange range) {
-    return Sql.or(
-        List.of(
-            invalidIds.getOrDefault(table.getMapping().fragment(), Sql.FALSE),
-            range.contains(table.getSmallestId()) ? table.matchIdBelowSmallest("t") : Sql.FALSE));
   }
 
   /** A range also matches the values with too many digits next to its bounds. */
@@ -196,7 +279,7 @@ final class ValueCheck {
       List<Atom> allAtoms,
       Selection selection,
       Sql isInvalid,
-      List<Field> suspectFields)
+      List<Field> namedFields)
       throws SQLException {
     if (isInvalid.equals(Sql.FALSE)) {
       return;
@@ -218,7 +301,7 @@ final class ValueCheck {
       }
     }
     table.checkNoRow(
-        connection, Sql.of("{}", table.getSqlName()), Sql.and(conditions), suspectFields);
+        connection, Sql.of("{}", table.getSqlName()), Sql.and(conditions), namedFields);
   }
 
   /** Returns the selection's atoms with their views' filters, and one for the header's view. */

@@ -10,8 +10,9 @@ import java.util.stream.Collectors;
  * The state of some tables' definitions. It changes with any column, index, partition, child table
  * or enum label, and when a table is replaced, truncated or rewritten.
  *
- * @param arguments three array literals: the tables, those relations that may get children, and the
- *     columns' types if they are enums. They spare {@link #formatExpression} any recursion
+ * @param arguments three arrays of constants: the tables, those relations that may get children,
+ *     and the columns' types if they are enums. They spare {@link #formatExpression} any recursion.
+ *     A cached plan with the first two is invalidated by DDL on those relations
  */
 public record CatalogVersion(List<String> arguments, String text) {
   private static final String QUERY =
@@ -20,7 +21,8 @@ public record CatalogVersion(List<String> arguments, String text) {
         types(id) AS (
           SELECT atttypid FROM pg_attribute, tables WHERE attrelid = ANY(ids::oid[]) AND attnum > 0
           UNION SELECT typbasetype FROM pg_type JOIN types ON oid = id)
-      SELECT parent_ids::text, enum_ids::text, {} FROM (SELECT ids::oid[] AS table_ids,
+      SELECT (SELECT concat('ARRAY[', string_agg(format('%L::regclass::oid', id), ', '), ']::oid[]') FROM unnest(parent_ids) id),
+        enum_ids::text, {} FROM (SELECT ids::oid[] AS table_ids,
         ARRAY(SELECT oid FROM {} JOIN pg_class ON oid = id WHERE relkind = 'p' OR NOT relispartition) AS parent_ids,
         ARRAY(SELECT oid FROM types JOIN pg_type ON oid = id WHERE typtype = 'e') AS enum_ids FROM tables OFFSET 0) a""";
 
@@ -40,10 +42,7 @@ public record CatalogVersion(List<String> arguments, String text) {
             connection,
             row ->
                 new CatalogVersion(
-                    List.of(
-                        tableIds,
-                        "'" + row.getString(1) + "'::oid[]",
-                        "'" + row.getString(2) + "'::oid[]"),
+                    List.of(tableIds, row.getString(1), "'" + row.getString(2) + "'::oid[]"),
                     row.getString(3)))
         .getFirst();
   }

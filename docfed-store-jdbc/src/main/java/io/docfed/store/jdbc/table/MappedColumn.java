@@ -6,17 +6,14 @@ import io.docfed.source.mapping.FieldMapping;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A field that a column holds. Subclasses know one family of column types. */
 public abstract class MappedColumn implements SqlField {
-  /** Up to this many ids are looked up one by one, with a plan that is made once. */
-  public static final int MAX_PROBED_ID_COUNT = 256;
-
   final FieldMapping mapping;
   final CatalogColumn column;
   private final String sqlName;
@@ -167,7 +164,14 @@ public abstract class MappedColumn implements SqlField {
   }
 
   private List<String> listLiterals(List<Object> storedValues) {
-    return storedValues.stream().map(this::findLiteral).filter(Objects::nonNull).toList();
+    List<String> literals = new ArrayList<>(storedValues.size());
+    for (Object value : storedValues) {
+      String literal = findLiteral(value);
+      if (literal != null) {
+        literals.add(literal);
+      }
+    }
+    return literals;
   }
 
   /**
@@ -175,17 +179,18 @@ public abstract class MappedColumn implements SqlField {
    * column cannot hold is null.
    */
   public Sql bindIds(IdList ids) {
-    Sql array =
-        column.isInteger() && !ids.isText() && !mapping.field().type().isText()
-            ? Sql.bind(IntStream.range(0, ids.size()).mapToLong(ids::getLong).toArray(), "bigint[]")
-            : Sql.bindArray(
-                ids.toList().stream().map(id -> findLiteral(id.storedValue())).toList(),
-                getValueType());
-    // Behind a subquery the planner cannot see the length, so it keeps the statement's generic
-    // plan.
-    return ids.size() <= MAX_PROBED_ID_COUNT
-        ? Sql.of("(SELECT {})::{}[]", array, getValueType())
-        : array;
+    if (column.isInteger() && !ids.isText() && !mapping.field().type().isText()) {
+      long[] numbers = new long[ids.size()];
+      Arrays.setAll(numbers, ids::getLong);
+      return Sql.bind(numbers, "bigint[]");
+    }
+    return Sql.bindArray(
+        ids.toList().stream().map(id -> findLiteral(id.storedValue())).toList(), getValueType());
+  }
+
+  /** Like {@link #bindIds}, but the planner cannot see the length, so one plan serves all ids. */
+  public Sql bindHiddenIds(IdList ids) {
+    return Sql.of("(SELECT {})::{}[]", bindIds(ids), getValueType());
   }
 
   public Sql matchIds(String alias, IdList ids) {
@@ -195,8 +200,8 @@ public abstract class MappedColumn implements SqlField {
 
   /** Like {@link #matchIds}, but hides any number of ids, so that the plan looks each one up. */
   public Sql probeIds(String alias, IdList ids) {
-    Sql array = bindIds(ids);
-    return matchOperand(alias, type -> Sql.of("ANY((SELECT {})::{}[])", array, type));
+    Sql array = bindHiddenIds(ids);
+    return matchOperand(alias, type -> Sql.of("ANY({}::{}[])", array, type));
   }
 
   /** Converts a value of this identity column to the type of the ids in side tables. */

@@ -328,7 +328,7 @@ public final class MappedTable {
   }
 
   /** Returns whether an index guarantees that no two rows have the same identity and key. */
-  private boolean hasUniqueKey() {
+  public boolean hasUniqueKey() {
     List<String> keyNames = listKeyNames();
     return !catalog.hasChildTables()
         && catalog.indexes().stream()

@@ -7,20 +7,21 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 
-/**
- * A piece of SQL and the values of its placeholders. Data only ever enters as a parameter.
- *
- * @param parameters a String is the literal of the type that its placeholder is cast to. Others are
- *     {@code long[]} and {@code byte[][]}
- */
-public record Sql(String text, List<Object> parameters) {
+/** A piece of SQL and the values of its placeholders. Data only ever enters as a parameter. */
+public record Sql(String text, List<Parameter> parameters) {
   public static final Sql TRUE = of("TRUE");
   public static final Sql FALSE = of("FALSE");
+
+  /**
+   * The value of a placeholder, and the type that the statement casts it to.
+   *
+   * @param value a String with a literal of the type, a {@code long[]} or a {@code byte[][]}
+   */
+  public record Parameter(Object value, String typeName) {}
 
   /** Converts the current row of a result. */
   public interface RowReader<T> {
@@ -29,25 +30,24 @@ public record Sql(String text, List<Object> parameters) {
 
   /** Replaces each {@code {}} of the template with a part: a Sql, or trusted text. */
   public static Sql of(String template, Object... parts) {
-    StringBuilder text = new StringBuilder();
-    List<Object> parameters = new ArrayList<>();
+    Builder sql = new Builder();
     int start = 0;
     for (Object part : parts) {
       int end = template.indexOf("{}", start);
-      text.append(template, start, end);
+      sql.text.append(template, start, end);
       start = end + 2;
-      if (part instanceof Sql sql) {
-        text.append(sql.text);
-        parameters.addAll(sql.parameters);
+      if (part instanceof Sql piece) {
+        sql.append(piece);
       } else {
-        text.append(part);
+        sql.text.append(part);
       }
     }
-    return new Sql(text.append(template, start, template.length()).toString(), parameters);
+    sql.text.append(template, start, template.length());
+    return sql.build();
   }
 
   public static Sql bind(Object value, String typeName) {
-    return new Sql("?::" + typeName, List.of(value));
+    return new Sql("?::" + typeName, List.of(new Parameter(value, typeName)));
   }
 
   public static Sql bindLong(long value) {
@@ -70,12 +70,23 @@ public record Sql(String text, List<Object> parameters) {
   }
 
   public static Sql join(String separator, List<Sql> parts) {
-    return of(String.join(separator, Collections.nCopies(parts.size(), "{}")), parts.toArray());
+    return joinExcept(separator, parts, null);
+  }
+
+  private static Sql joinExcept(String separator, List<Sql> parts, @Nullable Sql neutralPart) {
+    Builder sql = new Builder();
+    int count = 0;
+    for (Sql part : parts) {
+      if (neutralPart == null || !part.text.equals(neutralPart.text)) {
+        sql.text.append(count++ == 0 ? "" : separator);
+        sql.append(part);
+      }
+    }
+    return count == 0 && neutralPart != null ? neutralPart : sql.build();
   }
 
   public static Sql and(List<Sql> conditions) {
-    List<Sql> effective = conditions.stream().filter(condition -> !condition.equals(TRUE)).toList();
-    return effective.isEmpty() ? TRUE : join(" AND ", effective);
+    return joinExcept(" AND ", conditions, TRUE);
   }
 
   public static Sql and(Sql... conditions) {
@@ -84,14 +95,25 @@ public record Sql(String text, List<Object> parameters) {
 
   /** Returns the disjunction in parentheses, or {@link #FALSE} if every condition is that. */
   public static Sql or(List<Sql> conditions) {
-    List<Sql> effective =
-        conditions.stream().filter(condition -> !condition.equals(FALSE)).toList();
-    return effective.isEmpty() ? FALSE : of("({})", join(" OR ", effective));
+    Sql disjunction = joinExcept(" OR ", conditions, FALSE);
+    return disjunction.equals(FALSE) ? FALSE : of("({})", disjunction);
   }
 
   /** Restricts this call of an aggregate function to the rows that satisfy the condition. */
   public Sql filterRows(Sql condition) {
     return condition.equals(TRUE) ? this : of("({} FILTER (WHERE {}))", this, condition);
+  }
+
+  /** Returns about the size of the text and the parameters on the wire. */
+  public int estimateBytes() {
+    int byteCount = text.length();
+    for (Parameter parameter : parameters) {
+      byteCount +=
+          parameter.value() instanceof long[] numbers
+              ? numbers.length * (Integer.BYTES + Long.BYTES)
+              : parameter.value().toString().length();
+    }
+    return byteCount;
   }
 
   public static String quoteName(String name) {
@@ -107,11 +129,11 @@ public record Sql(String text, List<Object> parameters) {
   public PreparedStatement prepare(Connection connection) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(text);
     int index = 1;
-    for (Object parameter : parameters) {
-      if (parameter instanceof String) {
-        statement.setObject(index++, parameter, Types.OTHER);
+    for (Parameter parameter : parameters) {
+      if (parameter.value() instanceof String) {
+        statement.setObject(index++, parameter.value(), Types.OTHER);
       } else {
-        statement.setObject(index++, parameter);
+        statement.setObject(index++, parameter.value());
       }
     }
     return statement;
@@ -130,18 +152,28 @@ public record Sql(String text, List<Object> parameters) {
   /** Unless reusesPlan is true, the server plans the statement for these parameter values. */
   public <T> List<T> queryRows(Connection connection, boolean reusesPlan, RowReader<T> reader)
       throws SQLException {
+    return query(connection, reusesPlan, result -> readRows(result, reader));
+  }
+
+  /** Like {@link #queryRows}, but the reader gets the result before its first row. */
+  public <T> T query(Connection connection, boolean reusesPlan, RowReader<T> reader)
+      throws SQLException {
     try (PreparedStatement statement = prepare(connection)) {
       if (!reusesPlan) {
         statement.unwrap(PGStatement.class).setPrepareThreshold(0);
       }
-      List<T> rows = new ArrayList<>();
       try (ResultSet result = statement.executeQuery()) {
-        while (result.next()) {
-          rows.add(reader.readRow(result));
-        }
+        return reader.readRow(result);
       }
-      return rows;
     }
+  }
+
+  public static <T> List<T> readRows(ResultSet result, RowReader<T> reader) throws SQLException {
+    List<T> rows = new ArrayList<>();
+    while (result.next()) {
+      rows.add(reader.readRow(result));
+    }
+    return rows;
   }
 
   public List<String> queryStrings(Connection connection) throws SQLException {
@@ -155,5 +187,21 @@ public record Sql(String text, List<Object> parameters) {
   /** Returns whether this query has a row. */
   public boolean queryExists(Connection connection) throws SQLException {
     return of("SELECT EXISTS ({})::int", this).queryLong(connection) != 0;
+  }
+
+  private static final class Builder {
+    final StringBuilder text = new StringBuilder(128);
+    private final List<Parameter> parameters = new ArrayList<>();
+
+    void append(Sql sql) {
+      text.append(sql.text);
+      for (int i = 0; i < sql.parameters.size(); i++) {
+        parameters.add(sql.parameters.get(i));
+      }
+    }
+
+    Sql build() {
+      return new Sql(text.toString(), parameters);
+    }
   }
 }

@@ -12,12 +12,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.SignStyle;
-import java.time.temporal.ChronoField;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +26,6 @@ final class TemporalColumn extends MappedColumn {
   private static final int MAX_FRACTION_DIGIT_COUNT = 6;
   private static final LocalDate FIRST_DATE = LocalDate.of(0, 12, 30);
   private static final LocalDate LAST_DATE = LocalDate.of(10_000, 1, 3);
-  private static final DateTimeFormatter DATE_FORMAT = createFormat("-MM-dd G");
-  private static final DateTimeFormatter TIME_FORMAT =
-      createFormat("-MM-dd HH:mm:ss.SSSSSS'+00' G");
 
   private final DataType type;
   private final ZoneId zone;
@@ -43,17 +35,16 @@ final class TemporalColumn extends MappedColumn {
   TemporalColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
     type = mapping.field().type();
-    zone = column.hasType("timestamp") ? mapping.requireTimeZone() : ZoneOffset.UTC;
+    zone = column.hasType("timestamp") ? mapping.requireTimeZone().normalized() : ZoneOffset.UTC;
     minValue = type.toStoredScale(FIRST_DATE).longValueExact();
     maxValue = type.toStoredScale(LAST_DATE).longValueExact();
   }
 
-  /** PostgreSQL takes a year of fewer than three digits for a recent one, and accepts no sign. */
-  private static DateTimeFormatter createFormat(String patternAfterYear) {
-    return new DateTimeFormatterBuilder()
-        .appendValue(ChronoField.YEAR_OF_ERA, 4, 5, SignStyle.NEVER)
-        .appendPattern(patternAfterYear)
-        .toFormatter(Locale.US);
+  /** ISO 8601 has a year 0 and a sign before the year 10000, and PostgreSQL has neither. */
+  private static String formatLiteral(String isoText) {
+    return isoText.startsWith("0000")
+        ? "0001" + isoText.substring(4) + " BC"
+        : isoText.substring(isoText.startsWith("+") ? 1 : 0);
   }
 
   @Override
@@ -85,14 +76,18 @@ final class TemporalColumn extends MappedColumn {
   private String formatBound(long storedValue) {
     long value = Math.clamp(storedValue, minValue, maxValue);
     if (column.hasType("date")) {
-      return DATE_FORMAT.format(LocalDate.ofEpochDay(value));
+      return formatLiteral(LocalDate.ofEpochDay(value).toString());
     }
     // A timestamp without time zone ignores the literal's offset.
-    ZoneOffsetTransition overlap = findOverlap(value);
-    return TIME_FORMAT.format(
-        overlap != null
-            ? overlap.getDateTimeAfter()
-            : LocalDateTime.ofInstant(toUtc(value).toInstant(ZoneOffset.UTC), zone));
+    LocalDateTime time = toUtc(value);
+    if (!zone.equals(ZoneOffset.UTC)) {
+      ZoneOffsetTransition overlap = findOverlap(value);
+      time =
+          overlap != null
+              ? overlap.getDateTimeAfter()
+              : LocalDateTime.ofInstant(time.toInstant(ZoneOffset.UTC), zone);
+    }
+    return formatLiteral(time.toLocalDate() + " " + time.toLocalTime() + "+00");
   }
 
   @Override
@@ -117,7 +112,7 @@ final class TemporalColumn extends MappedColumn {
     return Sql.of(
         "{} AT TIME ZONE {}",
         getValue(alias),
-        zone.normalized() instanceof ZoneOffset offset
+        zone instanceof ZoneOffset offset
             ? Sql.bind(offset.getTotalSeconds() + " seconds", "interval")
             : Sql.bind(zone.getId(), "text"));
   }
@@ -125,7 +120,7 @@ final class TemporalColumn extends MappedColumn {
   /** Matches a local time that a transition of the zone skips. */
   @Override
   public Sql matchInexactValue(String alias) {
-    if (zone.normalized() instanceof ZoneOffset) {
+    if (zone instanceof ZoneOffset) {
       return Sql.FALSE;
     }
     Sql zoneName = Sql.bind(zone.getId(), "text");

@@ -1,0 +1,89 @@
+package io.docfed.store.jdbc;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses between the generic plan of one statement and a plan for each execution's values, by the
+ * server's measured time. Planning often takes ten times as long as executing, but only a plan for
+ * known values can use a partial index, or tell a rare value from a common one. The server's own
+ * choice compares estimated costs, which ignore most of the planning time. Thread-safe.
+ */
+final class PlanChooser {
+  /** A first execution includes parsing and cold caches, so the least of these counts. */
+  private static final int INITIAL_SAMPLE_COUNT = 3;
+
+  private static final int SAMPLE_INTERVAL = 8;
+
+  /** The slower mode gets about one part in this many of the time. */
+  private static final int TRIAL_INTERVAL = 64;
+
+  /** Above this, planning is negligible, and a generic plan is only a risk. */
+  private static final long MAX_TRIAL_MICROS = 25_000;
+
+  /**
+   * How to run one execution.
+   *
+   * @param expectedMicros {@link Long#MAX_VALUE} if the mode has never been measured
+   */
+  record Choice(boolean isGeneric, boolean isTimed, long expectedMicros) {}
+
+  private static final class Mean {
+    long micros = Long.MAX_VALUE;
+    int sampleCount;
+
+    void addSample(long sampleMicros) {
+      micros =
+          sampleCount < INITIAL_SAMPLE_COUNT
+              ? Math.min(micros, sampleMicros)
+              : micros + (sampleMicros - micros) / 8;
+      sampleCount = Math.min(sampleCount + 1, INITIAL_SAMPLE_COUNT);
+    }
+
+    boolean isKnown() {
+      return sampleCount == INITIAL_SAMPLE_COUNT;
+    }
+  }
+
+  private final boolean hasOnePlan;
+  private final Mean generic = new Mean();
+  private final Mean custom = new Mean();
+  private long executionCount;
+  private long lastTrial;
+
+  PlanChooser(boolean hasOnePlan) {
+    this.hasOnePlan = hasOnePlan;
+  }
+
+  /** Returns null, and counts nothing, if the execution is expected to take more than maxMicros. */
+  synchronized @Nullable Choice tryChoosePlan(long maxMicros) {
+    boolean comparesPlans = !hasOnePlan && custom.isKnown() && custom.micros <= MAX_TRIAL_MICROS;
+    boolean prefersGeneric = hasOnePlan || (comparesPlans && generic.micros <= custom.micros);
+    boolean isTrial = comparesPlans && isTrialDue(prefersGeneric);
+    Mean mean = prefersGeneric == isTrial ? custom : generic;
+    if (mean.micros > maxMicros) {
+      return null;
+    }
+    executionCount++;
+    lastTrial = isTrial ? executionCount : lastTrial;
+    return new Choice(
+        prefersGeneric != isTrial,
+        isTrial || !mean.isKnown() || executionCount % SAMPLE_INTERVAL == 0,
+        mean.micros);
+  }
+
+  private boolean isTrialDue(boolean prefersGeneric) {
+    if (!prefersGeneric
+        && !generic.isKnown()
+        && (generic.sampleCount == 0 || generic.micros <= MAX_TRIAL_MICROS)) {
+      return true;
+    }
+    long slowdown =
+        Math.max(generic.micros, custom.micros)
+            / Math.max(1, Math.min(generic.micros, custom.micros));
+    return executionCount - lastTrial >= TRIAL_INTERVAL * slowdown;
+  }
+
+  synchronized void recordTime(Choice choice, long micros) {
+    (choice.isGeneric() ? generic : custom).addSample(Math.max(0, micros));
+  }
+}
