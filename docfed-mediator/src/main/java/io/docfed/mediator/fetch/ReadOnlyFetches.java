@@ -6,7 +6,6 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Subquery;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +46,8 @@ final class ReadOnlyFetches {
                                 : (Call<R>) merge(calls, group))
                     .toList())
             .iterator();
-    List<@Nullable R> results = new ArrayList<>(Collections.nCopies(calls.size(), null));
+    List<@Nullable R> results = new ArrayList<@Nullable R>(calls.size());
+    calls.forEach(_ -> results.add(null));
     for (List<Integer> group : groups.values()) {
       R result = merged.next();
       int firstIndex = 0;

@@ -97,7 +97,7 @@ final class IntersectOperator implements SearchOperator {
     WindowPlan plan = createPlanner(range, (double) targetCount).plan(previousCost);
     double maxIdCount = Math.min(plan.idCount(), 2 * plan.expectedIdCount());
     long reservedBytes =
-        maxIdCount > MAX_UNRESERVED_IDS ? (long) maxIdCount * BYTES_PER_CANDIDATE : 0;
+        maxIdCount > MAX_UNRESERVED_IDS ? (long) (maxIdCount * BYTES_PER_CANDIDATE) : 0;
     ResourceGovernor governor = context.runner().context().governor();
     if (reservedBytes > 0) {
       governor.reserveMemory(reservedBytes);

@@ -22,7 +22,6 @@ import io.docfed.planner.rewrite.SearchPlan;
 import io.docfed.planner.rewrite.SearchPlan.Branch;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -204,7 +203,7 @@ final class LookupOperator implements SearchOperator {
   <R> List<LimitedReply<R>> scatter(
       BiFunction<List<Atom>, Integer, Subquery<R>> subqueryFactory, IdRange range, int limit) {
     int[] limits = listing.divideLimit(limit, range);
-    Map<Shard, Integer> limitsByShard = new IdentityHashMap<>();
+    Map<Shard, Integer> limitsByShard = new HashMap<>();
     List<Call<R>> calls = new ArrayList<>(limits.length);
     for (ShardListing shard : listing.shards()) {
       int shardLimit = limits[calls.size()];

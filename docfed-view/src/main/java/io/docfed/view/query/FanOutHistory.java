@@ -14,7 +14,7 @@ import java.util.List;
 final class FanOutHistory {
   private static final int SHAPE_BITS = 10;
   private static final float SAMPLE_WEIGHT = 1f / 32;
-  private static final float MAX_MISS_RATE = 0.5f;
+  private static final float MAX_MISS_RATE = 0.15f;
 
   private final float[] missRates = new float[1 << SHAPE_BITS];
 
