@@ -1,5 +1,8 @@
 package io.docfed.commitlog.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.protocol.HeadUpdate;
@@ -50,7 +53,12 @@ final class LocalConnection implements LogConnection {
   @Override
   public <R> R query(Query<R> query, long minimumNumber, Deadline deadline) {
     byte[] request = QueryServer.encodeRequest(query, minimumNumber);
-    return query.readAnswer(new ByteReader(queryServer.answer(request, deadline::check, deadline)));
+    CompletableFuture<byte[]> response = queryServer.answer(request, deadline::check);
+    byte[] answer;
+    while ((answer = RemoteConnection.poll(response, TimeUnit.MILLISECONDS.toNanos(QueryServer.POLL_MILLIS), deadline)) == null) {
+      queryServer.endPolls();
+    }
+    return query.readAnswer(new ByteReader(answer));
   }
 
   @Override

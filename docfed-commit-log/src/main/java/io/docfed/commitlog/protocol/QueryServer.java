@@ -1,5 +1,7 @@
 package io.docfed.commitlog.protocol;
 
+import java.util.function.Supplier;
+
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.LogStateMachine;
@@ -22,7 +24,9 @@ public final class QueryServer {
   /** The longest that a follower's query waits. Its client notices a silent leader after that. */
   public static final long POLL_MILLIS = 500;
 
-  private final LogStateMachine stateMachine;
+  private static final int MAX_INLINE_LAG = 256;
+
+private final LogStateMachine stateMachine;
 
   /** The commits that a follower asks for. */
   private record Filter(@Nullable String shardName, IdRange range) {
@@ -50,26 +54,47 @@ public final class QueryServer {
   }
 
   /**
-   * Answers a request, blocking for at most {@link #POLL_MILLIS}.
+   * Answers a request without blocking. A follower's query waits for a commit, or else for {@link
+   * #endPolls}.
    *
    * @param leaderCheck throws unless this node leads. A follower may apply a commit before its
    *     leader does, and must not reveal what a snapshot read could still miss
    */
-  public byte[] answer(byte[] request, Runnable leaderCheck, Deadline deadline) {
+  public CompletableFuture<byte[]> answer(byte[] request, Runnable leaderCheck) {
     ByteReader input = new ByteReader(request);
     long minimumNumber = input.readVarLong();
     Query<?> query = Query.read(input);
     leaderCheck.run();
-    if (query instanceof Query.Commits commits) {
-      awaitCommit(commits, deadline);
+    Supplier<byte[]> reader =
+        () -> {
+          Archive archive = stateMachine.getArchive();
+          leaderCheck.run();
+          if (archive.getLastCommit(null) < minimumNumber) {
+            throw new DocfedException(
+                ErrorCode.COMMIT_LOG_UNAVAILABLE, "this node has not applied commit " + minimumNumber);
+          }
+          return Codecs.encode(output -> query.writeAnswer(archive, output));
+        };
+    return query instanceof Query.Commits commits
+        ? getSignal(commits).thenApplyAsync(_ -> reader.get(), task -> runFollowerRead(commits, task))
+        : CompletableFuture.supplyAsync(reader, Thread::startVirtualThread);
+  }
+
+  /** Waking another thread costs more than reading a few recent commits, which are in memory. */
+  private void runFollowerRead(Query.Commits query, Runnable task) {
+    if (stateMachine.getArchive().getLastCommit(null) - query.after().number() <= MAX_INLINE_LAG) {
+      task.run();
+    } else {
+      Thread.startVirtualThread(task);
     }
-    Archive archive = stateMachine.getArchive();
-    leaderCheck.run();
-    if (archive.getLastCommit(null) < minimumNumber) {
-      throw new DocfedException(
-          ErrorCode.COMMIT_LOG_UNAVAILABLE, "this node has not applied commit " + minimumNumber);
-    }
-    return Codecs.encode(output -> query.writeAnswer(archive, output));
+  }
+
+  /**
+   * Answers every waiting follower. An empty page still advances its position and horizon. Call
+   * this every {@link #POLL_MILLIS}.
+   */
+  public void endPolls() {
+    signals.keySet().forEach(this::completeSignal);
   }
 
   /** Wakes the followers of the commits applied since the last call. For the applying thread. */
@@ -79,34 +104,27 @@ public final class QueryServer {
       return;
     }
     signals.forEach(
-        (filter, signal) -> {
+        (filter, _) -> {
           if (filter.hasCommit(archive, signalledNumber)) {
-            signals.remove(filter);
-            signal.complete(true);
+            completeSignal(filter);
           }
         });
     signalledNumber = archive.getLastCommit(null);
   }
 
-  private void awaitCommit(Query.Commits query, Deadline deadline) {
-    Filter filter = new Filter(query.shardName(), query.range());
-    long expiryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
-    try {
-      while (true) {
-        // The signal is registered first, so that a commit after the check below completes it.
-        CompletableFuture<Boolean> signal =
-            signals.computeIfAbsent(filter, _ -> new CompletableFuture<>());
-        if (filter.hasCommit(stateMachine.getArchive(), query.after().number())) {
-          return;
-        }
-        long timeoutNanos = Math.min(expiryNanos - System.nanoTime(), deadline.remainingNanos());
-        signal.get(timeoutNanos, TimeUnit.NANOSECONDS);
-      }
-    } catch (TimeoutException | ExecutionException _) {
-      // An empty page still advances the follower's position and horizon.
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw deadline.toException();
+  private void completeSignal(Filter filter) {
+    CompletableFuture<Boolean> signal = signals.remove(filter);
+    if (signal != null) {
+      signal.complete(true);
     }
+  }
+
+  private CompletableFuture<Boolean> getSignal(Query.Commits query) {
+    Filter filter = new Filter(query.shardName(), query.range());
+    // The signal is registered first, so that a commit after the check below completes it.
+    CompletableFuture<Boolean> signal = signals.computeIfAbsent(filter, _ -> new CompletableFuture<>());
+    return filter.hasCommit(stateMachine.getArchive(), query.after().number())
+        ? CompletableFuture.completedFuture(true)
+        : signal;
   }
 }

@@ -1,5 +1,7 @@
 package io.docfed.commitlog.raft;
 
+import io.docfed.commitlog.protocol.QueryServer;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -113,7 +115,8 @@ public final class CommitLogNode implements AutoCloseable {
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
-      Routes routes = new Routes();
+      Future<?> _ = timer.scheduleAtFixedRate(stateMachine.getQueryServer()::endPolls, 0, QueryServer.POLL_MILLIS, TimeUnit.MILLISECONDS);
+Routes routes = new Routes();
       member.addRoutes(routes);
       network.addRoutes(routes, node);
       routes.addStream(

@@ -1,5 +1,8 @@
 package io.docfed.commitlog.raft;
 
+import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.common.primitives.Bytes;
@@ -57,7 +60,7 @@ final class LogMember {
     routes
         .addInline(Methods.READ_HEAD, call -> call.respond(createReport(call).encode()))
         .addInline(Methods.PROPOSE, this::proposeCommand)
-        .addBlocking(Methods.QUERY, this::answerQuery)
+        .addInline(Methods.QUERY, this::answerQuery)
         .addBlocking(Methods.PROBE, _ -> createProbe().encode())
         .addBlocking(Methods.STATUS, _ -> getStatus().encode());
   }
@@ -130,10 +133,18 @@ final class LogMember {
     }
   }
 
-  private byte[] answerQuery(ServerCall call) {
-    return stateMachine
-        .getQueryServer()
-        .answer(call.getPayload(), this::getLeadership, call.getDeadline());
+  private void answerQuery(ServerCall call) {
+    CompletableFuture<?> _ =
+        stateMachine
+            .getQueryServer()
+            .answer(call.getPayload(), this::getLeadership)
+            .thenAccept(call::respond)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    call.fail(requireNonNull(failure.getCause()));
+                  }
+                });
   }
 
   private RecoveryGate.Probe createProbe() {
