@@ -15,10 +15,19 @@ import java.util.concurrent.TimeUnit;
 final class GroupCommit {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /**
+   * The interval while proposals overlap. Followers then get several commits at once too. A client
+   * that waits for each commit before its next would only be slowed by it.
+   */
+  private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long BUSY_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final Node node;
   private final ScheduledExecutorService timer;
   private List<Task> waiting = new ArrayList<>();
   private long lastBurstNanos = System.nanoTime();
+private long busyUntilNanos = lastBurstNanos;
 
   GroupCommit(Node node, ScheduledExecutorService timer) {
     this.timer = timer;
@@ -28,10 +37,10 @@ final class GroupCommit {
   void submit(Task task) {
     synchronized (this) {
       waiting.add(task);
-      if (waiting.size() > 1) {
-        return;
-      }
-      long delayNanos = lastBurstNanos + MIN_INTERVAL_NANOS - System.nanoTime();
+      long nowNanos = System.nanoTime();
+if (waiting.size() > 1) { busyUntilNanos = nowNanos + BUSY_MEMORY_NANOS; return; }
+long intervalNanos = busyUntilNanos - nowNanos > 0 ? BUSY_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
+long delayNanos = lastBurstNanos + intervalNanos - nowNanos;
       if (delayNanos > 0) {
         Future<?> _ = timer.schedule(this::sendBurst, delayNanos, TimeUnit.NANOSECONDS);
         return;

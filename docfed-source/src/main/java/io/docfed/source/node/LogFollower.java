@@ -167,8 +167,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       return;
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
-      // No query waits for a recovering node, so its commits can share a transaction.
-      int appliedCount = applyPrefix(state.isReady() ? pending.subList(0, 1) : pending);
+      // In an external database, a query for the first commit would wait for all others' statements.
+boolean isBatched = !state.isReady() || shard.source().store().isEmbedded();
+int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
         long importNumber = pending.getFirst().number();
         copyReplica(importNumber, "imported by commit " + importNumber);
