@@ -1,8 +1,5 @@
 package io.docfed.commitlog.client;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.protocol.HeadUpdate;
@@ -14,6 +11,8 @@ import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.commitlog.state.MemoryKeyValueStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** A log of one member on the heap, which applies each command at once. */
@@ -55,7 +54,10 @@ final class LocalConnection implements LogConnection {
     byte[] request = QueryServer.encodeRequest(query, minimumNumber);
     CompletableFuture<byte[]> response = queryServer.answer(request, deadline::check);
     byte[] answer;
-    while ((answer = RemoteConnection.poll(response, TimeUnit.MILLISECONDS.toNanos(QueryServer.POLL_MILLIS), deadline)) == null) {
+    while ((answer =
+            RemoteConnection.poll(
+                response, TimeUnit.MILLISECONDS.toNanos(QueryServer.POLL_MILLIS), deadline))
+        == null) {
       queryServer.endPolls();
     }
     return query.readAnswer(new ByteReader(answer));

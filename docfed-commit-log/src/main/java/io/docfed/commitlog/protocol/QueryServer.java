@@ -1,11 +1,8 @@
 package io.docfed.commitlog.protocol;
 
-import java.util.function.Supplier;
-
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.Codecs;
 import io.docfed.commitlog.state.LogStateMachine;
-import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
@@ -14,9 +11,7 @@ import io.docfed.model.io.ByteWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries from a state machine, and holds a follower's query until it has a commit. */
@@ -26,7 +21,7 @@ public final class QueryServer {
 
   private static final int MAX_INLINE_LAG = 256;
 
-private final LogStateMachine stateMachine;
+  private final LogStateMachine stateMachine;
 
   /** The commits that a follower asks for. */
   private record Filter(@Nullable String shardName, IdRange range) {
@@ -71,12 +66,14 @@ private final LogStateMachine stateMachine;
           leaderCheck.run();
           if (archive.getLastCommit(null) < minimumNumber) {
             throw new DocfedException(
-                ErrorCode.COMMIT_LOG_UNAVAILABLE, "this node has not applied commit " + minimumNumber);
+                ErrorCode.COMMIT_LOG_UNAVAILABLE,
+                "this node has not applied commit " + minimumNumber);
           }
           return Codecs.encode(output -> query.writeAnswer(archive, output));
         };
     return query instanceof Query.Commits commits
-        ? getSignal(commits).thenApplyAsync(_ -> reader.get(), task -> runFollowerRead(commits, task))
+        ? getSignal(commits)
+            .thenApplyAsync(_ -> reader.get(), task -> runFollowerRead(commits, task))
         : CompletableFuture.supplyAsync(reader, Thread::startVirtualThread);
   }
 
@@ -122,7 +119,8 @@ private final LogStateMachine stateMachine;
   private CompletableFuture<Boolean> getSignal(Query.Commits query) {
     Filter filter = new Filter(query.shardName(), query.range());
     // The signal is registered first, so that a commit after the check below completes it.
-    CompletableFuture<Boolean> signal = signals.computeIfAbsent(filter, _ -> new CompletableFuture<>());
+    CompletableFuture<Boolean> signal =
+        signals.computeIfAbsent(filter, _ -> new CompletableFuture<>());
     return filter.hasCommit(stateMachine.getArchive(), query.after().number())
         ? CompletableFuture.completedFuture(true)
         : signal;

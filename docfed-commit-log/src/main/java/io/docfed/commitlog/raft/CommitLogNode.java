@@ -1,7 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import io.docfed.commitlog.protocol.QueryServer;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -11,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
+import io.docfed.commitlog.protocol.QueryServer;
 import io.docfed.commitlog.protocol.RecoveryGate;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
@@ -115,8 +114,13 @@ public final class CommitLogNode implements AutoCloseable {
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
-      Future<?> _ = timer.scheduleAtFixedRate(stateMachine.getQueryServer()::endPolls, 0, QueryServer.POLL_MILLIS, TimeUnit.MILLISECONDS);
-Routes routes = new Routes();
+      Future<?> _ =
+          timer.scheduleAtFixedRate(
+              stateMachine.getQueryServer()::endPolls,
+              0,
+              QueryServer.POLL_MILLIS,
+              TimeUnit.MILLISECONDS);
+      Routes routes = new Routes();
       member.addRoutes(routes);
       network.addRoutes(routes, node);
       routes.addStream(

@@ -27,7 +27,7 @@ final class GroupCommit {
   private final ScheduledExecutorService timer;
   private List<Task> waiting = new ArrayList<>();
   private long lastBurstNanos = System.nanoTime();
-private long busyUntilNanos = lastBurstNanos;
+  private long busyUntilNanos = lastBurstNanos;
 
   GroupCommit(Node node, ScheduledExecutorService timer) {
     this.timer = timer;
@@ -38,9 +38,12 @@ private long busyUntilNanos = lastBurstNanos;
     synchronized (this) {
       waiting.add(task);
       long nowNanos = System.nanoTime();
-if (waiting.size() > 1) { busyUntilNanos = nowNanos + BUSY_MEMORY_NANOS; return; }
-long intervalNanos = busyUntilNanos - nowNanos > 0 ? BUSY_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
-long delayNanos = lastBurstNanos + intervalNanos - nowNanos;
+      if (waiting.size() > 1) {
+        busyUntilNanos = nowNanos + BUSY_MEMORY_NANOS;
+        return;
+      }
+      long intervalNanos = busyUntilNanos - nowNanos > 0 ? BUSY_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
+      long delayNanos = lastBurstNanos + intervalNanos - nowNanos;
       if (delayNanos > 0) {
         Future<?> _ = timer.schedule(this::sendBurst, delayNanos, TimeUnit.NANOSECONDS);
         return;

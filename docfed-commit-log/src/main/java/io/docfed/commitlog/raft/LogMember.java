@@ -1,6 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -23,6 +22,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

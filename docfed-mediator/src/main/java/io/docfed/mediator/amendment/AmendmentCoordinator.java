@@ -181,6 +181,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       guard.checkOperation(request.operation());
       head = log.readHead(Deadline.unlimited());
       checkVisible(request, guard, head);
+      checkFailingShards(request, guard, head);
     } catch (DocfedException e) {
       return refuseRequest(request, e);
     }
@@ -205,6 +206,18 @@ public final class AmendmentCoordinator implements AmendmentService {
       if (!context.readDraft(request.id(), head.snapshot(), guard).isVisible(guard)) {
         throw Refusals.notFound(schema, request.id());
       }
+    }
+  }
+
+  /**
+   * Waits for a failing shard here, because in the queue that would delay the document's others.
+   */
+  private void checkFailingShards(AmendmentRequest request, PolicyGuard guard, LogHead head) {
+    if (request.operation() instanceof AmendmentRequest.Update update
+        && context.reader().hasFailingShard(request.id(), update.edits().keySet())) {
+      DocumentDraft draft = context.readDraft(request.id(), head.snapshot());
+      draft.checkPreconditions(request, guard);
+      draft.readItems(List.of(request));
     }
   }
 

@@ -83,7 +83,7 @@ final class ChangeRouter {
       Row sourceBefore = selectHeader(source, before);
       Row sourceAfter = selectHeader(source, after);
       boolean isUnchanged =
-          sourceBefore == null || sourceAfter == null
+          (sourceBefore == null || sourceAfter == null)
               ? Objects.equals(sourceBefore, sourceAfter)
               : hasEqualValues(federation.schema().header().fields(), sourceBefore, sourceAfter);
       // A writable root takes part even if no field changes, because it stores the version.

@@ -43,6 +43,7 @@ final class ItemSpool implements AutoCloseable {
     this.schema = schema;
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   void addItem(Fragment collection, Row item) {
     if (++itemCount > MAX_ITEM_COUNT) {
       throw new DocfedException(

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.change.Snapshot;
@@ -23,6 +24,7 @@ import io.docfed.model.value.Values;
 import io.docfed.source.client.SourceClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -32,6 +34,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,6 +61,9 @@ final class SourceReader {
   /** Where a part of a header was last seen. An id does not reveal its source; this is a guess. */
   private final Cache<HeaderPart, Source> recentHolders =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_HOLDERS).build();
+
+  /** The shards whose last fetch for an amendment failed. */
+  private final Set<Shard> failingShards = ConcurrentHashMap.newKeySet();
 
   private record HeaderPart(DocumentId id, ViewGroup group) {}
 
@@ -266,6 +272,14 @@ final class SourceReader {
     return found;
   }
 
+  /** Returns whether a shard that may hold the document's items has failed its last fetch. */
+  boolean hasFailingShard(DocumentId id, Collection<Fragment> collections) {
+    return !failingShards.isEmpty()
+        && collections.stream()
+            .flatMap(collection -> federation.getGroup(collection).sources().stream())
+            .anyMatch(source -> failingShards.contains(federation.getShard(source, id)));
+  }
+
   /** Passes all items of a collection at one source to the consumer, a page at a time. */
   void scanItems(
       Source source,
@@ -317,8 +331,17 @@ final class SourceReader {
     boolean bulk = afterKey != null && projection.maxRows() == MAX_PAGE_ROWS;
     SourceClient.CallOptions options =
         new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0);
+    Shard shard = federation.getShard(source, id);
     return client
-        .send(federation.getShard(source, id), fetch, options)
+        .send(shard, fetch, options)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                failingShards.remove(shard);
+              } else {
+                failingShards.add(shard);
+              }
+            })
         .thenApply(response -> new Page(response.result(), projection));
   }
 }

@@ -12,6 +12,7 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
@@ -49,6 +50,11 @@ public final class VersionOverlay implements SourceClient {
   }
 
   @Override
+  public SourceCosts getCosts(Source source) {
+    return sources.getCosts(source);
+  }
+
+  @Override
   public boolean isReachable(Shard shard) {
     return sources.isReachable(shard);
   }
@@ -67,7 +73,9 @@ public final class VersionOverlay implements SourceClient {
         call.thenApplyAsync(
             response ->
                 new Response<>(
-                    patchResult(subquery, response.result(), options), response.byteCount()),
+                    patchResult(subquery, response.result(), options),
+                    response.byteCount(),
+                    response.serviceNanos()),
             Thread::startVirtualThread);
     CompletableFuture<?> _ = patched.whenComplete((_, _) -> call.cancel(false));
     return patched;

@@ -11,6 +11,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +114,30 @@ class AmendmentOutcomeTest extends AmendmentFixture {
       assertThat(describeRefusal(outcomes.get(i + 1))).startsWith("SOURCE_UNREACHABLE");
     }
     assertThat(commitCallCount).as("the first amendment, and one batch").hasValue(2);
+  }
+
+  @Test
+  void amendmentThatWaitsForAFailingSourceDoesNotDelayItsDocumentsOthers() throws Exception {
+    String delete = "'delete': {'items': [1]}";
+    sources.unreachable.add("old");
+    assertThat(describeRefusal(amend(delete))).startsWith("SOURCE_UNREACHABLE");
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    sources.delays.put("old", delay);
+    Future<AmendmentOutcome> waiting =
+        CompletableFuture.supplyAsync(() -> amend(delete), Thread::startVirtualThread);
+    while (delay.getNumberOfDependents() == 0) {
+      Thread.sleep(1);
+    }
+
+    assertThat(
+            CompletableFuture.supplyAsync(
+                () -> amend("'set': {'total': 1}"), Thread::startVirtualThread))
+        .succeedsWithin(Duration.ofSeconds(10))
+        .isEqualTo(new AmendmentOutcome.Committed(2));
+    delay.complete(null);
+    assertThat(describeRefusal(waiting.get())).startsWith("SOURCE_UNREACHABLE");
+    sources.unreachable.clear();
+    assertThat(commit(delete)).isEqualTo(3);
   }
 
   @Test

@@ -51,6 +51,10 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   private record Version(long number, Row row) {}
 
   final Set<String> unreachable = ConcurrentHashMap.newKeySet();
+
+  /** By unreachable source: its fetches fail only once the test completes this. */
+  final Map<String, CompletableFuture<Void>> delays = new ConcurrentHashMap<>();
+
   final List<String> askedSources = new CopyOnWriteArrayList<>();
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
@@ -68,7 +72,10 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   public synchronized <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {
     if (unreachable.contains(shard.source().name())) {
-      return failUnreachable(shard);
+      CompletableFuture<Void> delay = delays.get(shard.source().name());
+      return delay == null
+          ? failUnreachable(shard)
+          : delay.thenCompose(_ -> failUnreachable(shard));
     }
     askedSources.add(shard.source().name());
     if (subquery instanceof Subquery.Find) {

@@ -167,9 +167,10 @@ final class LogFollower implements Runnable, AutoCloseable {
       return;
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
-      // In an external database, a query for the first commit would wait for all others' statements.
-boolean isBatched = !state.isReady() || shard.source().store().isEmbedded();
-int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
+      // In an external database, a query for the first commit would wait for all others'
+      // statements.
+      boolean isBatched = !state.isReady() || shard.source().store().isEmbedded();
+      int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
         long importNumber = pending.getFirst().number();
         copyReplica(importNumber, "imported by commit " + importNumber);
