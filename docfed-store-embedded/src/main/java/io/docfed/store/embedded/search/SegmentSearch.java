@@ -6,6 +6,8 @@ import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.segment.RowMatcher;
 import io.docfed.store.embedded.segment.Table;
 import io.docfed.store.embedded.state.SegmentView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -91,9 +93,9 @@ final class SegmentSearch extends SourceSearch {
     IdList boundIds = getIds(start, end);
     RowMatcher driver = null;
     double matchCount = boundIds == null ? end - start : estimateHeldCount(boundIds, start, end);
-    double bestCost =
-        (boundIds == null ? 0 : Math.min(boundIds.size(), end - start) * ID_COST / 2)
-            + matchCount * estimateProbeCost(0, (end - start) / matchCount);
+    double heldCount = matchCount;
+    double idCost = boundIds == null ? 0 : Math.min(boundIds.size(), end - start) * ID_COST / 2;
+    double bestCost = idCost + heldCount * estimateProbeCost(0, (end - start) / heldCount);
     for (int i = 0; planned && i < matchers.length; i++) {
       int rowCount = countRows(matchers[i], start, end);
       double candidateCount = Math.min(end - start, matchers[i].estimateMatchCount(rowCount));
@@ -107,6 +109,16 @@ final class SegmentSearch extends SourceSearch {
         driver = matchers[i];
         bestCost = cost;
       }
+    }
+    if (boundIds != null
+        && planned
+        && matchers.length > 0
+        && idCost
+                + matchers[0].estimateIntersectionCost(
+                    heldCount, countRows(matchers[0], start, end))
+            < bestCost * Math.min(1, expectedCount / matchCount)) {
+      scanIntersection(boundIds, start, end, descending, sink);
+      return;
     }
     RowMatcher chosen = driver;
     BatchSink probes =
@@ -123,6 +135,32 @@ final class SegmentSearch extends SourceSearch {
       scanIds(boundIds, start, end, descending, probes);
     } else {
       scanAll(start, end, descending, probes);
+    }
+  }
+
+  /** Intersects all bound ids with the postings of the first atom, and probes the other atoms. */
+  private void scanIntersection(
+      IdList boundIds, int start, int end, boolean descending, BatchSink sink) {
+    IntArrayList held = new IntArrayList();
+    scanIds(
+        boundIds,
+        start,
+        end,
+        false,
+        (ordinals, count) -> {
+          held.addElements(held.size(), ordinals, 0, count);
+          return true;
+        });
+    context.recordWork(held.size());
+    int matchCount = matchers[0].filterByPostings(held.elements(), held.size());
+    IntArrays.reverse(held.elements(), 0, descending ? matchCount : 0);
+    int[] batch = new int[BatchSink.BATCH_SIZE];
+    for (int done = 0; done < matchCount; done += batch.length) {
+      int count = Math.min(batch.length, matchCount - done);
+      System.arraycopy(held.elements(), done, batch, 0, count);
+      if (!sink.accept(batch, filter(matchers[0], null, batch, count))) {
+        return;
+      }
     }
   }
 

@@ -33,7 +33,7 @@ final class IndexPlanner {
   private static final int ROWS_PER_RANGE_KEY = 256;
 
   /** A range merges one list for each key that it covers, so more keys would slow wide ranges. */
-  private static final int PAIRED_RANGE_KEY_COUNT = 64;
+  private static final int PAIRED_RANGE_KEY_COUNT = 96;
 
   private static final int COARSE_RANGE_KEY_COUNT = 16;
 

@@ -15,7 +15,7 @@ final class KeyMapping {
   private static final int SAMPLES_PER_KEY = 16;
   private static final int ROWS_PER_SAMPLE = 64;
   private static final int MAX_SAMPLE_SIZE = 1 << 18;
-  private static final int MAX_TAIL_KEY_COUNT = 12;
+  private static final int MAX_LOGIT_KEY_COUNT = 128;
   private static final int MAX_RANGE_KEYS = 1024;
 
   private final StoredColumn column;
@@ -152,26 +152,23 @@ final class KeyMapping {
             .toArray();
     long[] bounds = new long[keyCount - 1];
     for (int key = 1; key < keyCount; key++) {
-      bounds[key - 1] = sample[Math.min(sampleSize - 1, (int) (getRank(key) * sampleSize))];
+      bounds[key - 1] =
+          sample[Math.min(sampleSize - 1, (int) (getRank(key, sampleSize) * sampleSize))];
       quantiles.set(key - 1, bounds[key - 1]);
     }
     return new DigitWriter(bounds);
   }
 
   /**
-   * Returns the fraction of the rows below a key. The keys at both ends shrink geometrically, so
-   * that the lists for a threshold in a tail hold little more than its matches.
+   * Returns the fraction of the rows below a key. Few keys are evenly spaced on the logit scale, so
+   * that the key of a threshold holds the same small share of its matches, in a tail too.
    */
-  private double getRank(int key) {
-    int tailKeyCount = Math.min(MAX_TAIL_KEY_COUNT, keyCount / 4);
-    double ratio = tailKeyCount < MAX_TAIL_KEY_COUNT ? 4 : 2;
-    double bodyShare = 1.0 / (keyCount - 2 * tailKeyCount);
-    if (key <= tailKeyCount) {
-      return bodyShare / Math.pow(ratio, tailKeyCount + 1 - key);
-    }
-    return key >= keyCount - tailKeyCount
-        ? 1 - bodyShare / Math.pow(ratio, key + tailKeyCount + 1 - keyCount)
-        : bodyShare * (key - tailKeyCount);
+  private double getRank(int key, int sampleSize) {
+    double fraction = (double) key / keyCount;
+    double logitBound = Math.min(Math.log(sampleSize / 16.0 + 1), 1.5 * Math.sqrt(keyCount));
+    return keyCount > MAX_LOGIT_KEY_COUNT
+        ? fraction
+        : 1 / (1 + Math.exp(logitBound * (1 - 2 * fraction)));
   }
 
   /** Computes this part's keys while an index is built. */

@@ -18,6 +18,8 @@ final class PostingLists {
   /** The cost of sorting one posting among those of other lists. */
   private static final int MERGE_COST = 2;
 
+  private static final int ALTERNATION_COST = 4;
+  private static final int POSTINGS_PER_BLOCK = BlockChecksums.BLOCK_BYTES / 3;
   private static final int MAX_WINDOW_POSTING_COUNT = 2048;
 
   /** Leaves room for the test bit below an offset within a window. */
@@ -78,6 +80,74 @@ final class PostingLists {
                 * (postingCount * (listCount > 1 ? 1.0 + MERGE_COST : 1)
                     + testedPostingCount
                         * RowMatcher.estimateTestCost(tableRowCount / (testedPostingCount + 1.0)));
+  }
+
+  /** Returns the cost of {@link #markRanges} for ranges within that fraction of the rows. */
+  double estimateMarkCost(double rangeCount, double fraction) {
+    double cost = estimateCost(0);
+    for (int list = 0; list < listCount; list++) {
+      double length = fraction * (getEnd(list) - getStart(list));
+      cost +=
+          Math.min(length, rangeCount) * ALTERNATION_COST
+              + Math.min(length / POSTINGS_PER_BLOCK, rangeCount) * RowMatcher.SCATTERED_TEST_COST;
+    }
+    return cost + rangeCount * testedPostingCount / tableRowCount * RowMatcher.SCATTERED_TEST_COST;
+  }
+
+  /**
+   * Marks each range of rows that has a matching row, by alternating between the ranges and each
+   * list. It reads no row, except for the residuals of a listed row within a range.
+   *
+   * @param starts ascending, as are ends
+   */
+  void markRanges(int[] starts, int[] ends, int rangeCount, boolean[] marks) {
+    for (int list = 0; list < listCount; list++) {
+      int position = getStart(list);
+      int end = getEnd(list);
+      double density = (double) (end - position) / tableRowCount;
+      int row = -1;
+      position--;
+      for (int range = 0; range < rangeCount; ) {
+        if (row < starts[range]) {
+          int guess = (int) Math.min(end, position + 1 + (starts[range] - row) * density);
+          position = postings.findLowerBoundNear(position + 1, end, guess, starts[range]);
+        } else if (row >= ends[range]) {
+          range = findRangeAfter(ends, range + 1, rangeCount, row);
+          continue;
+        } else if (marks[range] || getTestBit(list) == 0 || satisfiesResiduals(row)) {
+          marks[range++] = true;
+          continue;
+        } else {
+          position++;
+        }
+        if (position == end) {
+          break;
+        }
+        row = postings.getInt(position);
+      }
+    }
+  }
+
+  /** Returns the first range from that index whose end is above the row. */
+  private static int findRangeAfter(int[] ends, int from, int rangeCount, int row) {
+    int range = from;
+    int step = 1;
+    for (; range + step <= rangeCount && ends[range + step - 1] <= row; step *= 2) {
+      range += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      range += range + step <= rangeCount && ends[range + step - 1] <= row ? step : 0;
+    }
+    return range;
+  }
+
+  private boolean satisfiesResiduals(int row) {
+    for (RowPredicate residual : residuals) {
+      if (!residual.test(row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Passes on the listed rows in from..to. Returns false if the sink stopped the scan. */

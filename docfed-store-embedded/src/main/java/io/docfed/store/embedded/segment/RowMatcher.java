@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ public final class RowMatcher {
   private static final double SCAN_COST = 0.3;
 
   /** The cost of testing a row that has its page and its checksum block to itself. */
-  private static final double SCATTERED_TEST_COST = 30;
+  static final double SCATTERED_TEST_COST = 45;
 
   /** Fewer rows than this are tested one by one, without zone maps or postings. */
   static final int MIN_SCAN_ROWS = 256;
@@ -236,6 +237,49 @@ public final class RowMatcher {
       probe = new DocumentProbe(this, predicates);
     }
     return probe.filter(ordinals, count);
+  }
+
+  /** Estimates the cost of {@link #filterByPostings} for documents within rowCount rows. */
+  public double estimateIntersectionCost(double documentCount, double rowCount) {
+    PostingLists lists = chooseIntersectedLists(documentCount, rowCount);
+    return lists == null
+        ? Double.POSITIVE_INFINITY
+        : lists.estimateMarkCost(documentCount, rowCount / table.rowCount());
+  }
+
+  /** Like {@link #filterDocuments} for any number of ascending ordinals, with an index. */
+  public int filterByPostings(int[] ordinals, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    int[] starts = new int[count];
+    int[] ends = new int[count];
+    for (int i = 0; i < count; i++) {
+      starts[i] = table.getFirstRow(ordinals[i]);
+      ends[i] = table.getEndRow(ordinals[i], starts[i]);
+    }
+    boolean[] marks = new boolean[count];
+    Objects.requireNonNull(chooseIntersectedLists(count, ends[count - 1] - starts[0]))
+        .markRanges(starts, ends, count, marks);
+    int matchCount = 0;
+    for (int i = 0; i < count; i++) {
+      ordinals[matchCount] = ordinals[i];
+      matchCount += marks[i] ? 1 : 0;
+    }
+    return matchCount;
+  }
+
+  private @Nullable PostingLists chooseIntersectedLists(double documentCount, double rowCount) {
+    PostingLists best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (PostingLists lists : getCandidates()) {
+      double cost = lists.estimateMarkCost(documentCount, rowCount / table.rowCount());
+      if (cost < bestCost) {
+        best = lists;
+        bestCost = cost;
+      }
+    }
+    return best;
   }
 
   /** Filters ascending or descending runs of rows, which may lie on many pages. */

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,10 @@ class DerivedIndexTest {
     matcher.forEachMatch(0, ROW_COUNT, found::add);
 
     assertThat(found.toIntArray()).isNotEmpty().isEqualTo(expected);
+    int[] boundRows = IntStream.range(0, ROW_COUNT).filter(row -> row % 3 > 0).toArray();
+    int matchCount = matcher.filterByPostings(boundRows, boundRows.length);
+    assertThat(Arrays.copyOf(boundRows, matchCount))
+        .isEqualTo(IntStream.of(expected).filter(row -> row % 3 > 0).toArray());
     assertThat(matcher.estimateMatchCount(ROW_COUNT))
         .as("the postings of %s", List.of(filters))
         .isLessThan(3.0 * expected.length + 300);
