@@ -110,7 +110,8 @@ final class RecordingClient implements AutoCloseable {
   }
 
   /** The request fields of a query besides its SQL; {@code snapshot} may be absent. */
-  record QueryOptions(int pageSize, boolean allowPartial, long snapshot, boolean isFinal) {}
+  record QueryOptions(
+      int pageSize, boolean allowPartial, boolean useViews, long snapshot, boolean isFinal) {}
 
   /** Reads all pages of a query, each from the next of {@code mediators}. */
   Read runQuery(Supplier<URI> mediators, Search search, QueryOptions options)
@@ -122,6 +123,9 @@ final class RecordingClient implements AutoCloseable {
             .put("page_size", options.pageSize)
             .put("allow_partial", options.allowPartial)
             .put("timeout_ms", TIMEOUT.toMillis() - 1000);
+    if (!options.useViews) {
+      request.put("use_views", false);
+    }
     if (options.snapshot != ABSENT) {
       request.put("snapshot", options.snapshot);
     }

@@ -103,6 +103,11 @@ public final class RequestGenerator {
       int choice = random.nextInt(20);
       if (choice == 0 && part != Part.PARTIES && key > 1) {
         request.withObjectProperty("delete").putArray(part.field).add(key);
+      } else if (choice == 10 && key > 1) {
+        request
+            .withObjectProperty("insert")
+            .putArray(part.field)
+            .add(createItem(part, key, random));
       } else if (choice < 10) {
         ObjectNode item = createItem(part, key, random);
         if (part == Part.LINE_ITEMS && key == 1) {

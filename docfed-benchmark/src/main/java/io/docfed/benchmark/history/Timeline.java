@@ -89,6 +89,11 @@ final class Timeline {
         throw new InvalidCommitException(part.field + " has no key " + key);
       }
     }
+    for (JsonNode item : request.path("insert").path(part.field)) {
+      if (itemsByKey.put(item.path(part.keyField).asText(), item.deepCopy()) != null) {
+        throw new InvalidCommitException(part.field + " already has the key of " + item);
+      }
+    }
     for (JsonNode item : request.path("upsert").path(part.field)) {
       itemsByKey
           .computeIfAbsent(item.path(part.keyField).asText(), _ -> items.objectNode())

@@ -107,7 +107,7 @@ public final class Workload implements AutoCloseable {
     long deadline = history.getTimeMicros() + RECOVERY_TIMEOUT.toNanos() / 1000;
     for (URI mediator : target.mediators()) {
       for (Search search : generator.createFullScan()) {
-        QueryOptions options = new QueryOptions(search.limit(), false, ABSENT, true);
+        QueryOptions options = new QueryOptions(search.limit(), false, true, ABSENT, true);
         history.append(
             retryUntil(
                 deadline,
@@ -188,6 +188,7 @@ public final class Workload implements AutoCloseable {
         new QueryOptions(
             random.nextInt(5) == 0 ? random.nextInt(2, 8) : 1000,
             random.nextInt(3) == 0,
+            random.nextInt(5) != 0,
             random.nextInt(10) == 0 ? previousSnapshot : ABSENT,
             false);
     return client.runQuery(this::drawMediator, search, options);

@@ -154,6 +154,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsInsertOfATakenKey() throws IOException {
+    String request =
+        """
+        {"amendment_id": "%s", "id": 2, "insert": {"line_items": [{"line_number": 2, "hs_code": "1001"}]}}""";
+    events.add(
+        new Event.Amendment(
+            new Call(400, 410, ""), parseObject(request.formatted("b")), createCommit(6)));
+    assertThat(findViolations()).isEmpty();
+    events.add(
+        new Event.Amendment(
+            new Call(420, 430, ""), parseObject(request.formatted("c")), createCommit(7)));
+    assertThat(findViolations()).containsExactly(Kind.INVALID_COMMIT);
+  }
+
+  @Test
   void detectsCommitWhileAnAffectedSourceIsStopped() throws IOException {
     events.add(new Event.Fault(50, 250, "kill", List.of("lab"), Set.of("lab")));
     assertThat(findViolations()).isEmpty();
