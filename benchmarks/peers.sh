@@ -89,6 +89,7 @@ install_trino() {
 }
 
 measure_peer() {
+  [[ ! -e $database_directory-docfed-managed ]] || set -- "$@" --adopted
   run_peer_driver "$@" --process "postgresql=$postgresql_pid" --json "$result_directory/$1.json" | tee "$result_directory/$1.txt"
   stop_servers
 }

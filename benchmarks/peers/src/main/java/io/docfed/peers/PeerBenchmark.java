@@ -73,6 +73,11 @@ public final class PeerBenchmark implements Callable<Integer> {
       description = "The action FEDERATION declares no materialized view.")
   private boolean hasNoViews;
 
+  @Option(
+      names = "--adopted",
+      description = "docfed's guard refuses writes, so count no torn reads.")
+  private boolean isAdopted;
+
   @Option(names = "--trino-port")
   private int trinoPort;
 
@@ -139,9 +144,11 @@ public final class PeerBenchmark implements Callable<Integer> {
       BenchmarkReport report = measurePeer(data);
       report.writeFile(reportFile);
       System.out.println(TextReport.formatHeadline(report));
-      try (PeerTarget target =
-          new PeerTarget(databases, clients.getFirst(), action == Action.CENTRAL)) {
-        printTornReads(target, data);
+      if (!isAdopted) {
+        try (PeerTarget target =
+            new PeerTarget(databases, clients.getFirst(), action == Action.CENTRAL)) {
+          printTornReads(target, data);
+        }
       }
       return report.countWrongAnswers() == 0 ? 0 : 1;
     } finally {

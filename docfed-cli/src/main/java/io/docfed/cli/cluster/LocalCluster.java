@@ -13,6 +13,7 @@ import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Tokens;
+import io.docfed.source.client.SourceNodeStatus;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -154,6 +155,11 @@ public final class LocalCluster implements AutoCloseable {
         if (localNodes.contains(other) && processes.findProcess(other.name()).isEmpty()) {
           throw processes.createExitError(other.name());
         }
+      }
+      if (String.valueOf(status.detail()).contains(SourceNodeStatus.ID_CONFLICT_PREFIX)) {
+        throw new CommandException(
+            "node %s cannot become ready: %s. `docfed config check --values` lists all such conflicts"
+                .formatted(node.name(), status.detail()));
       }
       if (deadline.isExpired()) {
         throw new CommandException(

@@ -34,7 +34,8 @@ public final class ConfigCommand {
           @Nullable String sourceName,
       @Option(
               names = "--values",
-              description = "Also check that every stored value fits. Reads all the data.")
+              description =
+                  "Also check that every stored value fits, and that no two partitions share an id. Reads all the data.")
           boolean scansValues)
       throws IOException {
     Federation federation = FederationLoader.load(file);
@@ -64,11 +65,41 @@ public final class ConfigCommand {
         failureCount++;
       }
     }
+    federation
+        .viewCatalog()
+        .warnings()
+        .forEach(warning -> System.out.println("warning: " + warning));
     if (failureCount > 0) {
       throw new CommandException(
           "%d of %d external stores failed the check".formatted(failureCount, shards.size()));
     }
+    if (scansValues
+        && shards.stream().anyMatch(shard -> IdComparison.appliesTo(federation, shard))) {
+      compareIds(federation, shards);
+    }
     System.out.printf("%s is valid. External stores checked: %d.%n", file, shards.size());
     return 0;
+  }
+
+  private static void compareIds(Federation federation, List<Shard> checkedShards) {
+    try (IdComparison comparison = new IdComparison(federation)) {
+      for (Shard shard : federation.shards()) {
+        try {
+          if (IdComparison.appliesTo(federation, shard)) {
+            comparison.addShard(shard);
+          }
+        } catch (DocfedException e) {
+          if (checkedShards.contains(shard)) {
+            throw e;
+          }
+          System.out.println(
+              "warning: the ids of " + shard + " are not compared: " + e.getMessage());
+        }
+      }
+      List<String> conflicts = comparison.listConflicts(checkedShards::contains);
+      if (!conflicts.isEmpty()) {
+        throw new CommandException(String.join("\n", conflicts));
+      }
+    }
   }
 }

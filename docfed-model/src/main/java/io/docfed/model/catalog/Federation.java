@@ -27,13 +27,19 @@ public final class Federation {
   private final Map<Field, ViewGroup> groupsByField = new HashMap<>();
   private final Set<Field> partitioningFields = new LinkedHashSet<>();
   private final ViewCatalog viewCatalog;
+  private final List<String> removedSourceNames;
 
   /** Creates a federation without materialized views. */
   public Federation(Schema schema, List<Source> sources) {
-    this(schema, sources, ViewCatalog.EMPTY);
+    this(schema, sources, ViewCatalog.EMPTY, List.of());
   }
 
-  public Federation(Schema schema, List<Source> sources, ViewCatalog viewCatalog) {
+  public Federation(
+      Schema schema,
+      List<Source> sources,
+      ViewCatalog viewCatalog,
+      List<String> removedSourceNames) {
+    this.removedSourceNames = List.copyOf(removedSourceNames);
     this.schema = schema;
     this.viewCatalog = viewCatalog;
     this.sources = List.copyOf(sources);
@@ -74,6 +80,13 @@ public final class Federation {
     }
     return fieldsByHolders.entrySet().stream()
         .map(entry -> new ViewGroup(fragment, List.copyOf(entry.getValue()), entry.getKey()));
+  }
+
+  /**
+   * Returns the former read-only sources. Other sources may still hold items of their documents.
+   */
+  public List<String> removedSourceNames() {
+    return removedSourceNames;
   }
 
   public Schema schema() {

@@ -18,6 +18,11 @@ public record StoreConfig(
     List<List<Field>> compositeIndexes,
     List<Field> storedSums,
     Map<String, Object> options) {
+  /** An option that the file sets to null. */
+  public enum Null {
+    VALUE
+  }
+
   public static final String EMBEDDED_TYPE = "embedded";
   public static final StoreConfig EMBEDDED =
       new StoreConfig(EMBEDDED_TYPE, List.of(), List.of(), Map.of());

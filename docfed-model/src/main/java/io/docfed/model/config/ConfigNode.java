@@ -3,6 +3,7 @@ package io.docfed.model.config;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.Suggestions;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.value.ValueParser;
 import java.io.IOException;
@@ -207,11 +208,8 @@ public final class ConfigNode {
     Map<String, Object> values = new LinkedHashMap<>();
     asMap()
         .forEach(
-            (key, child) -> {
-              if (!child.isNull()) {
-                values.put(key, child.toPlainValue());
-              }
-            });
+            (key, child) ->
+                values.put(key, child.isNull() ? StoreConfig.Null.VALUE : child.toPlainValue()));
     return values;
   }
 

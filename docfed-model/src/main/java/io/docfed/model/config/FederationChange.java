@@ -3,6 +3,7 @@ package io.docfed.model.config;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -14,23 +15,40 @@ public final class FederationChange {
   private FederationChange() {}
 
   /**
-   * Accepts added sources, appended nullable fields, appended collections, wider selections, and
-   * any change of capabilities, indexes, store options or replica count. The commit log decides
-   * about the ranges after a source's first.
+   * Accepts added sources, removed read-only ones, a read-only source that becomes managed,
+   * appended nullable fields, appended collections, a larger precision, wider selections, and any
+   * change of capabilities, indexes, store options or replica count. The commit log decides about
+   * the ranges after a source's first.
    *
    * @throws ConfigException naming the first change that would hide or misread stored data
    */
   public static void checkCompatible(Federation stored, Federation edited) {
     checkSchema(stored.schema(), edited.schema());
+    if (!edited.removedSourceNames().containsAll(stored.removedSourceNames())) {
+      throw createError("removed_sources no longer lists all of " + stored.removedSourceNames());
+    }
     for (Source before : stored.sources()) {
       Source after = edited.findSource(before.name());
+      if (after == null
+          && before.readOnly()
+          && edited.removedSourceNames().contains(before.name())) {
+        continue;
+      }
       if (after == null) {
-        throw createError("source " + before + " was removed");
+        throw createError(
+            "source "
+                + before
+                + " was removed"
+                + (before.readOnly()
+                    ? "; to confirm that, list it in removed_sources"
+                    : ", but is not read-only"));
       }
       checkRanges(before, after);
-      if (!after.store().type().equals(before.store().type())
-          || after.readOnly() != before.readOnly()) {
-        throw createError("the store type or read_only setting of " + before + " changed");
+      if (!after.store().type().equals(before.store().type())) {
+        throw createError("the store type of " + before + " changed");
+      }
+      if (after.readOnly() && !before.readOnly()) {
+        throw createError("source " + before + " became read-only, which would drop its versions");
       }
       for (FragmentView view : before.views()) {
         FragmentView newView = after.findView(view.fragment());
@@ -70,14 +88,14 @@ public final class FederationChange {
       List<Field> fields = edited.getFragment(before.index()).fields();
       for (Field field : before.fields()) {
         if (!fields.contains(field)
-            || !fields.get(field.index()).type().equals(field.type())
+            || !holdsValuesOf(fields.get(field.index()).type(), field.type())
             || (field.nullable() && !fields.get(field.index()).nullable())) {
           throw createError(
               "field "
                   + field
                   + " of "
                   + before
-                  + " was removed, renamed, reordered or given another type");
+                  + " was removed, renamed, reordered or given another type; only the precision of a DECIMAL may grow");
         }
       }
       for (Field added : fields.subList(before.fields().size(), fields.size())) {
@@ -86,6 +104,13 @@ public final class FederationChange {
         }
       }
     }
+  }
+
+  /** A DECIMAL is stored as an integer at its scale, so another scale would misread it. */
+  private static boolean holdsValuesOf(DataType edited, DataType stored) {
+    return edited.kind() == stored.kind()
+        && edited.scale() == stored.scale()
+        && edited.precision() >= stored.precision();
   }
 
   private static ConfigException createError(String change) {

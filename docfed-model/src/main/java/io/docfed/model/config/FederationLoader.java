@@ -39,7 +39,8 @@ public final class FederationLoader {
     return new Federation(
         federation.schema(),
         federation.sources().stream().map(placement).toList(),
-        federation.viewCatalog());
+        federation.viewCatalog(),
+        federation.removedSourceNames());
   }
 
   private static Federation read(ConfigNode root) {
@@ -50,6 +51,7 @@ public final class FederationLoader {
         "collections",
         "templates",
         "sources",
+        "removed_sources",
         "materialized_views");
     Schema schema = SchemaReader.readSchema(root);
     Map<String, ConfigNode> templates = root.getMap("templates");
@@ -93,7 +95,19 @@ public final class FederationLoader {
     return new Federation(
         schema,
         federation.sources(),
-        new ViewCatalogReader(federation, uncopiedSources).readCatalog(root));
+        new ViewCatalogReader(federation, uncopiedSources).readCatalog(root),
+        readRemovedNames(root, federation));
+  }
+
+  private static List<String> readRemovedNames(ConfigNode root, Federation federation) {
+    List<String> names = new ArrayList<>();
+    for (ConfigNode entry : root.getList("removed_sources")) {
+      if (federation.findSource(entry.asString()) != null) {
+        throw entry.createError("is also in sources; a source that returns needs a new name");
+      }
+      names.add(entry.asString());
+    }
+    return names;
   }
 
   private static Source addVersionField(Source source) {

@@ -18,7 +18,7 @@ class FederationChangeTest {
   private static void checkEdit(String original, String replacement) {
     FederationChange.checkCompatible(
         FederationLoader.parse(STORED),
-        FederationLoader.parse(STORED.replace(original, replacement)));
+        FederationLoader.parse(STORED.replace(original, replacement.replace("  ", "\n"))));
   }
 
   @ParameterizedTest

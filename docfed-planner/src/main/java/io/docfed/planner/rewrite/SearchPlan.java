@@ -26,7 +26,9 @@ public sealed interface SearchPlan {
         yield (first.fragment().isHeader()
                 && (first.filters().isEmpty()
                     || federation.getGroup(first.filters().getFirst().field()).isRoot()))
-            || (areWrittenByEngine(lookup.sources()) && areWrittenByEngine(root.sources()));
+            || (areWrittenByEngine(lookup.sources())
+                && areWrittenByEngine(root.sources())
+                && federation.removedSourceNames().isEmpty());
       }
       default -> false;
     };

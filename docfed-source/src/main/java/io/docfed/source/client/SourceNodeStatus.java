@@ -30,6 +30,9 @@ public record SourceNodeStatus(
     long intentCount,
     long revisionCount) {
   /** A node answers subqueries only while it is READY. */
+  /** Begins the reason of a node whose ids conflict with another shard's. Waiting does not help. */
+  public static final String ID_CONFLICT_PREFIX = "it has rows with ";
+
   public enum State {
     RECOVERING,
     READY,

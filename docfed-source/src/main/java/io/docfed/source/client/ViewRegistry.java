@@ -69,7 +69,8 @@ public final class ViewRegistry {
         Stream.concat(
                 streamViews(metadata)
                     .filter(encoded -> !SourceViews.areKnown(federation, encoded))
-                    .map(SourceViews::decodeSourceName),
+                    .map(SourceViews::decodeSourceName)
+                    .filter(name -> !federation.removedSourceNames().contains(name)),
                 RangeRegistry.listContradictedSources(federation, metadata).stream())
             .toList();
     if (!unknownNames.isEmpty()) {

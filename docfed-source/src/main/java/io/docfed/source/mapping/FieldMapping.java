@@ -1,8 +1,6 @@
 package io.docfed.source.mapping;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
@@ -14,12 +12,15 @@ import io.docfed.model.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +44,10 @@ public final class FieldMapping {
   private final Field field;
   private final String name;
   private final @Nullable Object constant;
-  private final BiMap<String, Object> codes = HashBiMap.create();
+  private final boolean isConstant;
+  private final Map<String, Object> codes = new LinkedHashMap<>();
+  private final Map<Object, String> firstCodesByValue = new HashMap<>();
+  private final @Nullable DateFormat dateFormat;
   private final BigDecimal unit;
   private final boolean mayBeAbsent;
   private final @Nullable ZoneId timeZone;
@@ -54,33 +58,29 @@ public final class FieldMapping {
     this.field = field;
     qualifiedName = qualifyName(fragment, field);
     timeZone = StoreOptions.of(source).findTimeZone().orElse(null);
-    if (!fields.isMap(field.name())) {
-      name = fields.findString(field.name()).orElse(field.name());
-      constant = null;
-      unit = BigDecimal.ONE;
-      mayBeAbsent = false;
-      return;
-    }
+    boolean isMap = fields.isMap(field.name());
     StoreOptions entry =
-        fields
-            .getMap(field.name())
-            .checkKeys(List.of("name", "codes", "unit", "constant", "may_be_absent"));
+        (isMap ? fields.getMap(field.name()) : StoreOptions.createEmpty(source))
+            .checkKeys(List.of("name", "codes", "unit", "format", "constant", "may_be_absent"));
     mayBeAbsent = entry.getBoolean("may_be_absent", false);
     if (mayBeAbsent && !field.nullable()) {
       throw entry.createError("may_be_absent", "applies only to a nullable field");
     }
-    name = entry.findString("name").orElse(field.name());
+    name =
+        (isMap ? entry.findString("name") : fields.findString(field.name())).orElse(field.name());
     constant = entry.findValue("constant", field.type()).orElse(null);
-    if (constant != null && (entry.listKeys().size() > 1 || field.index() == 0)) {
+    isConstant = constant != null || entry.listNullKeys().contains("constant");
+    if (isConstant
+        && (entry.listKeys().size() + entry.listNullKeys().size() > 1 || field.index() == 0)) {
       throw entry.createError("constant", "excludes other settings, and cannot be a key");
     }
-    StoreOptions codeList = entry.getMap("codes");
-    for (String code : codeList.listKeys()) {
-      Object value = codeList.findValue(code, field.type()).orElseThrow();
-      if (codes.containsValue(value)) {
-        throw codeList.createError(code, "has the same value as " + codes.inverse().get(value));
-      }
-      codes.put(code, value);
+    if (isConstant && constant == null && !field.nullable()) {
+      throw entry.createError("constant", "is null, but the field is required");
+    }
+    readCodes(entry.getMap("codes"));
+    dateFormat = DateFormat.read(entry);
+    if (dateFormat != null && (!field.type().equals(DataType.DATE) || hasCodes())) {
+      throw entry.createError("format", "applies only to a DATE field without codes");
     }
     DataType unitType = DataType.decimal(18, 9);
     unit =
@@ -93,6 +93,23 @@ public final class FieldMapping {
     }
   }
 
+  private void readCodes(StoreOptions codeList) {
+    if (!codeList.listNullKeys().isEmpty()) {
+      throw codeList.createError(codeList.listNullKeys().getFirst(), "needs a value");
+    }
+    for (String code : codeList.listKeys()) {
+      Object value = codeList.findValue(code, field.type()).orElseThrow();
+      String other = firstCodesByValue.putIfAbsent(value, code);
+      if (other != null && (!source.readOnly() || field.index() == 0)) {
+        throw codeList.createError(
+            code,
+            "has the same value as %s, which a key and a managed source do not allow: a write or a restore could not tell which code to store"
+                .formatted(other));
+      }
+      codes.put(code, value);
+    }
+  }
+
   /** Maps only the name. */
   FieldMapping(Source source, Fragment fragment, Field field, String name) {
     this.source = source;
@@ -101,6 +118,8 @@ public final class FieldMapping {
     qualifiedName = qualifyName(fragment, field);
     timeZone = StoreOptions.of(source).findTimeZone().orElse(null);
     constant = null;
+    isConstant = false;
+    dateFormat = null;
     unit = BigDecimal.ONE;
     mayBeAbsent = false;
   }
@@ -123,7 +142,17 @@ public final class FieldMapping {
     return name;
   }
 
-  /** Returns the stored value of every row if the system does not hold the field, else null. */
+  /** Returns whether the system does not hold the field, which has one value in every row. */
+  public boolean isConstant() {
+    return isConstant;
+  }
+
+  /** Returns the spelling of a date that the system holds as text or as a number, else null. */
+  public @Nullable DateFormat dateFormat() {
+    return dateFormat;
+  }
+
+  /** Returns the stored value of a field that {@link #isConstant}. */
   public @Nullable Object constant() {
     return constant;
   }
@@ -133,7 +162,7 @@ public final class FieldMapping {
    * field is nullable, and the mapping does not assert {@code may_be_absent}.
    */
   public boolean needsPresenceCheck() {
-    return field.nullable() && constant == null && !mayBeAbsent;
+    return field.nullable() && !isConstant && !mayBeAbsent;
   }
 
   /** Returns the source's {@code time_zone}, or null if it has none. */
@@ -180,7 +209,7 @@ public final class FieldMapping {
    * that spells one. Throws SOURCE_ERROR if it does not fit the field; nothing is rounded.
    */
   public @Nullable Object toStoredValue(@Nullable Object externalValue) {
-    if (constant != null) {
+    if (isConstant) {
       return constant;
     }
     if (externalValue == null) {
@@ -204,10 +233,18 @@ public final class FieldMapping {
       throw e;
     } catch (ArithmeticException | IllegalArgumentException | DocfedException e) {
       throw createValueError(externalValue, "does not fit " + field.type());
+    } catch (DateTimeException e) {
+      throw createValueError(
+          externalValue,
+          "is not a date"
+              + (dateFormat == null ? "" : " in the format " + dateFormat.getPattern()));
     }
   }
 
   private Object convertValue(Object value) {
+    if (dateFormat != null) {
+      return dateFormat.parseDate(value.toString()).toEpochDay();
+    }
     DataType type = field.type();
     if (type.isNumeric()) {
       BigDecimal number =
@@ -253,13 +290,20 @@ public final class FieldMapping {
     return time.toInstant(offsets.getLast());
   }
 
-  /** Returns the external value, or null if the system has none that converts to storedValue. */
+  /**
+   * Returns the external value or first code, or null if the system has none that converts to
+   * storedValue.
+   */
   public @Nullable Object findExternalValue(Object storedValue) {
-    if (constant != null) {
-      return constant.equals(storedValue) ? field.type().toSqlValue(constant) : null;
+    if (dateFormat != null) {
+      String text = dateFormat.formatDate((Long) storedValue);
+      return dateFormat.parseDate(text).toEpochDay() == (Long) storedValue ? text : null;
+    }
+    if (isConstant) {
+      return storedValue.equals(constant) ? field.type().toSqlValue(constant) : null;
     }
     if (hasCodes()) {
-      return codes.inverse().get(storedValue);
+      return firstCodesByValue.get(storedValue);
     }
     if (!hasUnit()) {
       return field.type().toSqlValue(storedValue);

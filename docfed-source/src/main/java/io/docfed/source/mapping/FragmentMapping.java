@@ -9,13 +9,14 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How an external system holds the header or one collection.
  *
  * @param name the table, collection or property. Defaults to the fragment's name
- * @param identity converts the identity, as a required field with index 0 and no constant
+ * @param identity converts the external identity, as a required field with index 0 and no constant
  * @param fields the view's fields in schema order, without {@code _version}
  * @param mayBeAbsent whether name is correct even if no nested document has that property
  */
@@ -23,6 +24,7 @@ public record FragmentMapping(
     FragmentView view,
     String name,
     FieldMapping identity,
+    IdMapping ids,
     List<FieldMapping> fields,
     boolean mayBeAbsent) {
   /**
@@ -34,9 +36,18 @@ public record FragmentMapping(
         StoreOptions.of(source)
             .getMap("mapping")
             .checkKeys(Lists.transform(source.views(), view -> view.fragment().name()));
-    return source.views().stream()
-        .map(view -> readFragment(schema, source, view, mapping.getMap(view.fragment().name())))
-        .toList();
+    List<FragmentMapping> fragments =
+        source.views().stream()
+            .map(view -> readFragment(schema, source, view, mapping.getMap(view.fragment().name())))
+            .toList();
+    for (FragmentMapping fragment : fragments) {
+      if (!fragment.ids.equals(fragments.getFirst().ids)) {
+        throw mapping.createError(
+            fragment.fragment().name() + ".identity",
+            "needs the same offset or prefix as " + fragments.getFirst().fragment());
+      }
+    }
+    return fragments;
   }
 
   private static FragmentMapping readFragment(
@@ -48,11 +59,14 @@ public record FragmentMapping(
     StoreOptions entries = entry.getMap("fields").checkKeys(Lists.transform(fields, Field::name));
     Field identity =
         new Field(fragment.index(), 0, schema.identityName(), schema.identityType(), false);
+    boolean mapsIds = entry.isMap("identity");
+    Optional<String> identityName =
+        mapsIds ? entry.getMap("identity").findString("name") : entry.findString("identity");
     return new FragmentMapping(
         view,
         entry.findString("name").orElse(fragment.name()),
-        new FieldMapping(
-            source, fragment, identity, entry.findString("identity").orElse(identity.name())),
+        new FieldMapping(source, fragment, identity, identityName.orElse(identity.name())),
+        mapsIds ? IdMapping.read(entry.getMap("identity"), identity.type()) : IdMapping.NONE,
         fields.stream().map(field -> new FieldMapping(source, fragment, field, entries)).toList(),
         entry.getBoolean("may_be_absent", false));
   }
@@ -74,6 +88,23 @@ public record FragmentMapping(
     if (value.equals("") || (value instanceof Long number && number < 0)) {
       throw identity.createValueError(value, "is not a valid identity");
     }
-    return DocumentId.fromStoredValue(value);
+    try {
+      return ids.toGlobalId(DocumentId.fromStoredValue(value));
+    } catch (ArithmeticException e) {
+      throw identity.createValueError(value, "does not fit BIGINT with the offset " + ids.offset());
+    }
+  }
+
+  /** Converts an id to write. Throws INVALID_REQUEST if the system cannot have it. */
+  public DocumentId toExternalId(DocumentId id) {
+    DocumentId externalId = ids.findExternalId(id);
+    if (externalId == null) {
+      throw identity.createWriteError(
+          id.storedValue(),
+          ids.prefix().isEmpty()
+              ? "its ids begin at " + ids.offset()
+              : "its ids have the prefix " + ids.prefix());
+    }
+    return externalId;
   }
 }

@@ -1,11 +1,13 @@
 package io.docfed.source.mapping;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.value.ValueParser;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A mapping within a source's {@code store.options}. Every accessor throws SOURCE_ERROR with the
@@ -26,15 +29,26 @@ public final class StoreOptions {
   private final Source source;
   private final String path;
   private final Map<?, ?> values;
+  private final Set<?> nullKeys;
 
   private StoreOptions(Source source, String path, Map<?, ?> values) {
     this.source = source;
     this.path = path;
-    this.values = values;
+    this.values = Maps.filterValues(values, value -> value != StoreConfig.Null.VALUE);
+    nullKeys = Sets.difference(values.keySet(), this.values.keySet());
   }
 
   public static StoreOptions of(Source source) {
     return new StoreOptions(source, "store.options", source.store().options());
+  }
+
+  static StoreOptions createEmpty(Source source) {
+    return new StoreOptions(source, "store.options", Map.of());
+  }
+
+  /** Returns the keys that are set to null. Every other accessor treats them as absent. */
+  public List<String> listNullKeys() {
+    return nullKeys.stream().map(String::valueOf).toList();
   }
 
   public List<String> listKeys() {

@@ -66,7 +66,11 @@ final class Adoption {
       return Result.ACCEPTED;
     }
     Entry entry = readLatestEntry();
-    if (entry.checksum() == null && !recordsIfAbsent) {
+    // A source that was attached as read-only has a commit before its adoption.
+    if (entry.checksum() == null
+        && !recordsIfAbsent
+        && !(lastCommit > 0
+            && storage.call(data -> hasNoCommit(data) && data.hasDocuments(lifetime)))) {
       return Result.ACCEPTED;
     }
     String ownChecksum = storage.call(this::resolveChecksum);

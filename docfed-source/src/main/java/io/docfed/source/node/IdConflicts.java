@@ -7,6 +7,7 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.mapping.StoredValueException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,8 +55,9 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
   String describe(String identityName) {
     Map.Entry<String, IdList> first = idsByHolder.entrySet().iterator().next();
     int otherCount = listIds().size() - 1;
-    return "it has rows with %s %s, which %s%s"
+    return "%s%s %s, which %s%s"
         .formatted(
+            SourceNodeStatus.ID_CONFLICT_PREFIX,
             identityName,
             first.getValue().getFirst(),
             first.getKey(),

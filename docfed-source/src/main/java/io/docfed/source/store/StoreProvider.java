@@ -1,9 +1,11 @@
 package io.docfed.source.store;
 
+import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +24,33 @@ public interface StoreProvider {
    * @param durable false if the data can be recomputed, so that nothing needs a log or an fsync
    */
   Store open(Schema schema, Shard shard, Path directory, boolean durable);
+
+  /** Returns the keys of {@code store.options} that a read-only source must not have. */
+  default List<String> listManagedOptions() {
+    return List.of();
+  }
+
+  /** Opens an external shard's store as that of a read-only source, which changes nothing. */
+  default Store openReadOnly(Schema schema, Shard shard) {
+    Source source = shard.source();
+    StoreConfig managed = source.store();
+    StoreConfig store =
+        new StoreConfig(
+            managed.type(),
+            List.of(),
+            List.of(),
+            Maps.filterKeys(managed.options(), key -> !listManagedOptions().contains(key)));
+    Source readOnly =
+        new Source(
+            source.name(),
+            source.views(),
+            source.capabilities(),
+            true,
+            source.ranges(),
+            source.replicaCount(),
+            store);
+    return open(schema, new Shard(shard.index(), readOnly, shard.number()), Path.of(""), false);
+  }
 
   /**
    * Tests the source's configuration against its live system, and changes nothing there.

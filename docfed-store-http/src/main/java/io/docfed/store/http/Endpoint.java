@@ -130,7 +130,7 @@ final class Endpoint {
     }
     for (FieldMapping field : mapping.fields()) {
       values[field.field().index()] =
-          field.toStoredValue(field.constant() == null ? readValue(object, field) : null);
+          field.toStoredValue(!field.isConstant() ? readValue(object, field) : null);
     }
     return new ScannedRow(id, new Row(values));
   }

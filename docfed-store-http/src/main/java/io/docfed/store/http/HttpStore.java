@@ -91,7 +91,7 @@ final class HttpStore extends ScanningStore {
     return endpoints.stream()
         .flatMap(endpoint -> endpoint.mapping().fields().stream())
         .filter(field -> field.field().type().equals(DataType.TIMESTAMP))
-        .filter(field -> field.timeZone() == null && field.constant() == null && !field.hasCodes())
+        .filter(field -> field.timeZone() == null && !field.isConstant() && !field.hasCodes())
         .map(
             field ->
                 "field %s needs store.options.time_zone unless all its values have a UTC offset"

@@ -9,6 +9,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
@@ -108,7 +109,7 @@ final class RequestPlanner {
   }
 
   List<PlannedRequest> planRequests(RowScan scan) {
-    IdList ids = scan.ids();
+    IdList ids = scan.ids() == null ? null : mapping.ids().toExternalIds(scan.ids());
     if (ids != null && hasIdInPath()) {
       return ids.toList().stream()
           .flatMap(
@@ -120,7 +121,7 @@ final class RequestPlanner {
                           scan,
                           true)
                       .stream()
-                      .map(request -> new PlannedRequest(request, id)))
+                      .map(request -> new PlannedRequest(request, mapping.ids().toGlobalId(id))))
           .toList();
     }
     List<Request> requests =
@@ -217,7 +218,7 @@ final class RequestPlanner {
       isBound |= isNeeded;
       if (field.hasCodes() || filter instanceof FieldFilter.In) {
         List<String> values =
-            filter instanceof FieldFilter.In in
+            filter instanceof FieldFilter.In in && !field.hasCodes()
                 ? in.values().stream()
                     .flatMap(value -> Stream.ofNullable(field.findExternalValue(value)))
                     .map(value -> formatValue(field, value))
@@ -265,6 +266,10 @@ final class RequestPlanner {
   }
 
   private static String formatBound(FieldMapping field, long bound, RoundingMode rounding) {
+    DateFormat format = field.dateFormat();
+    if (format != null) {
+      return format.formatDate(bound);
+    }
     DataType type = field.field().type();
     Object value =
         type.isNumeric()

@@ -236,4 +236,14 @@ class HttpStoreTest extends LicencesFixture {
     options.put("allow_plaintext", true);
     openStore().close();
   }
+
+  @Test
+  void sendsIdsWithoutTheirPrefix() {
+    identityMapping.put("prefix", "UK-");
+    endpoint.put("id_parameter", "trader");
+    service.setHandler(call -> Reply.of(call.get("trader", "").equals("a") ? ONE_ROW : "[]"));
+    assertThat(count(Selection.of().withIds(IdList.of(DocumentId.of("UK-a"), DocumentId.of("b")))))
+        .isEqualTo(1);
+    assertThat(service.listCalls()).hasSize(1);
+  }
 }

@@ -43,6 +43,7 @@ abstract class LicencesFixture {
       new HashMap<>(Map.of("path", "/licences", "paging", Map.of("type", "none")));
   final Map<String, Object> options = new HashMap<>();
   final Map<String, Object> feeMapping = new HashMap<>(Map.of("may_be_absent", true));
+  final Map<String, Object> identityMapping = new HashMap<>();
   Set<Field> bindingFields;
   @AutoClose final FakeService service = new FakeService();
 
@@ -72,6 +73,8 @@ abstract class LicencesFixture {
             Map.of(
                 "licences",
                 Map.of(
+                    "identity",
+                    identityMapping,
                     "fields",
                     Map.of(
                         "fee",

@@ -190,7 +190,10 @@ final class ChangeStatements {
                     table.getIdentity().matchExpression("t", id))));
   }
 
-  private static Sql bindId(DocumentId id) {
-    return Sql.bind(id.toString(), id instanceof DocumentId.Text ? "text" : "bigint");
+  /** Side tables hold external ids. */
+  private Sql bindId(DocumentId id) {
+    return Sql.bind(
+        tables.getFirst().getMapping().toExternalId(id).toString(),
+        id instanceof DocumentId.Text ? "text" : "bigint");
   }
 }

@@ -63,7 +63,11 @@ final class CopyLoad implements BulkLoad {
         appendLine(rowBuffers.get(i), table.formatRow(document.id(), row));
       }
     }
-    appendLine(idBuffer, Arrays.asList(document.id().toString(), Objects.toString(version, "0")));
+    appendLine(
+        idBuffer,
+        Arrays.asList(
+            tables.getFirst().getMapping().toExternalId(document.id()).toString(),
+            Objects.toString(version, "0")));
   }
 
   /** Appends CSV, in which only an empty value without quotes is NULL. */

@@ -8,6 +8,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.mapping.IdMapping;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import io.docfed.store.jdbc.table.SqlField;
@@ -37,7 +38,11 @@ final class FetchQuery {
 
   private final ReadScope scope;
   private final Subquery.Fetch fetch;
+  private final IdMapping idMapping;
+
+  /** The external ids. */
   private final IdList ids;
+
   private final List<RowProjection> projections;
   private final Sql idRelation;
 
@@ -56,7 +61,8 @@ final class FetchQuery {
   FetchQuery(ReadScope scope, Subquery.Fetch fetch) {
     this.scope = scope;
     this.fetch = fetch;
-    ids = fetch.ids().subtract(scope.options().excludedIds());
+    idMapping = scope.tables().getFirst().getMapping().ids();
+    ids = idMapping.toExternalIds(fetch.ids().subtract(scope.options().excludedIds()));
     projections = fetch.projections();
     idRelation =
         Sql.of(
@@ -175,7 +181,7 @@ final class FetchQuery {
         && Arrays.stream(countRows(), block, block + projections.size()).sum() == 0) {
       return;
     }
-    result.addDocument(ids.get(document));
+    result.addDocument(idMapping.toGlobalId(ids.get(document)));
     int firstIndex = FIRST_VALUE_INDEX;
     for (RowProjection projection : projections) {
       if (result.isFull()) {

@@ -1,13 +1,13 @@
 package io.docfed.store.jdbc;
 
 import com.google.common.hash.Hashing;
-import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.IndexAdvice;
 import io.docfed.store.jdbc.table.CatalogTable;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
@@ -46,7 +46,7 @@ final class OwnTables {
     listIndexes(source, mapping).forEach(indexed::addAll);
     String columns =
         Stream.concat(Stream.of(mapping.identity()), mapping.fields().stream())
-            .filter(field -> field.constant() == null)
+            .filter(field -> !field.isConstant())
             .map(field -> defineColumn(field, indexed.contains(field)))
             .collect(Collectors.joining(", "));
     Sql.of(
@@ -61,7 +61,7 @@ final class OwnTables {
     DataType type = mapping.field().type();
     String name = Sql.quoteName(mapping.name());
     String sqlType =
-        type.isText() || mapping.hasCodes()
+        type.isText() || mapping.hasCodes() || mapping.dateFormat() != null
             ? "text COLLATE \"C\""
                 + (isIndexed
                     ? " CHECK (octet_length(%s) <= %d)".formatted(name, MAX_INDEXED_BYTES)
@@ -76,12 +76,7 @@ final class OwnTables {
   private static List<List<FieldMapping>> listIndexes(Source source, FragmentMapping mapping) {
     List<Field> held = mapping.view().fields();
     List<List<Field>> indexes = new ArrayList<>(source.store().compositeIndexes());
-    // The default capabilities name every field, and ask for no index.
-    if (!source
-        .capabilities()
-        .equals(
-            Capabilities.unrestricted(
-                source.views().stream().flatMap(view -> view.fields().stream()).toList()))) {
+    if (IndexAdvice.declaresFilters(source)) {
       held.stream()
           .filter(source.capabilities().filters()::containsKey)
           .forEach(field -> indexes.add(List.of(field)));
@@ -92,7 +87,7 @@ final class OwnTables {
             fields ->
                 fields.stream()
                     .map(mapping::getField)
-                    .filter(field -> field.constant() == null)
+                    .filter(field -> !field.isConstant())
                     .toList())
         .filter(fields -> !fields.isEmpty())
         .distinct()

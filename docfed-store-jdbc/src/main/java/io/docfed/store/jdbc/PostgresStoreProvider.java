@@ -32,6 +32,11 @@ public final class PostgresStoreProvider implements StoreProvider {
   }
 
   @Override
+  public List<String> listManagedOptions() {
+    return List.of("create_tables");
+  }
+
+  @Override
   public List<String> checkSource(Schema schema, Shard shard, boolean scansValues) {
     PostgresSettings settings = PostgresSettings.read(schema, shard);
     return Database.callDirectly(

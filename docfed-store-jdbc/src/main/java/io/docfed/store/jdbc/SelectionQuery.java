@@ -93,6 +93,10 @@ final class SelectionQuery {
         && atoms.stream().allMatch(atom -> atom.filters().isEmpty());
   }
 
+  private IdList toExternalIds(IdList globalIds) {
+    return firstTable.getMapping().ids().toExternalIds(globalIds);
+  }
+
   private int classifySize(int limit) {
     return ids == null ? ReadStatement.classifySize(limit) : ReadStatement.classifySize(ids.size());
   }
@@ -128,7 +132,8 @@ final class SelectionQuery {
         "SELECT {} FROM {} r WHERE {} GROUP BY 1 ORDER BY 1 {} LIMIT (SELECT {})",
         Sql.join(", ", selectList),
         firstTable.getRelation(),
-        Sql.and(scope.matchVisible(identity.getValue("r")), identity.probeIds("r", ids)),
+        Sql.and(
+            scope.matchVisible(identity.getValue("r")), identity.probeIds("r", toExternalIds(ids))),
         find.order().descending() ? "DESC" : "ASC",
         Sql.bindLong(find.limit()));
   }
@@ -188,7 +193,7 @@ final class SelectionQuery {
           headerFields);
     }
     if (ids != null) {
-      return selectFromIds(ids);
+      return selectFromIds(toExternalIds(ids));
     }
     if (!atoms.isEmpty()) {
       return selectFromTable(
@@ -206,9 +211,10 @@ final class SelectionQuery {
         new ArrayList<>(List.of(scope.matchVisible(id), table.matchRange("t", range)));
     IdList excludedIds = scope.options().excludedIds();
     if (ids != null) {
-      conditions.add(isLookup() ? identity.probeIds("t", ids) : identity.matchIds("t", ids));
+      conditions.add(
+          isLookup() ? identity.probeIds("t", toExternalIds(ids)) : table.matchIds("t", ids));
     } else if (!excludedIds.isEmpty()) {
-      conditions.add(Sql.of("({}) IS NOT TRUE", identity.matchIds("t", excludedIds)));
+      conditions.add(Sql.of("({}) IS NOT TRUE", table.matchIds("t", excludedIds)));
     }
     for (Atom atom : atoms) {
       conditions.add(

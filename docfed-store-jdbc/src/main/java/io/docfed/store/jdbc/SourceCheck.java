@@ -1,8 +1,10 @@
 package io.docfed.store.jdbc;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.IndexAdvice;
 import io.docfed.store.jdbc.table.CatalogColumn;
 import io.docfed.store.jdbc.table.CatalogTable;
 import io.docfed.store.jdbc.table.MappedColumn;
@@ -13,9 +15,20 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Tests a source's configuration against its database, in a transaction that cannot write. */
 final class SourceCheck {
+  /** Before version 17, PostgreSQL prints the result of an InitPlan as a parameter. */
+  private static final String LOOKUP_VALUE = "(?:InitPlan|\\$\\d)";
+
+  private static final Pattern INDEXED_LOOKUP =
+      Pattern.compile(
+          "Scan (?:Backward )?(?:using|on) (\"[^\"]+\"|\\S+).*\\n *Index Cond: (.*"
+              + LOOKUP_VALUE
+              + ".*)");
+
   private final PostgresSettings settings;
   private final Connection connection;
   private final List<String> warnings = new ArrayList<>();
@@ -48,6 +61,8 @@ final class SourceCheck {
       checkIndexes(table);
       if (isManaged) {
         checkWritable(table, isNew);
+      } else {
+        checkNullableColumns(table);
       }
       if (scansValues) {
         table.checkValues(connection);
@@ -71,39 +86,101 @@ final class SourceCheck {
     }
   }
 
-  private void checkIndexes(MappedTable table) {
+  private void checkIndexes(MappedTable table) throws SQLException {
     CatalogTable catalog = table.getCatalog();
-    String identity = table.getMapping().identity().name();
-    if (!catalog.isTable()) {
-      return;
+    FragmentMapping mapping = table.getMapping();
+    List<List<String>> indexes = new ArrayList<>();
+    if (catalog.isTable() && !catalog.hasChildTables()) {
+      catalog.indexes().stream()
+          .filter(index -> !index.isPartial())
+          .forEach(index -> indexes.add(index.columnNames()));
+    } else {
+      for (MappedColumn column : table.listColumns()) {
+        if (isLookupIndexed(table, column)) {
+          indexes.add(List.of(column.getMapping().name()));
+        }
+      }
     }
-    if (!catalog.isIndexed(identity)) {
+    String identity = mapping.identity().name();
+    if (indexes.stream().noneMatch(index -> index.getFirst().equals(identity))) {
       warnings.add(
           "no index of %s starts with %s, so every fetch scans it"
               .formatted(catalog.sqlName(), identity));
     }
     CatalogColumn column = Objects.requireNonNull(catalog.columns().get(identity));
-    if (column.collation() != null && !column.hasCodePointOrder()) {
+    if (table.getIdentity().getValueType().equals("text") && !column.hasCodePointOrder()) {
       warnings.add(
-          "%s.%s needs an index with COLLATE \"C\" to be read in identity order"
-              .formatted(catalog.sqlName(), identity));
+          "%s needs an index on %s to be read in identity order"
+              .formatted(
+                  catalog.sqlName(),
+                  "((" + table.getIdentity().getSqlName() + "::text) COLLATE \"C\")"));
     }
-    List<String> unindexed =
-        table.getMapping().fields().stream()
+    // The planner tells only whether one column has an index.
+    List<List<FieldMapping>> missing =
+        IndexAdvice.listMissing(settings.source(), mapping, indexes, FieldMapping::name).stream()
             .filter(
-                field ->
-                    field.constant() == null
-                        && settings.source().capabilities().filters().containsKey(field.field()))
-            .map(FieldMapping::name)
-            .filter(
-                name ->
-                    catalog.indexes().stream()
-                        .noneMatch(index -> index.columnNames().contains(name)))
+                fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
             .toList();
-    if (!unindexed.isEmpty()) {
+    IndexAdvice.formatWarning(catalog.sqlName(), missing, FieldMapping::name)
+        .ifPresent(warnings::add);
+  }
+
+  /**
+   * Asks the planner whether indexes serve an equality on a column of a view, a foreign table, or a
+   * table with child tables. It cannot know that of another server.
+   */
+  private boolean isLookupIndexed(MappedTable table, MappedColumn column) throws SQLException {
+    Sql.of("SET enable_seqscan = off").execute(connection);
+    String plan =
+        String.join(
+            "\n",
+            Sql.of(
+                    "EXPLAIN (COSTS off) SELECT FROM {} t WHERE {}",
+                    table.getSqlName(),
+                    column.matchExpression("t", "SELECT NULL::" + column.getColumnType()))
+                .queryStrings(connection));
+    Sql.of("RESET enable_seqscan").execute(connection);
+    for (Matcher lookup = INDEXED_LOOKUP.matcher(plan);
+        lookup.find() && !plan.contains("Seq Scan"); ) {
+      // The condition may be on a later column of an index, which is then read in full.
+      if (Sql.of(
+              "SELECT FROM pg_class WHERE quote_ident(relname) = {} AND strpos({}, pg_get_indexdef(oid, 1, false)) > 0",
+              Sql.bind(lookup.group(1), "text"),
+              Sql.bind(selectLookupCondition(lookup.group(2)), "text"))
+          .queryExists(connection)) {
+        return true;
+      }
+    }
+    return plan.contains("Foreign Scan");
+  }
+
+  private static String selectLookupCondition(String indexConditions) {
+    return Splitter.on(" AND ")
+        .splitToStream(indexConditions)
+        .filter(condition -> condition.matches(".*" + LOOKUP_VALUE + ".*"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Names the columns for which a read-only subquery needs further statements, or even a scan. */
+  private void checkNullableColumns(MappedTable table) {
+    List<String> names =
+        table.listColumns().stream()
+            .filter(MappedColumn::canLackValue)
+            .filter(
+                column ->
+                    table.listKeyColumns().contains(column)
+                        || settings
+                            .source()
+                            .capabilities()
+                            .filters()
+                            .containsKey(column.getMapping().field()))
+            .map(column -> column.getMapping().name())
+            .toList();
+    if (!names.isEmpty() && table.getCatalog().isTable()) {
       warnings.add(
-          "filters on these columns of %s have no index: %s"
-              .formatted(catalog.sqlName(), String.join(", ", unindexed)));
+          "these required columns of %s lack NOT NULL, so subqueries also search them for NULL: %s"
+              .formatted(table.getSqlName(), String.join(", ", names)));
     }
   }
 

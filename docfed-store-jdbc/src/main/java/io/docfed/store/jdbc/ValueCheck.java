@@ -348,7 +348,7 @@ final class ValueCheck {
     IdList ids = selection.ids();
     return ids == null
         ? table.matchRange("t", selection.range())
-        : table.getIdentity().matchIds("t", ids.within(selection.range()));
+        : table.matchIds("t", ids.within(selection.range()));
   }
 
   private MappedTable getTable(Fragment fragment) {

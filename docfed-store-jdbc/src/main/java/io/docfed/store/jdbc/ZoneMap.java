@@ -59,7 +59,8 @@ final class ZoneMap {
         && !identity.hasUnit()
         && !identity.hasCodes()
         && (field.type().equals(DataType.DATE) || field.type().equals(DataType.TIMESTAMP))
-        && header.getMapping().getField(field).constant() == null
+        && !header.getMapping().getField(field).isConstant()
+        && header.getMapping().getField(field).dateFormat() == null
         && !header.getMapping().getField(field).hasCodes();
   }
 
@@ -90,6 +91,7 @@ final class ZoneMap {
       throws SQLException {
     MappedTable header = scope.tables().getFirst();
     String id = header.getIdentity().getValue("t");
+    long offset = header.getMapping().ids().offset();
     return Sql.of(
             "SELECT min(id), max(id), min(v), max(v) FROM (SELECT {}::bigint, {} FROM {} t WHERE {}) d(id, v)"
                 + " WHERE v IS NOT NULL GROUP BY id >> {}",
@@ -102,8 +104,8 @@ final class ZoneMap {
             connection,
             row ->
                 new Zone(
-                    row.getLong(1),
-                    row.getLong(2),
+                    row.getLong(1) + offset,
+                    row.getLong(2) + offset,
                     (Long) Objects.requireNonNull(header.readValue(field, row, 3)),
                     (Long) Objects.requireNonNull(header.readValue(field, row, 4))));
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDateTime;
@@ -66,7 +68,7 @@ record BsonField(FieldMapping mapping, Type type) {
   static BsonField read(FieldMapping mapping, StoreOptions types) {
     DataType dataType = mapping.field().type();
     List<Type> allowed =
-        mapping.hasCodes()
+        mapping.hasCodes() || mapping.dateFormat() != null
             ? List.of(Type.STRING, Type.INT, Type.LONG)
             : switch (dataType.kind()) {
               case VARCHAR -> List.of(Type.STRING, Type.OBJECT_ID);
@@ -92,6 +94,11 @@ record BsonField(FieldMapping mapping, Type type) {
         && !mapping.codes().keySet().stream().allMatch(code -> code.matches("0|-?[1-9]\\d{0,8}"))) {
       throw types.createError(name, "is " + alias + ", but not every code is an integer");
     }
+    if (type.isNumber()
+        && mapping.dateFormat() != null
+        && !mapping.dateFormat().getPattern().equals("YYYYMMDD")) {
+      throw types.createError(name, "is " + alias + ", which needs the format YYYYMMDD");
+    }
     if (!mapping.name().matches("[^$.\0][^.\0]*(\\.[^$.\0][^.\0]*)*")) {
       throw mapping.createError(mapping.name() + " is not a property name or dotted path");
     }
@@ -109,7 +116,8 @@ record BsonField(FieldMapping mapping, Type type) {
   /** Returns whether MongoDB orders the BSON values as the engine orders the stored ones. */
   boolean preservesOrder() {
     return !mapping.hasCodes()
-        && mapping.constant() == null
+        && mapping.dateFormat() == null
+        && !mapping.isConstant()
         && (type != Type.STRING || getField().type().isText());
   }
 
@@ -129,7 +137,7 @@ record BsonField(FieldMapping mapping, Type type) {
 
   /** Throws SOURCE_ERROR if the value does not fit the field. */
   @Nullable Object readStoredValue(BsonDocument document) {
-    return mapping.constant() != null
+    return mapping.isConstant()
         ? mapping.constant()
         : mapping.toStoredValue(readExternalValue(document));
   }
@@ -157,9 +165,23 @@ record BsonField(FieldMapping mapping, Type type) {
   /** Returns the BSON value that reads back as the stored value, or null if there is none. */
   @Nullable BsonValue findBsonValue(Object storedValue) {
     Object external = mapping.findExternalValue(storedValue);
-    if (external == null) {
-      return null;
-    }
+    return external == null
+            || (mapping.dateFormat() != null
+                && type.isNumber()
+                && external.toString().startsWith("0"))
+        ? null
+        : convertValue(storedValue, external);
+  }
+
+  /** Returns the BSON values of the codes whose stored values satisfy the predicate. */
+  List<BsonValue> listCodes(Predicate<Object> predicate) {
+    return mapping.codes().entrySet().stream()
+        .filter(code -> predicate.test(code.getValue()))
+        .flatMap(code -> Stream.ofNullable(convertValue(code.getValue(), code.getKey())))
+        .toList();
+  }
+
+  private @Nullable BsonValue convertValue(Object storedValue, Object external) {
     try {
       return switch (type) {
         case STRING ->

@@ -4,17 +4,22 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.mongodb.client.model.Filters;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Values;
+import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.IdMapping;
 import io.docfed.source.scan.RowScan;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -69,7 +74,7 @@ final class FilterTranslator {
    *     matches values of its own type
    */
   static Bson translate(MappedFragment fragment, RowScan scan, boolean includesInvalid) {
-    return combineClauses(translateIds(fragment.identity(), scan), fragment, scan, includesInvalid);
+    return combineClauses(translateIds(fragment, scan), fragment, scan, includesInvalid);
   }
 
   /**
@@ -81,7 +86,7 @@ final class FilterTranslator {
     List<Bson> clauses = new ArrayList<>(List.of(matchWrongType(identity, identity.getPath())));
     if (scan.ids() != null) {
       List<Object> spellings = new ArrayList<>();
-      for (DocumentId id : scan.ids()) {
+      for (DocumentId id : fragment.mapping().ids().toExternalIds(scan.ids())) {
         String text = id.toString();
         spellings.add(text);
         Optional.ofNullable(Longs.tryParse(text)).ifPresent(spellings::add);
@@ -115,7 +120,7 @@ final class FilterTranslator {
       Bson clause = translateFilter(field, path, filter, includesInvalid);
       if (clause != null) {
         clauses.add(
-            includesInvalid && field.mapping().constant() == null
+            includesInvalid && !field.mapping().isConstant()
                 ? Filters.or(clause, matchInvalid(fragment, field))
                 : clause);
       }
@@ -163,7 +168,7 @@ final class FilterTranslator {
                   Double.POSITIVE_INFINITY))
           : wrongType;
     }
-    List<BsonValue> codes = new ArrayList<>(listValues(field, field.mapping().codes().values()));
+    List<BsonValue> codes = new ArrayList<>(field.listCodes(_ -> true));
     codes.add(BsonNull.VALUE);
     Bson unknownCode = Filters.nin(field.getPath(), codes);
     return Filters.or(
@@ -173,22 +178,26 @@ final class FilterTranslator {
             : Filters.elemMatch(fragment.arrayPath(), unknownCode));
   }
 
-  private static List<Bson> translateIds(BsonField identity, RowScan scan) {
+  private static List<Bson> translateIds(MappedFragment fragment, RowScan scan) {
+    BsonField identity = fragment.identity();
+    IdMapping idMapping = fragment.mapping().ids();
     String path = identity.getPath();
-    if (scan.ids() != null) {
+    IdRange range = idMapping.findExternalRange(scan.range());
+    if (scan.ids() != null || range == null) {
+      IdList ids = idMapping.toExternalIds(Objects.requireNonNullElse(scan.ids(), IdList.EMPTY));
       return List.of(
           Filters.in(
               path,
-              scan.ids().toList().stream()
+              ids.toList().stream()
                   .flatMap(id -> Stream.ofNullable(toIdValue(identity, id)))
                   .toList()));
     }
     List<Bson> clauses = new ArrayList<>();
-    if (scan.range().start() != null) {
-      clauses.add(Filters.gte(path, toIdBound(identity, scan.range().start())));
+    if (range.start() != null) {
+      clauses.add(Filters.gte(path, toIdBound(identity, range.start())));
     }
-    if (scan.range().end() != null) {
-      clauses.add(Filters.lte(path, toIdBound(identity, scan.range().end())));
+    if (range.end() != null) {
+      clauses.add(Filters.lte(path, toIdBound(identity, range.end())));
     }
     return clauses;
   }
@@ -222,13 +231,20 @@ final class FilterTranslator {
   private static @Nullable Bson translateFilter(
       BsonField field, String path, FieldFilter filter, boolean includesInvalid) {
     FieldMapping mapping = field.mapping();
-    if (mapping.constant() != null) {
+    if (mapping.isConstant()) {
       return filter.matches(mapping.constant()) ? null : Filters.in("_id", List.of());
     }
     if (mapping.hasCodes()) {
-      return Filters.in(
-          path,
-          listValues(field, mapping.codes().values().stream().filter(filter::matches).toList()));
+      return Filters.in(path, field.listCodes(filter::matches));
+    }
+    DateFormat format = mapping.dateFormat();
+    if (format != null && format.preservesOrder() && filter instanceof FieldFilter.Range range) {
+      return Filters.and(
+          Filters.gte(path, toDateBound(field, format, range.min())),
+          Filters.lte(path, toDateBound(field, format, range.max())));
+    }
+    if (format != null && filter instanceof FieldFilter.In in) {
+      return Filters.in(path, listValues(field, in.values()));
     }
     if (!field.preservesOrder()) {
       return null;
@@ -244,6 +260,11 @@ final class FilterTranslator {
               : translateRange(field, path, range.min(), range.max());
       case FieldFilter.In in -> translateIn(field, path, in.values(), includesInvalid);
     };
+  }
+
+  private static Object toDateBound(BsonField field, DateFormat format, long epochDay) {
+    String text = format.formatDate(epochDay);
+    return field.type().isNumber() ? (Object) Long.parseLong(text) : text;
   }
 
   private static Bson translateIn(

@@ -286,6 +286,7 @@ final class ManagedMongoStore extends MongoStore {
    * this store last wrote.
    */
   private void commit(Bson stateUpdate, Consumer<ClientSession> action) {
+    long nextWriteCount = writeCount + 1;
     try (ClientSession session = database.client().startSession()) {
       session.withTransaction(
           () -> {
@@ -296,7 +297,7 @@ final class ManagedMongoStore extends MongoStore {
                         session,
                         isExpected,
                         Updates.combine(
-                            stateUpdate, Updates.set(SideCollections.WRITE_COUNT, writeCount + 1)))
+                            stateUpdate, Updates.set(SideCollections.WRITE_COUNT, nextWriteCount)))
                     .getMatchedCount()
                 == 0) {
               throw database.createUnreachableException(
@@ -307,7 +308,7 @@ final class ManagedMongoStore extends MongoStore {
           },
           TransactionOptions.builder().readConcern(ReadConcern.SNAPSHOT).build());
     }
-    writeCount = writeCount + 1;
+    writeCount = nextWriteCount;
   }
 
   private void applyModels(

@@ -143,7 +143,7 @@ final class ManagedSetup {
   private static void checkPaths(MappedFragment fragment) {
     List<BsonField> fields =
         Stream.concat(Stream.of(fragment.identity()), fragment.fields().stream())
-            .filter(field -> field.mapping().constant() == null)
+            .filter(field -> !field.mapping().isConstant())
             .toList();
     for (BsonField field : fields) {
       if (fields.stream()

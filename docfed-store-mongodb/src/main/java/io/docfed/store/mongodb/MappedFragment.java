@@ -121,7 +121,7 @@ record MappedFragment(
         arrayPath != null
             ? Stream.of(arrayPath)
             : needed.stream()
-                .filter(field -> field.mapping().constant() == null)
+                .filter(field -> !field.mapping().isConstant())
                 .map(BsonField::getPath);
     List<String> included =
         Stream.concat(Stream.of(identity.getPath()), paths)
@@ -161,7 +161,8 @@ record MappedFragment(
    */
   BsonDocument matchRows(DocumentId id, List<Row> rows) {
     BsonDocument query =
-        new BsonDocument(identity.getPath(), identity.toBsonValue(id.storedValue()));
+        new BsonDocument(
+            identity.getPath(), identity.toBsonValue(mapping.toExternalId(id).storedValue()));
     if (getFragment().isHeader()) {
       return query;
     }
@@ -176,7 +177,7 @@ record MappedFragment(
   private BsonDocument createValues(Row row) {
     BsonDocument values = new BsonDocument();
     for (BsonField field : fields) {
-      if (field.mapping().constant() == null) {
+      if (!field.mapping().isConstant()) {
         values.put(field.getPath(), field.toBsonValue(row.get(field.getField())));
       } else {
         var _ = field.mapping().toExternalValue(row.get(field.getField()));

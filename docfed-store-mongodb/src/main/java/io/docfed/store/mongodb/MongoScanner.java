@@ -97,7 +97,8 @@ abstract class MongoScanner implements RowScanner {
     MongoCollection<BsonDocument> rows = getCollection(fragment.collectionName());
     Bson filter =
         Filters.eq(
-            fragment.identity().getPath(), FilterTranslator.toIdValue(fragment.identity(), id));
+            fragment.identity().getPath(),
+            FilterTranslator.toIdValue(fragment.identity(), fragment.mapping().toExternalId(id)));
     CountOptions options = new CountOptions().collation(Database.BINARY_COLLATION).comment(comment);
     return OptionalLong.of(
         session == null

@@ -2,9 +2,11 @@ package io.docfed.store.mongodb;
 
 import com.mongodb.client.MongoCollection;
 import io.docfed.model.catalog.Source;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.IndexAdvice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.bson.BsonDocument;
 
 /** Tests a configuration against a live database, and changes nothing there. */
@@ -51,30 +53,28 @@ final class SourceCheck {
       if (!source.readOnly()) {
         indexes.forEach(index -> ManagedSetup.checkIndex(database, fragment, index));
       }
-      Stream<String> filteredPaths =
-          fragment.fields().stream()
+      List<List<String>> indexedPaths =
+          indexes.stream()
               .filter(
-                  field ->
-                      field.mapping().constant() == null
-                          && source.capabilities().filters().containsKey(field.getField()))
-              .map(fragment::getPath);
-      Stream.concat(
-              source.readOnly() ? Stream.of(fragment.identity().getPath()) : Stream.empty(),
-              filteredPaths)
-          .filter(
-              path ->
-                  indexes.stream()
-                      .noneMatch(
-                          index ->
-                              index.getDocument("key").getFirstKey().equals(path)
-                                  && !index.containsKey("collation")))
-          .forEach(
-              path ->
-                  warnings.add(
-                      "no index of "
-                          + fragment.collectionName()
-                          + " with the simple collation starts with "
-                          + path));
+                  index ->
+                      !index.containsKey("collation")
+                          && !index.containsKey("partialFilterExpression"))
+              .map(index -> List.copyOf(index.getDocument("key").keySet()))
+              .toList();
+      String identityPath = fragment.identity().getPath();
+      if (source.readOnly()
+          && indexedPaths.stream().noneMatch(paths -> paths.getFirst().equals(identityPath))) {
+        warnings.add(
+            "no index of %s with the simple collation starts with %s"
+                .formatted(fragment.collectionName(), identityPath));
+      }
+      Function<FieldMapping, String> getPath =
+          field -> fragment.getPath(fragment.getField(field.field()));
+      IndexAdvice.formatWarning(
+              fragment.collectionName(),
+              IndexAdvice.listMissing(source, fragment.mapping(), indexedPaths, getPath),
+              getPath)
+          .ifPresent(warnings::add);
     }
     return warnings;
   }

@@ -19,7 +19,7 @@ final class UnmappedProperties {
   private UnmappedProperties(MappedFragment fragment) {
     mappedPaths.add(fragment.identity().getPath());
     fragment.fields().stream()
-        .filter(field -> field.mapping().constant() == null)
+        .filter(field -> !field.mapping().isConstant())
         .forEach(field -> mappedPaths.add(field.getPath()));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -24,6 +25,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
 import io.docfed.source.store.Store;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +220,51 @@ class ReadOnlyStoreTest extends PaymentsFixture {
           () -> store.count(Selection.of().withRange(IdRange.above(DocumentId.of(1))), LATEST),
           ErrorCode.SOURCE_ERROR,
           "field payments.id");
+    }
+  }
+
+  @Test
+  void appliesIdOffsetSharedCodesDateFormatAndNullConstant() {
+    Federation federation =
+        FederationLoader.parse(
+            "{document: payments, identity: {id: BIGINT}, fields: {state: VARCHAR, due: DATE, note: 'VARCHAR?'}, sources: {tested: {view: 'SELECT * FROM payments', read_only: true}}}");
+    Map<String, Object> options =
+        ConfigNode.parse(
+                "options",
+                "{types: {payments: {due: int}}, mapping: {payments: {identity: {offset: 100}, fields: {state: {codes: {a: OPEN, b: OPEN, c: DONE}}, due: {format: YYYYMMDD}, note: {constant: null}}}}}")
+            .toPlainMap();
+    insert("{id: 1, state: 'a', due: 20260301, note: 'x'}");
+    insert("{id: 2, state: 'b', due: 20260302}");
+    insert("{id: 3, state: 'c', due: 20260303}");
+    insert("{id: 4, state: 'b', due: 20251231}");
+    Fragment header = federation.schema().header();
+    Selection selection =
+        Selection.of(
+            Atom.of(
+                header,
+                FieldFilter.In.of(header.getField("state"), "OPEN"),
+                new FieldFilter.Range(
+                    header.getField("due"),
+                    LocalDate.of(2026, 1, 1).toEpochDay(),
+                    Long.MAX_VALUE)));
+    try (Store store =
+        server.openStore(federation.schema(), federation.sources().getFirst(), database, options)) {
+      FindResult found =
+          store.find(
+              new Subquery.Find(
+                  selection,
+                  Order.IDENTITY_ASCENDING,
+                  9,
+                  List.of(new Output.HeaderValue(header.getField("note")))),
+              LATEST);
+      assertThat(found.ids()).containsExactly(DocumentId.of(101), DocumentId.of(102));
+      assertThat(found.columns().getFirst().get(0)).isNull();
+      assertThat(store.count(selection.withRange(IdRange.above(DocumentId.of(101))), LATEST))
+          .isEqualTo(1);
+      assertThat(
+              store.count(
+                  selection.withIds(IdList.of(DocumentId.of(1), DocumentId.of(102))), LATEST))
+          .isEqualTo(1);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.docfed.store.jdbc.table;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import io.docfed.model.value.Values;
 import io.docfed.source.mapping.FieldMapping;
 import java.sql.Connection;
@@ -9,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A column of any type whose text is a code. Every filter becomes a list of codes. */
@@ -17,7 +17,7 @@ final class CodedColumn extends TextColumn {
 
   CodedColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
-    sortedValues = mapping.codes().values().stream().sorted(Values::compare).toList();
+    sortedValues = mapping.codes().values().stream().distinct().sorted(Values::compare).toList();
   }
 
   @Override
@@ -32,6 +32,16 @@ final class CodedColumn extends TextColumn {
   }
 
   @Override
+  List<String> listLiterals(List<Object> storedValues) {
+    Set<Object> values = Set.copyOf(storedValues);
+    return mapping.codes().entrySet().stream()
+        .filter(code -> values.contains(code.getValue()))
+        .map(code -> super.findLiteral(code.getKey()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
   public Sql matchRange(String alias, @Nullable Object start, @Nullable Object end) {
     return matchAny(
         alias,
@@ -41,10 +51,15 @@ final class CodedColumn extends TextColumn {
   /** Returns the position of the row's value among the field's values. */
   @Override
   public Sql getSortKey(String alias) {
-    List<String> codes =
-        Lists.transform(sortedValues, value -> String.valueOf(mapping.toExternalValue(value)));
+    List<String> ranks =
+        mapping.codes().values().stream()
+            .map(value -> String.valueOf(sortedValues.indexOf(value) + 1))
+            .toList();
     return Sql.of(
-        "array_position({}, {} COLLATE \"C\")", Sql.bindArray(codes, "text"), getValue(alias));
+        "({})[array_position({}, {} COLLATE \"C\")]",
+        Sql.bindArray(ranks, "integer"),
+        Sql.bindArray(List.copyOf(mapping.codes().keySet()), "text"),
+        getValue(alias));
   }
 
   @Override
@@ -82,13 +97,7 @@ final class CodedColumn extends TextColumn {
   private Sql matchBetweenCodes(Connection connection, String alias) throws SQLException {
     String type = column.isInteger() ? "bigint" : column.sqlType();
     List<String> literals =
-        mapping.codes().keySet().stream()
-            .filter(
-                code ->
-                    column.isInteger()
-                        ? code.equals(Objects.toString(Longs.tryParse(code), null))
-                        : super.findLiteral(code) != null)
-            .toList();
+        mapping.codes().keySet().stream().filter(code -> super.findLiteral(code) != null).toList();
     List<String> sortedCodes =
         Sql.of(
                 "SELECT code FROM unnest({}) code ORDER BY code{}",

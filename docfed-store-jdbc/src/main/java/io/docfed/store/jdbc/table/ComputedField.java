@@ -11,7 +11,7 @@ final class ComputedField {
   private ComputedField() {}
 
   /** The same stored value in every row. */
-  record Constant(Object value) implements SqlField {
+  record Constant(@Nullable Object value) implements SqlField {
     @Override
     public String getValue(String alias) {
       return "NULL::bigint";
@@ -24,12 +24,12 @@ final class ComputedField {
 
     @Override
     public Sql matchAny(String alias, List<Object> storedValues) {
-      return storedValues.contains(value) ? Sql.TRUE : Sql.FALSE;
+      return value != null && storedValues.contains(value) ? Sql.TRUE : Sql.FALSE;
     }
 
     @Override
     public Sql matchRange(String alias, @Nullable Object start, @Nullable Object end) {
-      return SqlField.isInRange(value, start, end) ? Sql.TRUE : Sql.FALSE;
+      return value != null && SqlField.isInRange(value, start, end) ? Sql.TRUE : Sql.FALSE;
     }
 
     @Override
@@ -37,11 +37,11 @@ final class ComputedField {
       return Sql.of(
           "(nullif({}, 0)::numeric * {})",
           Sql.of("count({}.*)", alias).filterRows(condition),
-          Sql.bindLong((Long) value));
+          value == null ? "NULL" : Sql.bindLong((Long) value));
     }
 
     @Override
-    public Object readValue(ResultSet row, int index) {
+    public @Nullable Object readValue(ResultSet row, int index) {
       return value;
     }
   }

@@ -29,6 +29,8 @@ public abstract class MappedColumn implements SqlField {
     DataType type = mapping.field().type();
     if (mapping.hasCodes()) {
       return new CodedColumn(mapping, column);
+    } else if (mapping.dateFormat() != null) {
+      return new FormattedDateColumn(mapping, column);
     } else if (type.isText()) {
       return column.hasType("uuid")
           ? new UuidColumn(mapping, column)
@@ -44,8 +46,14 @@ public abstract class MappedColumn implements SqlField {
       return new TemporalColumn(mapping, column);
     }
     throw mapping.createError(
-        "column %s has the type %s, which does not hold %s"
-            .formatted(column.name(), column.sqlType(), type));
+        "column %s has the type %s, which does not hold %s%s"
+            .formatted(
+                column.name(),
+                column.sqlType(),
+                type,
+                type.equals(DataType.DATE)
+                    ? "; map text or a number with a format such as YYYYMMDD"
+                    : ""));
   }
 
   /** Returns the literal of a stored value, or null if the column cannot hold exactly that. */
@@ -163,7 +171,8 @@ public abstract class MappedColumn implements SqlField {
                     : Sql.of("ANY({})", Sql.bindArray(literals, type)));
   }
 
-  private List<String> listLiterals(List<Object> storedValues) {
+  /** Returns the literals of all column values that convert to one of the stored values. */
+  List<String> listLiterals(List<Object> storedValues) {
     List<String> literals = new ArrayList<>(storedValues.size());
     for (Object value : storedValues) {
       String literal = findLiteral(value);
@@ -222,7 +231,7 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /** Returns whether the column allows null although the field does not. */
-  boolean canLackValue() {
+  public boolean canLackValue() {
     return column.nullable() && !mapping.field().nullable();
   }
 

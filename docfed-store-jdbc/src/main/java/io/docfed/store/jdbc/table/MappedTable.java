@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.Suggestions;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
@@ -36,6 +37,7 @@ public final class MappedTable {
   private final FragmentMapping mapping;
   private final CatalogTable catalog;
   private final MappedColumn identity;
+  private final DocumentId smallestId;
   private final boolean isFiltered;
   private final Sql relation;
   private final Map<Field, SqlField> fields = new HashMap<>();
@@ -57,16 +59,16 @@ public final class MappedTable {
       @Nullable MappedTable header) {
     this.mapping = mapping;
     this.catalog = catalog;
+    smallestId = mapping.ids().toGlobalId(getSmallestExternalId());
     mapping.view().selection().forEach(filter -> restrictedFields.set(filter.field().index()));
     identity = bindColumn(mapping.identity(), documentTable != null);
     for (FieldMapping field : mapping.fields()) {
-      Object constant = field.constant();
-      if (constant == null) {
+      if (!field.isConstant()) {
         columns.add(bindColumn(field, documentTable != null));
       }
       fields.put(
           field.field(),
-          constant == null ? columns.getLast() : new ComputedField.Constant(constant));
+          field.isConstant() ? new ComputedField.Constant(field.constant()) : columns.getLast());
     }
     fields.put(
         Schema.VERSION_FIELD,
@@ -170,7 +172,7 @@ public final class MappedTable {
    */
   public List<@Nullable String> formatRow(DocumentId id, Row row) {
     List<@Nullable String> literals = new ArrayList<>(columns.size() + 1);
-    literals.add(identity.formatValue(id.storedValue()));
+    literals.add(identity.formatValue(mapping.toExternalId(id).storedValue()));
     for (FieldMapping field : mapping.fields()) {
       Object value = row.get(field.field());
       if (getField(field.field()) instanceof MappedColumn column) {
@@ -187,7 +189,13 @@ public final class MappedTable {
         Lists.transform(filters, filter -> getField(filter.field()).matchFilter(alias, filter)));
   }
 
+  /** Matches the rows whose global id is in the range. */
   public Sql matchRange(String alias, IdRange range) {
+    IdRange externalRange = mapping.ids().findExternalRange(range);
+    return externalRange == null ? Sql.FALSE : matchExternalRange(alias, externalRange);
+  }
+
+  private Sql matchExternalRange(String alias, IdRange range) {
     DocumentId start = range.start();
     DocumentId end = range.end();
     return range.isAll()
@@ -196,6 +204,11 @@ public final class MappedTable {
             alias,
             start == null ? null : start.storedValue(),
             end == null ? null : end.storedValue());
+  }
+
+  /** Matches the rows with one of the global ids. */
+  public Sql matchIds(String alias, IdList ids) {
+    return identity.matchIds(alias, mapping.ids().toExternalIds(ids));
   }
 
   public DocumentId readId(ResultSet row, int index) throws SQLException {
@@ -282,8 +295,12 @@ public final class MappedTable {
             .toList());
   }
 
-  /** Returns the smallest valid identity. */
+  /** Returns the smallest valid global id. */
   public DocumentId getSmallestId() {
+    return smallestId;
+  }
+
+  private DocumentId getSmallestExternalId() {
     return mapping.identity().field().type().isText()
         ? Objects.requireNonNull(new DocumentId.Text("").successor())
         : DocumentId.of(0);
@@ -291,7 +308,7 @@ public final class MappedTable {
 
   /** Matches a negative or empty identity. */
   public Sql matchIdBelowSmallest(String alias) {
-    return identity.matchRange(alias, null, getSmallestId().storedValue());
+    return identity.matchRange(alias, null, getSmallestExternalId().storedValue());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.docfed.store.jdbc.table;
 
+import com.google.common.primitives.Longs;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
@@ -28,7 +29,10 @@ class TextColumn extends MappedColumn {
   /** Returns whether every literal from {@link #findLiteral} is valid for the column's own type. */
   @Override
   boolean isWritable() {
-    return isPlainText || column.hasType("bpchar", "citext") || !column.enumLabels().isEmpty();
+    return isPlainText
+        || column.isInteger()
+        || column.hasType("bpchar", "citext")
+        || !column.enumLabels().isEmpty();
   }
 
   @Override
@@ -98,10 +102,20 @@ class TextColumn extends MappedColumn {
     String text = (String) storedValue;
     boolean fits =
         (column.enumLabels().isEmpty() || column.enumLabels().contains(text))
+            && (!column.isInteger() || isIntegerText(text))
             && !(column.hasType("bpchar") && text.endsWith(" "))
             && !(column.hasType("bpchar", "varchar")
                 && text.codePointCount(0, text.length()) > column.getMaxLength());
     return fits ? text : null;
+  }
+
+  /** Returns whether the text is how the integer column prints one of its values. */
+  private boolean isIntegerText(String text) {
+    Long number = Longs.tryParse(text);
+    return number != null
+        && number.toString().equals(text)
+        && (column.hasType("int8")
+            || number == (column.hasType("int4") ? number.intValue() : number.shortValue()));
   }
 
   @Override
@@ -118,7 +132,7 @@ class TextColumn extends MappedColumn {
   @Override
   public void encodeValue(ResultSet row, int index, Field field, ByteWriter output)
       throws SQLException {
-    byte[] bytes = mapping.hasCodes() ? null : row.getBytes(index);
+    byte[] bytes = mapping.hasCodes() || mapping.dateFormat() != null ? null : row.getBytes(index);
     if (bytes == null || bytes.length > Values.MAX_STRING_BYTES) {
       super.encodeValue(row, index, field, output);
     } else {
