@@ -6,6 +6,6 @@ import picocli.CommandLine.Command;
 /** {@code docfed view}. */
 @Command(
     name = "view",
-    description = "Inspect the materialized views.",
-    subcommands = {ViewListCommand.class})
+    description = "Inspect the materialized views, or propose some.",
+    subcommands = {ViewListCommand.class, ViewSuggestCommand.class})
 final class ViewCommand {}

@@ -12,7 +12,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Removes compression and byte order marks from input. */
-final class TextStreams {
+public final class TextStreams {
   private static final int BUFFER_BYTES = 1 << 16;
 
   private TextStreams() {}
@@ -20,7 +20,7 @@ final class TextStreams {
   /**
    * Returns the text as UTF-8. It may be gzipped, and UTF-16 if it starts with a byte order mark.
    */
-  static InputStream openUtf8(InputStream raw) throws IOException {
+  public static InputStream openUtf8(InputStream raw) throws IOException {
     InputStream buffered = new BufferedInputStream(raw, BUFFER_BYTES);
     buffered.mark(2);
     boolean isGzipped = (buffered.read() | buffered.read() << 8) == GZIPInputStream.GZIP_MAGIC;

@@ -1,5 +1,6 @@
 package io.docfed.mediator.search;
 
+import io.docfed.planner.rewrite.ItemTotal;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.catalog.Source;
@@ -39,30 +40,11 @@ record PushedAggregate(
    */
   static @Nullable PushedAggregate tryCreate(
       Expression.ItemAggregate aggregate, List<FieldFilter> headerFilters, SearchContext context) {
-    Variable variable = aggregate.variable();
-    Field field =
-        aggregate.argument() instanceof Expression.ItemField item
-                && item.variable().equals(variable)
-            ? item.field()
-            : null;
-    boolean isSum = aggregate.function() == AggregateFunction.SUM && field != null;
-    boolean isCount =
-        aggregate.function() == AggregateFunction.COUNT
-            && (field == null ? aggregate.argument().equals(Expression.TRUE) : !field.nullable());
-    if (aggregate.distinct() || !(isSum || isCount)) {
+    ItemTotal total = ItemTotal.analyze(aggregate, context.runner().options().parameters());
+    if (total == null) {
       return null;
     }
-    ItemCondition condition =
-        ItemCondition.analyze(
-            aggregate.condition(),
-            variable::equals,
-            variable.collection(),
-            context.runner().options().parameters());
-    if (!condition.exact() || condition.atoms().size() != 1) {
-      return null;
-    }
-    Atom atom = condition.atoms().getFirst();
-    Field summedField = isSum ? field : null;
+    Atom atom = total.items();
     List<Source> sources =
         context
             .views()
@@ -74,7 +56,7 @@ record PushedAggregate(
                     source.capabilities().aggregates()
                         && ViewSelector.split(atom, source).filters().isEmpty());
     return (isAccepted && !ViewSelector.mayShareKeys(sources, atom.fragment()))
-        ? new PushedAggregate(aggregate, atom, summedField, sources)
+        ? new PushedAggregate(aggregate, atom, total.summedField(), sources)
         : null;
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import io.docfed.planner.rewrite.LinearComparison;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -112,7 +113,9 @@ final class ConditionTranslator {
   }
 
   private @Nullable Condition translateResidual(Expression expression) {
-    Expression comparison = StoredExpressionMatcher.rewrite(expression, view, options);
+    LinearComparison linear =
+        view.expressions().isEmpty() ? null : LinearComparison.analyze(expression, options.rowFilter(), options.parameters());
+    Expression comparison = linear == null ? null : StoredExpressionMatcher.rewrite(linear, view);
     if (comparison != null) {
       return translate(
           new FilterNormalizer(federation, options.parameters()).normalize(comparison));

@@ -18,8 +18,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The ids to which a condition's conjuncts restrict it. */
-final class Conditions {
+/** The ids and the fields that conditions test, and their text. */
+public final class Conditions {
   private Conditions() {}
 
   static Condition and(Condition left, Condition right) {
@@ -58,7 +58,7 @@ final class Conditions {
   }
 
   /** Returns the fields that the condition reads. A collection's key stands for its items. */
-  static List<Field> listFields(Condition condition, Schema schema) {
+  public static List<Field> listFields(Condition condition, Schema schema) {
     List<Field> fields = new ArrayList<>();
     switch (condition) {
       case Condition.All(List<Condition> operands) ->

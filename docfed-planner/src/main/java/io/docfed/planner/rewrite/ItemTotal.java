@@ -1,0 +1,36 @@
+package io.docfed.planner.rewrite;
+
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Variable;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import org.jspecify.annotations.Nullable;
+/**
+ * A count or a sum over the items of one document that match an atom, which a store can compute.
+ *
+ * @param summedField null for a count
+ */
+public record ItemTotal(Atom items, @Nullable Field summedField) {
+  /** Returns null unless the aggregate is exactly such a count or sum. */
+  public static @Nullable ItemTotal analyze(
+      Expression.ItemAggregate aggregate, @Nullable Object[] parameters) {
+    Variable variable = aggregate.variable();
+    Field field =
+        aggregate.argument() instanceof Expression.ItemField item && item.variable().equals(variable)
+            ? item.field()
+            : null;
+    boolean isSum = aggregate.function() == AggregateFunction.SUM && field != null;
+    boolean isCount =
+        aggregate.function() == AggregateFunction.COUNT
+            && (field == null ? aggregate.argument().equals(Expression.TRUE) : !field.nullable());
+    if (aggregate.distinct() || !(isSum || isCount)) {
+      return null;
+    }
+    ItemCondition condition =
+        ItemCondition.analyze(aggregate.condition(), variable::equals, variable.collection(), parameters);
+    return condition.exact() && condition.atoms().size() == 1
+        ? new ItemTotal(condition.atoms().getFirst(), isSum ? field : null)
+        : null;
+  }
+}
