@@ -2,6 +2,7 @@ package io.docfed.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.cli.io.CommandException;
 import io.docfed.mediator.load.TextStreams;
@@ -21,7 +22,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,13 +36,18 @@ final class ViewSuggestCommand implements Callable<Integer> {
           .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER, YAMLGenerator.Feature.SPLIT_LINES)
           .build();
 
-  @Option(names = "--config", paramLabel = "FILE", required = true, description = "The federation file.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The federation file.")
   private Path config = Path.of("");
 
   @Option(
       names = "--min-share",
       paramLabel = "PERCENT",
-      description = "The share of the searches that a filtered view must serve. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The share of the searches that a filtered view must serve. Default: ${DEFAULT-VALUE}.")
   private double minSharePercent = 5;
 
   @Parameters(
@@ -54,7 +59,8 @@ final class ViewSuggestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!(minSharePercent > 0 && minSharePercent <= 100)) {
-      throw new CommandException("--min-share must be above 0 and at most 100, but is " + minSharePercent);
+      throw new CommandException(
+          "--min-share must be above 0 and at most 100, but is " + minSharePercent);
     }
     ViewAdvisor advisor = new ViewAdvisor(FederationLoader.load(config));
     for (Path file : auditFiles) {
@@ -70,8 +76,10 @@ final class ViewSuggestCommand implements Callable<Integer> {
             + "materialized_views:%n",
         advisor.getSearchCount());
     for (ViewAdvisor.Proposal proposal : advisor.proposeViews(minSharePercent / 100)) {
-      System.out.printf(Locale.ROOT, "  # For %.0f%% of the searches.%n", proposal.searchShare() * 100);
-      System.out.print(YAML.writeValueAsString(Map.of(proposal.name(), proposal.definition())).indent(2));
+      System.out.printf(
+          Locale.ROOT, "  # For %.0f%% of the searches.%n", proposal.searchShare() * 100);
+      System.out.print(
+          YAML.writeValueAsString(Map.of(proposal.name(), proposal.definition())).indent(2));
     }
     return 0;
   }
@@ -80,7 +88,8 @@ final class ViewSuggestCommand implements Callable<Integer> {
   private static void readStatements(Path file, ViewAdvisor advisor) throws IOException {
     try (InputStream raw = Files.newInputStream(file);
         BufferedReader reader =
-            new BufferedReader(new InputStreamReader(TextStreams.openUtf8(raw), StandardCharsets.UTF_8))) {
+            new BufferedReader(
+                new InputStreamReader(TextStreams.openUtf8(raw), StandardCharsets.UTF_8))) {
       long lineNumber = 0;
       long invalidLineCount = 0;
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
@@ -89,7 +98,8 @@ final class ViewSuggestCommand implements Callable<Integer> {
           addRecord(JsonInput.MAPPER.readTree(line), advisor);
         } catch (JsonProcessingException _) {
           if (invalidLineCount++ == 0) {
-            System.err.println(file + ":" + lineNumber + ": skipping this and any later line that is not JSON");
+            System.err.println(
+                file + ":" + lineNumber + ": skipping this and any later line that is not JSON");
           }
         }
       }

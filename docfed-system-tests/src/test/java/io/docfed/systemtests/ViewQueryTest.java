@@ -157,6 +157,8 @@ class ViewQueryTest {
         "SELECT id FROM orders d WHERE (SELECT count(*) FROM d.checks) + 9 > (SELECT sum(price) FROM d.lines)",
         "SELECT region, count(*), sum(total), max(code) FROM orders WHERE day < 250 GROUP BY 1 ORDER BY 1",
         "SELECT count(*) FROM orders d WHERE NOT EXISTS (SELECT 1 FROM d.lines)",
+        "SELECT region, count(*), sum(number) FROM orders d JOIN checks c ON c.id = d.id GROUP BY 1 ORDER BY 1",
+        "SELECT code, count(*), sum(number) FROM orders d JOIN checks c ON c.id = d.id GROUP BY 1 ORDER BY 1",
         "SELECT d.checks FROM orders d WHERE id = 35"
       })
   void answersWhileEverySourceIsDown(String sql) throws IOException {

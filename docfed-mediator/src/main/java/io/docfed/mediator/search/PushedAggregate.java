@@ -1,12 +1,9 @@
 package io.docfed.mediator.search;
 
-import io.docfed.planner.rewrite.ItemTotal;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.Variable;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
@@ -18,7 +15,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.planner.rewrite.ItemCondition;
+import io.docfed.planner.rewrite.ItemTotal;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -39,8 +39,7 @@ public record MaterializedView(
   public enum Placement {
     /** On view nodes if the cluster has some, and otherwise in every mediator. */
     AUTO,
-    MEDIATORS,
-    VIEW_NODES
+    MEDIATORS
   }
 
   /** Returns whether the view stores the field, which is global or derived. */

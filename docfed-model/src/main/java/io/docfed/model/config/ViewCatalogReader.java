@@ -236,7 +236,7 @@ final class ViewCatalogReader {
                 Enums.getIfPresent(
                         MaterializedView.Placement.class, node.asString().toUpperCase(Locale.ROOT))
                     .toJavaUtil()
-                    .orElseThrow(() -> node.createError("expected auto, mediators or view_nodes")))
+                    .orElseThrow(() -> node.createError("expected auto or mediators")))
         .orElse(MaterializedView.Placement.AUTO);
   }
 }

@@ -158,7 +158,7 @@ class ViewCatalogReaderTest {
           {fields: [code], expressions: {top: sum(kind)}} | numeric field of a collection
           {fields: [code], expressions: {top: sum(price) * 2}} | adds and subtracts
           {fields: [code], expressions: {code: sum(price)}} | not be a header field's
-          {fields: [code], placement: disk} | expected auto, mediators or view_nodes
+          {fields: [code], placement: disk} | expected auto or mediators
           """)
   void namesLineOfInvalidDefinition(String definition, String message) {
     assertThatThrownBy(

@@ -6,6 +6,7 @@ import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A count or a sum over the items of one document that match an atom, which a store can compute.
  *
@@ -17,7 +18,8 @@ public record ItemTotal(Atom items, @Nullable Field summedField) {
       Expression.ItemAggregate aggregate, @Nullable Object[] parameters) {
     Variable variable = aggregate.variable();
     Field field =
-        aggregate.argument() instanceof Expression.ItemField item && item.variable().equals(variable)
+        aggregate.argument() instanceof Expression.ItemField item
+                && item.variable().equals(variable)
             ? item.field()
             : null;
     boolean isSum = aggregate.function() == AggregateFunction.SUM && field != null;
@@ -28,7 +30,8 @@ public record ItemTotal(Atom items, @Nullable Field summedField) {
       return null;
     }
     ItemCondition condition =
-        ItemCondition.analyze(aggregate.condition(), variable::equals, variable.collection(), parameters);
+        ItemCondition.analyze(
+            aggregate.condition(), variable::equals, variable.collection(), parameters);
     return condition.exact() && condition.atoms().size() == 1
         ? new ItemTotal(condition.atoms().getFirst(), isSum ? field : null)
         : null;

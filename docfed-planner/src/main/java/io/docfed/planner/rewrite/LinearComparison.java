@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A comparison in the form {@code sum of terms + constant OPERATOR 0}, in which the query's
  * arrangement of the terms no longer shows.
@@ -30,13 +31,21 @@ public record LinearComparison(List<Term> terms, BigDecimal constant, Comparison
    */
   public static @Nullable LinearComparison analyze(
       Expression predicate, Expression rowFilter, @Nullable Object[] parameters) {
-    Expression operand = predicate instanceof Expression.Not(Expression negated) ? negated : predicate;
+    Expression operand =
+        predicate instanceof Expression.Not(Expression negated) ? negated : predicate;
     Parser parser = new Parser(rowFilter, parameters);
-    return operand instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+    return operand
+                instanceof
+                Expression.Comparison(
+                    ComparisonOperator operator,
+                    Expression left,
+                    Expression right)
             && parser.addSummand(left, false)
             && parser.addSummand(right, true)
         ? new LinearComparison(
-            parser.terms, parser.constant, predicate instanceof Expression.Not ? operator.negate() : operator)
+            parser.terms,
+            parser.constant,
+            predicate instanceof Expression.Not ? operator.negate() : operator)
         : null;
   }
 
@@ -51,66 +60,68 @@ public record LinearComparison(List<Term> terms, BigDecimal constant, Comparison
       this.parameters = parameters;
     }
 
-  /** Returns false if the node is not a sum of item totals and constants. */
-  private boolean addSummand(Expression node, boolean negated) {
-    if (!node.type().isNumeric()) {
-      return false;
-    }
-    if (Expressions.isConstant(node)) {
-      BigDecimal value = evaluateNumber(node);
-      if (value != null) {
-        constant = negated ? constant.subtract(value) : constant.add(value);
+    /** Returns false if the node is not a sum of item totals and constants. */
+    private boolean addSummand(Expression node, boolean negated) {
+      if (!node.type().isNumeric()) {
+        return false;
       }
-      return value != null;
-    }
-    if (!(node
-        instanceof
-        Expression.Call(ScalarFunction function, List<Expression> arguments, DataType type))) {
-      return addAggregate(node, negated, true);
-    }
-    Expression first = arguments.getFirst();
-    return switch (function) {
-      case ADD -> addSummand(first, negated) && addSummand(arguments.getLast(), negated);
-      case SUBTRACT -> addSummand(first, negated) && addSummand(arguments.getLast(), !negated);
-      case NEGATE -> addSummand(first, !negated);
-      case CAST -> type.equals(DataType.NUMERIC) && addSummand(first, negated);
-      case COALESCE ->
-          arguments.size() == 2
-              && isZero(arguments.getLast())
-              && addAggregate(first, negated, false);
-      // The security barrier's guard, which has no effect on the documents that the user may read.
-      case CASE ->
-          arguments.size() == 3
-              && !rowFilter.equals(Expression.TRUE)
-              && node.equals(Expressions.when(rowFilter, arguments.get(1)))
-              && addSummand(arguments.get(1), negated);
-      default -> false;
-    };
-  }
-
-  private boolean isZero(Expression node) {
-    return Expressions.isConstant(node)
-        && evaluateNumber(node) instanceof BigDecimal value
-        && value.signum() == 0;
-  }
-
-  private @Nullable BigDecimal evaluateNumber(Expression node) {
-    try {
-      return switch (Interpreter.evaluate(node, new EvaluationContext(parameters))) {
-        case Long integer -> BigDecimal.valueOf(integer);
-        case BigDecimal decimal -> decimal;
-        case null, default -> null;
+      if (Expressions.isConstant(node)) {
+        BigDecimal value = evaluateNumber(node);
+        if (value != null) {
+          constant = negated ? constant.subtract(value) : constant.add(value);
+        }
+        return value != null;
+      }
+      if (!(node
+          instanceof
+          Expression.Call(ScalarFunction function, List<Expression> arguments, DataType type))) {
+        return addAggregate(node, negated, true);
+      }
+      Expression first = arguments.getFirst();
+      return switch (function) {
+        case ADD -> addSummand(first, negated) && addSummand(arguments.getLast(), negated);
+        case SUBTRACT -> addSummand(first, negated) && addSummand(arguments.getLast(), !negated);
+        case NEGATE -> addSummand(first, !negated);
+        case CAST -> type.equals(DataType.NUMERIC) && addSummand(first, negated);
+        case COALESCE ->
+            arguments.size() == 2
+                && isZero(arguments.getLast())
+                && addAggregate(first, negated, false);
+        // The security barrier's guard, which has no effect on the documents that the user may
+        // read.
+        case CASE ->
+            arguments.size() == 3
+                && !rowFilter.equals(Expression.TRUE)
+                && node.equals(Expressions.when(rowFilter, arguments.get(1)))
+                && addSummand(arguments.get(1), negated);
+        default -> false;
       };
-    } catch (DocfedException _) {
-      // The residual raises the error if some document reaches it.
-      return null;
     }
-  }
 
+    private boolean isZero(Expression node) {
+      return Expressions.isConstant(node)
+          && evaluateNumber(node) instanceof BigDecimal value
+          && value.signum() == 0;
+    }
+
+    private @Nullable BigDecimal evaluateNumber(Expression node) {
+      try {
+        return switch (Interpreter.evaluate(node, new EvaluationContext(parameters))) {
+          case Long integer -> BigDecimal.valueOf(integer);
+          case BigDecimal decimal -> decimal;
+          case null, default -> null;
+        };
+      } catch (DocfedException _) {
+        // The residual raises the error if some document reaches it.
+        return null;
+      }
+    }
 
     private boolean addAggregate(Expression node, boolean negated, boolean mayBeNull) {
       ItemTotal total =
-          node instanceof Expression.ItemAggregate aggregate ? ItemTotal.analyze(aggregate, parameters) : null;
+          node instanceof Expression.ItemAggregate aggregate
+              ? ItemTotal.analyze(aggregate, parameters)
+              : null;
       if (total != null) {
         terms.add(new Term(total, negated, mayBeNull && total.summedField() != null));
       }

@@ -134,7 +134,7 @@ public final class SubqueryCodec {
     }
   }
 
-  private static void writeOutput(ByteWriter output, Output value) {
+  public static void writeOutput(ByteWriter output, Output value) {
     switch (value) {
       case Output.HeaderValue(Field field) -> {
         output.writeByte(HEADER_VALUE);
@@ -168,6 +168,11 @@ public final class SubqueryCodec {
     return new SubqueryCodec(schema, input).readNextAtom();
   }
 
+  /** Reads what {@link #writeOutput} wrote, with the checks of {@link #read}. */
+  public static Output readOutput(Schema schema, ByteReader input) {
+    return new SubqueryCodec(schema, input).readNextOutput();
+  }
+
   private Subquery<?> readSubquery() {
     int tag = input.readByte();
     return switch (tag) {
@@ -177,7 +182,7 @@ public final class SubqueryCodec {
               new Order(
                   input.readBoolean() ? readField(schema.header()) : null, input.readBoolean()),
               input.readVarInt(),
-              readList(this::readOutput));
+              readList(this::readNextOutput));
       case FETCH -> readFetch();
       case COUNT -> new Subquery.Count(readSelection());
       case BOUNDS -> new Subquery.Bounds(readSelection());
@@ -240,7 +245,7 @@ public final class SubqueryCodec {
     };
   }
 
-  private Output readOutput() {
+  private Output readNextOutput() {
     int tag = input.readByte();
     if (tag == HEADER_VALUE) {
       return new Output.HeaderValue(readField(schema.header()));

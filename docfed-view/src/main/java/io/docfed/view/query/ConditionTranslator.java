@@ -1,6 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.planner.rewrite.LinearComparison;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -12,6 +11,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.rewrite.LinearComparison;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -114,7 +114,9 @@ final class ConditionTranslator {
 
   private @Nullable Condition translateResidual(Expression expression) {
     LinearComparison linear =
-        view.expressions().isEmpty() ? null : LinearComparison.analyze(expression, options.rowFilter(), options.parameters());
+        view.expressions().isEmpty()
+            ? null
+            : LinearComparison.analyze(expression, options.rowFilter(), options.parameters());
     Expression comparison = linear == null ? null : StoredExpressionMatcher.rewrite(linear, view);
     if (comparison != null) {
       return translate(

@@ -77,7 +77,7 @@ public final class Conditions {
     return fields;
   }
 
-  private static List<Field> listFields(Atom atom) {
+  static List<Field> listFields(Atom atom) {
     return atom.filters().isEmpty()
         ? List.of(atom.fragment().fields().getFirst())
         : Lists.transform(atom.filters(), FieldFilter::field);

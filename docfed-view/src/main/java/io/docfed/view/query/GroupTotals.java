@@ -1,11 +1,11 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.Output;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.math.BigDecimal;
@@ -15,11 +15,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Partial aggregates of stored values, by group. For one thread. */
 final class GroupTotals {
-  private final HeaderAggregation grouping;
+  private final ViewGrouping grouping;
   private final int aggregateCount;
   private final int[] keyColumns;
 
@@ -37,15 +38,18 @@ final class GroupTotals {
    */
   private record Totals(long[] counts, long[] sums, @Nullable Object[] objects) {}
 
-  GroupTotals(HeaderAggregation grouping) {
+  GroupTotals(ViewGrouping grouping) {
     this.grouping = grouping;
-    aggregateCount = grouping.aggregates().size();
-    List<Field> fields = grouping.listFields();
-    keyColumns = grouping.keyFields().stream().mapToInt(fields::indexOf).toArray();
+    aggregateCount = grouping.measures().size();
+    List<Output> inputs = grouping.listInputs();
+    keyColumns =
+        grouping.keyFields().stream()
+            .map(Output.HeaderValue::new)
+            .mapToInt(inputs::indexOf)
+            .toArray();
     valueColumns =
-        grouping.aggregates().stream()
-            .mapToInt(
-                aggregate -> aggregate.field() == null ? -1 : fields.indexOf(aggregate.field()))
+        grouping.measures().stream()
+            .mapToInt(measure -> measure.input() == null ? -1 : inputs.indexOf(measure.input()))
             .toArray();
   }
 
@@ -54,7 +58,7 @@ final class GroupTotals {
     return byteCount;
   }
 
-  /** Adds documents, with a column for each of {@link HeaderAggregation#listFields}. */
+  /** Adds documents, with a column for each of {@link ViewGrouping#listInputs}. */
   void addDocuments(List<Column> columns, int documentCount) {
     for (int row = 0; row < documentCount; row++) {
       Totals totals = getTotals(readKey(columns, row));
@@ -105,8 +109,12 @@ final class GroupTotals {
       return;
     }
     totals.counts[index]++;
-    AggregateFunction function = grouping.aggregates().get(index).function();
-    if (function == AggregateFunction.SUM) {
+    AggregateFunction function = grouping.measures().get(index).function();
+    if (function == AggregateFunction.SUM && !column.isLong(row)) {
+      totals.objects[index] =
+          getSum(totals, index).add((BigInteger) Objects.requireNonNull(column.get(row)));
+      totals.sums[index] = 0;
+    } else if (function == AggregateFunction.SUM) {
       long value = column.getLong(row);
       long previous = totals.sums[index];
       long sum = previous + value;
@@ -146,7 +154,7 @@ final class GroupTotals {
           }
           for (int i = 0; i < aggregateCount; i++) {
             values[keyColumns.length + i] =
-                switch (grouping.aggregates().get(i).function()) {
+                switch (grouping.measures().get(i).function()) {
                   case COUNT -> totals.counts[i];
                   case SUM -> totals.counts[i] == 0 ? null : getSum(totals, i);
                   default -> totals.objects[i];
@@ -158,7 +166,7 @@ final class GroupTotals {
   }
 
   /** Passes rows of {@link #toRows} to the sink, with the aggregates as SQL values. */
-  static void report(HeaderAggregation grouping, List<Row> rows, ItemAggregation.Sink sink) {
+  static void report(ViewGrouping grouping, List<Row> rows, ItemAggregation.Sink sink) {
     List<Field> keyFields = grouping.keyFields();
     int headerLength = keyFields.stream().mapToInt(Field::index).max().orElse(-1) + 1;
     for (Row row : rows) {
@@ -166,25 +174,28 @@ final class GroupTotals {
       for (int i = 0; i < keyFields.size(); i++) {
         header[keyFields.get(i).index()] = row.get(i);
       }
-      @Nullable Object[] values = new Object[grouping.aggregates().size()];
+      @Nullable Object[] values = new Object[grouping.measures().size()];
       for (int i = 0; i < values.length; i++) {
-        values[i] = toSqlValue(grouping.aggregates().get(i), row.get(keyFields.size() + i));
+        values[i] = toSqlValue(grouping.measures().get(i), row.get(keyFields.size() + i));
       }
       sink.accept(new Row(header), values);
     }
   }
 
   private static @Nullable Object toSqlValue(
-      HeaderAggregation.Aggregate aggregate, @Nullable Object stored) {
-    Field field = aggregate.field();
-    if (field == null || aggregate.function() == AggregateFunction.COUNT) {
-      return stored;
-    }
+      ViewGrouping.Measure measure, @Nullable Object stored) {
+    DataType inputType =
+        switch (measure.input()) {
+          case Output.HeaderValue(Field field) -> field.type();
+          case Output.ItemSum(_, Field field) -> field.type();
+          case Output.ItemCount _ -> DataType.INTEGER;
+          case null -> DataType.INTEGER;
+        };
     if (stored instanceof BigInteger sum) {
-      return aggregate.getType().equals(DataType.BIGINT)
+      return inputType.equals(DataType.INTEGER)
           ? (Object) sum.longValueExact()
-          : new BigDecimal(sum, field.type().scale());
+          : new BigDecimal(sum, inputType.scale());
     }
-    return field.type().toSqlValue(stored);
+    return measure.function() == AggregateFunction.COUNT ? stored : inputType.toSqlValue(stored);
   }
 }

@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.search.FederatedSearch;
@@ -182,12 +180,11 @@ final class OperandSearch implements PagedSearch {
   }
 
   @Override
-  public void aggregate(
-      Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
+  public void aggregate(Condition restriction, AggregateRequest request) {
     if (choice.holdsOutput()) {
-      forEachIdBatch(restriction, ids -> viewSearch.aggregate(ids, grouping, sink));
+      forEachIdBatch(restriction, ids -> viewSearch.aggregate(ids, request));
     } else {
-      createCombinedSearch().aggregate(restriction, grouping, sink);
+      createCombinedSearch().aggregate(restriction, request);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdList;
@@ -25,8 +23,7 @@ interface PagedSearch {
   List<Scan.Position> findPage(
       Condition restriction, Order order, Scan.@Nullable Position after, int limit);
 
-  /** Passes partial aggregates to the sink, in which a group may repeat. */
-  void aggregate(Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink);
+  void aggregate(Condition restriction, AggregateRequest request);
 
   PlanStep explain(Condition restriction, Order order);
 

@@ -1,6 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.expression.Expression;
@@ -58,7 +57,7 @@ final class ShardEvaluator {
             case ViewOperation.Aggregate(
                     Condition condition,
                     Expression rowFilter,
-                    HeaderAggregation grouping) -> {
+                    ViewGrouping grouping) -> {
               SliceAggregation aggregation =
                   new SliceAggregation(
                       federation,

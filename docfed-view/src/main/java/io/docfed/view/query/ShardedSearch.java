@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.MaterializedView;
@@ -124,8 +122,7 @@ final class ShardedSearch implements PagedSearch {
   }
 
   @Override
-  public void aggregate(
-      Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
+  public void aggregate(Condition restriction, AggregateRequest request) {
     Condition restricted = Conditions.and(condition, restriction);
     Uncovered uncovered = new Uncovered();
     List<ViewDirectory.ViewShard> shards = listShards(restricted, IdRange.ALL);
@@ -137,8 +134,8 @@ final class ShardedSearch implements PagedSearch {
               shards,
               range ->
                   new ViewOperation.Aggregate(
-                      dropIdsOutside(restricted, range), rowFilter, grouping))) {
-        GroupTotals.report(grouping, response.result().rows(), sink);
+                      dropIdsOutside(restricted, range), rowFilter, request.grouping()))) {
+        GroupTotals.report(request.grouping(), response.result().rows(), request.sink());
         List<IdRange> pending = Uncovered.joinAdjacent(response.result().pendingRanges());
         pendingRanges.addAll(pending);
         // The call for a pending range reports the uncovered ids in it again.
@@ -149,7 +146,7 @@ final class ShardedSearch implements PagedSearch {
       shards = pendingRanges.isEmpty() ? List.of() : listShards(restricted, pendingRanges.remove());
     }
     for (Condition part : uncovered.listRestrictions()) {
-      fallback.get().aggregate(Conditions.and(part, restriction), grouping, sink);
+      fallback.get().aggregate(Conditions.and(part, restriction), request);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
@@ -33,7 +33,7 @@ final class SliceAggregation implements SliceVisitor.Work {
   private static final int FETCH_WINDOW_SIZE = 4096;
 
   private final SliceSearch search;
-  private final HeaderAggregation grouping;
+  private final ViewGrouping grouping;
   private final List<Output> outputs;
   private final @Nullable RowProjection boundedProjection;
   private final Deadline deadline;
@@ -44,20 +44,18 @@ final class SliceAggregation implements SliceVisitor.Work {
   private long resultBytes;
 
   SliceAggregation(
-      SliceFederation federation,
-      SliceSearch search,
-      HeaderAggregation grouping,
-      SliceVisitor visitor) {
+      SliceFederation federation, SliceSearch search, ViewGrouping grouping, SliceVisitor visitor) {
     this.search = search;
     this.grouping = grouping;
     this.visitor = visitor;
     context = visitor.getContext();
     deadline = context.deadline();
-    outputs = grouping.listFields().stream().<Output>map(Output.HeaderValue::new).toList();
+    outputs = grouping.listInputs();
+    List<Field> headerFields = grouping.listFields().stream().filter(Field::isHeaderField).toList();
     boundedProjection =
-        grouping.listFields().stream().allMatch(federation::hasShortValues)
+        headerFields.stream().allMatch(federation::hasShortValues)
             ? null
-            : RowProjection.of(federation.getHeader(), grouping.listFields());
+            : RowProjection.of(federation.getHeader(), headerFields);
   }
 
   synchronized ViewOperation.Groups getGroups() {
@@ -124,21 +122,36 @@ final class SliceAggregation implements SliceVisitor.Work {
     FetchResult result =
         slice.execute(
             new Subquery.Fetch(ids, List.of(projection), null, MAX_FETCH_BYTES), deadline);
-    List<Column> columns = projection.fields().stream().map(_ -> new Column(ids.size())).toList();
-    int count = 0;
-    for (; count < result.ids().size() && result.getRowCount(count, 0) > 0; count++) {
-      Row header =
-          RowCodec.read(result.openBlock(count, 0), projection.fragment(), projection.fields());
-      for (int i = 0; i < columns.size(); i++) {
-        columns.get(i).set(count, header.get(projection.fields().get(i)));
-      }
+    List<Row> headers = new ArrayList<>(ids.size());
+    while (headers.size() < result.ids().size() && result.getRowCount(headers.size(), 0) > 0) {
+      headers.add(
+          RowCodec.read(
+              result.openBlock(headers.size(), 0), projection.fragment(), projection.fields()));
     }
-    totals.addDocuments(columns, count);
+    int count = headers.size();
+    IdList fetchedIds = result.ids().slice(0, count);
+    totals.addDocuments(
+        outputs.stream().map(output -> readColumn(slice, fetchedIds, headers, output)).toList(),
+        count);
     context.recordProcessedIds(count);
     if (count < result.ids().size()) {
       return range.intersect(IdRange.atLeast(result.ids().get(count)));
     }
     return ids.size() < FETCH_WINDOW_SIZE ? null : range.intersect(IdRange.above(ids.getLast()));
+  }
+
+  private Column readColumn(PinnedSlice slice, IdList ids, List<Row> headers, Output output) {
+    if (output instanceof Output.HeaderValue(Field field)) {
+      Column column = new Column(headers.size());
+      for (int i = 0; i < headers.size(); i++) {
+        column.set(i, headers.get(i).get(field));
+      }
+      return column;
+    }
+    Subquery.Find find =
+        new Subquery.Find(
+            Selection.of().withIds(ids), Order.IDENTITY_ASCENDING, ids.size(), List.of(output));
+    return slice.execute(find, deadline).columns().getFirst();
   }
 
   private IdList findIds(PinnedSlice slice, IdRange range, int limit) {

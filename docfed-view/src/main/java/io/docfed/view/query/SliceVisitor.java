@@ -115,7 +115,8 @@ final class SliceVisitor {
 
   /**
    * An expression's error makes the slice uncovered too: it may come from a document that the
-   * sources would never evaluate, and they raise it again otherwise.
+   * sources would never evaluate, and they raise it again otherwise. So does a value that a partial
+   * subquery has left unknown.
    */
   private void visit(PinnedSlice slice, Work work) {
     try {
@@ -123,7 +124,7 @@ final class SliceVisitor {
     } catch (SliceUnavailableException _) {
       addFailure(slice);
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.INVALID_QUERY) {
+      if (e.code() != ErrorCode.INVALID_QUERY && e.code() != ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
       addFailure(slice);

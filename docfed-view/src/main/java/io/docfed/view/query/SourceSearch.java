@@ -1,16 +1,12 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.search.DocumentSearch;
 import io.docfed.mediator.search.FederatedSearch;
 import io.docfed.mediator.search.MatchStream;
 import io.docfed.model.subquery.Order;
-import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,16 +45,8 @@ final class SourceSearch implements PagedSearch {
   }
 
   @Override
-  public void aggregate(
-      Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
-    Condition restricted = Conditions.and(condition, restriction);
-    if (grouping.listFields().isEmpty()) {
-      sink.accept(
-          Row.of(),
-          Collections.nCopies(grouping.aggregates().size(), sources.count(restricted)).toArray());
-    } else {
-      sources.aggregateHeaders(grouping, restricted, sink);
-    }
+  public void aggregate(Condition restriction, AggregateRequest request) {
+    request.federatedAggregation().accept(sources, Conditions.and(condition, restriction));
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.docfed.planner.rewrite.LinearComparison;
 import java.math.BigDecimal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** Rewrites a comparison of sums and counts as one of the field in which a view stores them. */
 final class StoredExpressionMatcher {
   /** Stored values saturate at the bounds of a long, so only smaller constants compare exactly. */

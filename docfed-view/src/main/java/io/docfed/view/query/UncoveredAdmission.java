@@ -1,8 +1,6 @@
 package io.docfed.view.query;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.Deadline;
@@ -44,11 +42,10 @@ final class UncoveredAdmission {
       }
 
       @Override
-      public void aggregate(
-          Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
+      public void aggregate(Condition restriction, AggregateRequest request) {
         acquirePermit(deadline);
         try {
-          search.aggregate(restriction, grouping, sink);
+          search.aggregate(restriction, request);
         } finally {
           permits.release();
         }

@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.subquery.Order;
@@ -23,9 +21,8 @@ record UnionSearch(List<PagedSearch> searches) implements PagedSearch {
   }
 
   @Override
-  public void aggregate(
-      Condition restriction, HeaderAggregation grouping, ItemAggregation.Sink sink) {
-    searches.forEach(search -> search.aggregate(restriction, grouping, sink));
+  public void aggregate(Condition restriction, AggregateRequest request) {
+    searches.forEach(search -> search.aggregate(restriction, request));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.docfed.view.query;
 
 import com.google.common.hash.Hashing;
-import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.expression.AggregateFunction;
@@ -86,7 +85,7 @@ final class ViewCodec {
         writeCondition(output, aggregate.condition());
         ExpressionCodec.write(output, aggregate.rowFilter());
         WireLists.write(output, aggregate.grouping().keyFields(), ViewCodec::writeField);
-        WireLists.write(output, aggregate.grouping().aggregates(), ViewCodec::writeAggregate);
+        WireLists.write(output, aggregate.grouping().measures(), ViewCodec::writeMeasure);
       }
       case ViewOperation.Fetch(Subquery.Fetch fetch) -> {
         output.writeByte(FETCH);
@@ -122,10 +121,9 @@ final class ViewCodec {
           new ViewOperation.Aggregate(
               readCondition(schema, input),
               ExpressionCodec.read(schema, input),
-              new HeaderAggregation(
-                  Expression.TRUE,
+              new ViewGrouping(
                   WireLists.read(input, _ -> Objects.requireNonNull(readField(schema, input))),
-                  WireLists.read(input, _ -> readAggregate(schema, input))));
+                  WireLists.read(input, _ -> readMeasure(schema, input))));
       case FETCH -> new ViewOperation.Fetch((Subquery.Fetch) SubqueryCodec.read(schema, input));
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };
@@ -189,14 +187,18 @@ final class ViewCodec {
     return number == 0 ? null : schema.header().fields().get(number - 1);
   }
 
-  private static void writeAggregate(ByteWriter output, HeaderAggregation.Aggregate aggregate) {
-    output.writeString(aggregate.function().name());
-    writeField(output, aggregate.field());
+  private static void writeMeasure(ByteWriter output, ViewGrouping.Measure measure) {
+    output.writeString(measure.function().name());
+    output.writeBoolean(measure.input() != null);
+    if (measure.input() != null) {
+      SubqueryCodec.writeOutput(output, measure.input());
+    }
   }
 
-  private static HeaderAggregation.Aggregate readAggregate(Schema schema, ByteReader input) {
-    return new HeaderAggregation.Aggregate(
-        AggregateFunction.valueOf(input.readString()), readField(schema, input));
+  private static ViewGrouping.Measure readMeasure(Schema schema, ByteReader input) {
+    return new ViewGrouping.Measure(
+        AggregateFunction.valueOf(input.readString()),
+        input.readBoolean() ? SubqueryCodec.readOutput(schema, input) : null);
   }
 
   private static void writeCondition(ByteWriter output, Condition condition) {

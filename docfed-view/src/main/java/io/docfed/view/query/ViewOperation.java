@@ -1,6 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdRange;
@@ -32,8 +31,8 @@ sealed interface ViewOperation<R> {
       int limit)
       implements ViewOperation<List<Scan.Position>> {}
 
-  /** Returns partial aggregates of the matches. The condition replaces the grouping's filter. */
-  record Aggregate(Condition condition, Expression rowFilter, HeaderAggregation grouping)
+  /** Returns partial aggregates of the matches. */
+  record Aggregate(Condition condition, Expression rowFilter, ViewGrouping grouping)
       implements ViewOperation<Groups> {}
 
   /** Returns one result for each slice that holds some of the ids. */

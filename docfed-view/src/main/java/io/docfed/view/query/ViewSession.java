@@ -14,25 +14,22 @@ import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.AggregateFunction;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the views for each search and fetch of one query. */
 final class ViewSession implements ViewAccess.Session {
-  private static final HeaderAggregation DOCUMENT_COUNT =
-      new HeaderAggregation(
-          Expression.TRUE,
-          List.of(),
-          List.of(new HeaderAggregation.Aggregate(AggregateFunction.COUNT, null)));
+  private static final ViewGrouping DOCUMENT_COUNT =
+      new ViewGrouping(List.of(), List.of(new ViewGrouping.Measure(AggregateFunction.COUNT, null)));
 
   private final ViewPlanner planner;
   private final SubqueryRunner runner;
@@ -66,26 +63,52 @@ final class ViewSession implements ViewAccess.Session {
 
   @Override
   public long count(Condition condition) {
-    long[] total = {0};
-    aggregateHeaders(
-        DOCUMENT_COUNT,
+    LongAdder total = new LongAdder();
+    aggregate(
         condition,
-        (_, values) -> total[0] += (Long) Objects.requireNonNull(values[0]));
-    return total[0];
+        new AggregateRequest(
+            DOCUMENT_COUNT,
+            (_, values) -> total.add((Long) Objects.requireNonNull(values[0])),
+            (search, part) -> total.add(search.count(part))));
+    return total.sum();
   }
 
   @Override
   public void aggregateHeaders(
-      HeaderAggregation grouping, Condition condition, ItemAggregation.Sink sink) {
-    planSearch(condition, new Needs(grouping.listFields(), true))
-        .aggregate(Condition.All.TRUE, grouping, sink);
+      HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
+    aggregate(
+        condition,
+        new AggregateRequest(
+            ViewGrouping.of(aggregation),
+            sink,
+            (search, part) -> search.aggregateHeaders(aggregation, part, sink)));
   }
 
-  /** The sources compute the aggregates, for the ids that the views select. */
+  /** The header filters rule out the partitions that could not compute the aggregates. */
   @Override
   public void aggregateItems(
       ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
-    sources.aggregateItems(aggregation, condition, sink);
+    Condition partitions =
+        selectHeaders(
+            condition.getHeaderFilters().stream()
+                .filter(filter -> federation.partitioningFields().contains(filter.field()))
+                .toList());
+    aggregate(
+        condition,
+        new AggregateRequest(
+            ViewGrouping.of(aggregation, runner.options().parameters()),
+            sink,
+            (search, part) -> {
+              Condition pruned = Conditions.and(part, partitions);
+              if (!pruned.equals(Condition.Any.FALSE)) {
+                search.aggregateItems(aggregation, pruned, sink);
+              }
+            }));
+  }
+
+  private void aggregate(Condition condition, AggregateRequest request) {
+    planSearch(condition, new Needs(request.grouping().listFields(), true))
+        .aggregate(Condition.All.TRUE, request);
   }
 
   @Override
@@ -148,15 +171,15 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   private Condition selectPartitions(List<Source> partitions) {
-    Fragment header = federation.schema().header();
     return Condition.any(
-        partitions.stream()
-            .map(
-                partition ->
-                    Condition.all(
-                        partition.headerSelection().stream()
-                            .<Condition>map(filter -> new Condition.Match(Atom.of(header, filter)))
-                            .toList()))
+        partitions.stream().map(partition -> selectHeaders(partition.headerSelection())).toList());
+  }
+
+  private Condition selectHeaders(List<FieldFilter> filters) {
+    return Condition.all(
+        filters.stream()
+            .<Condition>map(
+                filter -> new Condition.Match(Atom.of(federation.schema().header(), filter)))
             .toList());
   }
 

@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /** The text of a view's parts in the federation file. */
 record DefinitionText(Schema schema) {
   String formatField(Field field) {
-    return field.isHeaderField() ? field.name() : schema.getFragment(field.fragmentIndex()) + "." + field;
+    return field.isHeaderField()
+        ? field.name()
+        : schema.getFragment(field.fragmentIndex()) + "." + field;
   }
 
   /** Returns the fields in schema order, with a whole collection as its name. */
@@ -25,7 +28,10 @@ record DefinitionText(Schema schema) {
       if (!fragment.isHeader() && fields.containsAll(fragment.fields())) {
         names.add(fragment.name());
       } else {
-        fragment.declaredFields().stream().filter(fields::contains).map(this::formatField).forEach(names::add);
+        fragment.declaredFields().stream()
+            .filter(fields::contains)
+            .map(this::formatField)
+            .forEach(names::add);
       }
     }
     return names;
@@ -61,7 +67,8 @@ record DefinitionText(Schema schema) {
     for (LinearComparison.Term term : terms) {
       Atom items = term.total().items();
       Field field = term.total().summedField();
-      String total = field == null ? "count(" + items.fragment() + ")" : "sum(" + formatField(field) + ")";
+      String total =
+          field == null ? "count(" + items.fragment() + ")" : "sum(" + formatField(field) + ")";
       if (!items.filters().isEmpty()) {
         total +=
             items.filters().stream()

@@ -5,16 +5,17 @@ import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
-import io.docfed.view.query.Conditions;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.LinearComparison;
+import io.docfed.view.query.Conditions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a view must hold to answer one search.
  *
@@ -22,10 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param expressions the sums of item totals that it compares with constants
  */
 record SearchShape(Set<Field> fields, Set<List<LinearComparison.Term>> expressions) {
-  static SearchShape of(SelectPlan plan, Condition condition, Schema schema, @Nullable Object[] slots) {
+  static SearchShape of(
+      SelectPlan plan, Condition condition, Schema schema, @Nullable Object[] slots) {
     SearchShape shape = new SearchShape(new HashSet<>(), new HashSet<>());
     shape.addCondition(condition, schema, slots);
-    List<Expression> outputs = new ArrayList<>(Lists.transform(plan.sortKeys(), SortKey::expression));
+    List<Expression> outputs =
+        new ArrayList<>(Lists.transform(plan.sortKeys(), SortKey::expression));
     plan.groupings().forEach(grouping -> outputs.addAll(grouping.getInputs()));
     shape.fields.addAll(Projection.readBy(schema, outputs).headerFields());
     return shape;
@@ -38,7 +41,8 @@ record SearchShape(Set<Field> fields, Set<List<LinearComparison.Term>> expressio
       case Condition.Any(List<Condition> operands) ->
           operands.forEach(operand -> addCondition(operand, schema, slots));
       case Condition.Residual(Expression predicate)
-          when LinearComparison.analyze(predicate, Expression.TRUE, slots) instanceof LinearComparison comparison ->
+          when LinearComparison.analyze(predicate, Expression.TRUE, slots)
+              instanceof LinearComparison comparison ->
           expressions.add(comparison.terms());
       default -> fields.addAll(Conditions.listFields(condition, schema));
     }

@@ -1,7 +1,11 @@
 package io.docfed.view.suggest;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
@@ -31,10 +35,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
-import com.google.common.collect.LinkedHashMultiset;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 
 /**
  * Proposes views from statements alone. An equality with one constant that many searches have
@@ -94,7 +94,9 @@ public final class ViewAdvisor {
       @Nullable Object[] slots = statement.bind(parameters, ZoneOffset.UTC, Instant.now());
       Condition condition = new FilterNormalizer(federation, slots).normalize(plan.filter());
       addSearch(
-          new Search(shapes.intern(SearchShape.of(plan, condition, schema, slots)), listEqualities(condition)));
+          new Search(
+              shapes.intern(SearchShape.of(plan, condition, schema, slots)),
+              listEqualities(condition)));
       return true;
     } catch (DocfedException _) {
       return false;
@@ -116,9 +118,16 @@ public final class ViewAdvisor {
   /** A partition already holds the documents with one value of a partitioning field. */
   private List<FieldFilter> listEqualities(Condition condition) {
     return condition.conjuncts().stream()
-        .flatMap(conjunct -> conjunct instanceof Condition.Match(Atom atom) ? atom.filters().stream() : Stream.empty())
+        .flatMap(
+            conjunct ->
+                conjunct instanceof Condition.Match(Atom atom)
+                    ? atom.filters().stream()
+                    : Stream.empty())
         .filter(filter -> filter instanceof FieldFilter.In in && in.values().size() == 1)
-        .filter(filter -> isCopyable(filter.field()) && !federation.partitioningFields().contains(filter.field()))
+        .filter(
+            filter ->
+                isCopyable(filter.field())
+                    && !federation.partitioningFields().contains(filter.field()))
         .distinct()
         .toList();
   }
@@ -138,9 +147,14 @@ public final class ViewAdvisor {
         filter = findFrequentEquality(remaining, minCount)) {
       FieldFilter chosen = filter;
       Map<Boolean, List<Search>> searchesByMatch =
-          remaining.stream().collect(Collectors.partitioningBy(search -> search.equalities().contains(chosen)));
+          remaining.stream()
+              .collect(Collectors.partitioningBy(search -> search.equalities().contains(chosen)));
       proposals.add(
-          createProposal("filtered_" + (proposals.size() + 1), filter, searchesByMatch.getOrDefault(true, List.of()), minCount / 10));
+          createProposal(
+              "filtered_" + (proposals.size() + 1),
+              filter,
+              searchesByMatch.getOrDefault(true, List.of()),
+              minCount / 10));
       remaining = searchesByMatch.getOrDefault(false, List.of());
     }
     if (isCopyable(Schema.VERSION_FIELD)) {
@@ -149,7 +163,8 @@ public final class ViewAdvisor {
     return proposals;
   }
 
-  private static @Nullable FieldFilter findFrequentEquality(List<Search> searches, double minCount) {
+  private static @Nullable FieldFilter findFrequentEquality(
+      List<Search> searches, double minCount) {
     Multiset<FieldFilter> counts = LinkedHashMultiset.create();
     searches.forEach(search -> counts.addAll(search.equalities()));
     return counts.entrySet().stream()
@@ -173,7 +188,9 @@ public final class ViewAdvisor {
     if (filter == null) {
       // A source that refuses scans is too large to copy for all documents.
       fields.removeIf(
-          field -> federation.getGroup(field).sources().stream().anyMatch(source -> !source.capabilities().scan()));
+          field ->
+              federation.getGroup(field).sources().stream()
+                  .anyMatch(source -> !source.capabilities().scan()));
       addPartitionedFields(fields);
     } else {
       definition.put("where", text.formatFilter(filter));
@@ -182,7 +199,8 @@ public final class ViewAdvisor {
     Map<String, String> expressions = new LinkedHashMap<>();
     for (List<LinearComparison.Term> terms : expressionCounts.elementSet()) {
       if (expressionCounts.count(terms) >= minCount
-          && terms.stream().allMatch(term -> isCopyable(term.total().items().fragment().keyField()))) {
+          && terms.stream()
+              .allMatch(term -> isCopyable(term.total().items().fragment().keyField()))) {
         expressions.put("expression_" + (expressions.size() + 1), text.formatExpression(terms));
       }
     }
@@ -208,6 +226,7 @@ public final class ViewAdvisor {
     List<Source> uncopied = federation.viewCatalog().uncopiedSources();
     return (!field.isHeaderField() || group.isRoot())
         && !uncopied.containsAll(partitions)
-        && group.sources().stream().noneMatch(source -> uncopied.contains(source) && !partitions.contains(source));
+        && group.sources().stream()
+            .noneMatch(source -> uncopied.contains(source) && !partitions.contains(source));
   }
 }

@@ -1,5 +1,7 @@
 package io.docfed.view.suggest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.docfed.model.catalog.ViewCatalog;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.json.JsonInput;
@@ -9,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ViewAdvisorTest {
   private static final String FEDERATION =
       """
@@ -48,7 +50,9 @@ class ViewAdvisorTest {
     proposals.forEach(proposal -> section.put(proposal.name(), proposal.definition()));
     ViewCatalog catalog =
         FederationLoader.parse(
-                federationText + "materialized_views: " + JsonInput.MAPPER.writeValueAsString(section))
+                federationText
+                    + "materialized_views: "
+                    + JsonInput.MAPPER.writeValueAsString(section))
             .viewCatalog();
     assertThat(catalog.views()).hasSameSizeAs(proposals);
     assertThat(catalog.warnings()).isEmpty();
