@@ -72,9 +72,35 @@ each). The second run had a quieter machine, and so probably smaller batches. Fo
 
 One further run, beside 1,500 searches/s, had a p99 of 49.6 ms (67 ms for the hottest document) on 9.2 cores, and 606 ms in its first 10 s, just after a rolling restart.
 
-Not built:
+## A third profile
 
-- **A create that asks no port.** A tenth of the amendments are creates, and their 30 calls each are about a tenth of the CPU, by estimate. An id above every port's bound at
-  some snapshot is absent at that snapshot, and the log already rejects a commit whose document changed after its snapshot. But a create would then succeed while a port is down,
-  which changes the documented behaviour.
-- **Longer batching intervals.** They would save wake-ups, but the target here is latency.
+1 million dossiers with views, 1,000 searches/s, with and without 300 amendments/s, twice each, at a load average of 55 to 70. CPU is from each thread's `schedstat`, without the compilers.
+A search cost 2.9 to 3.2 ms, and an amendment 12 to 13 ms more, so amendments are 27 to 31% of the main job.
+
+| nodes | ms for an amendment |
+|---|--:|
+| 30 ports | 3.7 |
+| log | 3.2 |
+| mediator, with its view follower | 2.2 |
+| tariff, two replicas | 1.9 |
+| treasury and lab | 1.0 |
+
+An amendment caused 70 to 80 thread wake-ups, and no method stood out. A port's follower takes three times as long as the tariff's for one commit, probably because 30 processes with a few calls a second each stay cold.
+
+| change | its own effect |
+|---|---|
+| A create of an id above the largest at a recent snapshot asks no port, and commits with that snapshot | 30 calls fewer for a tenth of the amendments. It was rejected earlier because a create would succeed while a port is down; it now applies only while all ports are reachable. The profile above already includes it |
+| The leader answers a poll on the thread that applied the commit, and ends all idle polls with one timer | The leader's virtual threads, 0.56 ms and 9.5 wake-ups for an amendment, are gone |
+| Bursts are 10 ms apart while proposals overlap, and embedded sources apply a page in one write | Fewer wake-ups, for up to 6 ms more latency. A client that waits for each commit never causes the longer interval |
+
+Amendments alone at 300/s, alternating, each 25 s after a start, at a load average of 90 to 240:
+
+| build | CPU ms, all nodes | wake-ups |
+|---|---|---|
+| before the last two changes | 17.1, 12.6, 11.8 | 108, 113, 86 |
+| with the polls | 13.7, 13.8, 13.9 | 97, 106, 105 |
+| with both | 12.2, 13.2, 11.9 | 76, 95, 73 |
+
+**A gain in total CPU is not established.** A starved machine batches by itself, which varies more than these changes do. Wake-ups fell by about a fifth.
+
+Not built: remembering a hot document's rows in the mediator, and committing with the snapshot at which they were read. By estimate it saves the reads of half of the amendments, about 7% of their CPU.

@@ -27,7 +27,43 @@ The first round includes JIT compilation. In the 4 s after each commit, while th
 
 On a running cluster, a read of another document waited 1.1 s after a create and 1.1 s after a drop (one run).
 
-## What is left
+## Staging before the commit
 
-Queries on the shard still wait for those 1 to 2 s. Not waiting at all needs the document to be staged as a segment at prepare, and attached at commit, as an import is.
-With a heap of 256 MiB the document is still rewritten about four times.
+### Problem
+
+That left every query on the shard waiting 1 to 2 s for each such commit. With six concurrent creates at 500 searches/s on 300,000 dossiers, 376e76e refused 2,652 of 9,963 searches with 429,
+and answered the others with a p99 of 4.8 s, against 37 ms before (one run).
+
+### Options
+
+| option | why not |
+|---|---|
+| Apply after the commit, in the background | A search over the newest ids needs the new document, so it would scan the pending rows or wait |
+| Write the rows early, under an id that reads exclude | It works for any store, but an owner's own readers would see rows that never commit |
+| Leave a dropped document in the store until its snapshots expire | The drop costs nothing, but creating the id again within 10 minutes needs the slow path, and so does an import |
+| Keep a dropped segment readable for old snapshots | Merges would have to keep two versions of one id |
+
+Chosen: a create becomes a bulk load of one document, and a drop writes its before-images to the journal early. The commit attaches the segment or shadows the document, and publishes revisions without rows.
+An attached document needs no before-image, because a revision can already say that an import brought the document in.
+
+- The source reads the chunks from the log, not from the mediator. Preparing and catching up are then the same code, and a restart can simply discard what is staged.
+- The source decides from the rows, not from the operation, so a move of a large collection is covered too.
+- Rows are sorted in a temporary file. Only their offsets are on the heap, because a source's collector stops all its threads.
+- An attach had always flushed the delta. It now does so only if the change log mentions an attached id.
+- In the mediator, drops had no limit on their concurrency and decoded pages of 8,192 rows on the event loop, and a create's parser never yielded its carrier thread.
+
+### Measured
+
+The machine was shared, with a load average of 45 to 120, so every figure is an upper bound and none is an alternating comparison.
+
+| run | result |
+|---|---|
+| Staging alone, no views, 300 searches/s | No search was refused. p99 109 ms beside the creates and 149 ms beside the drops, against 36 ms between them |
+| With the mediator's changes and views, `benchmarks/large-writes.sh 300000 300` | p99 24 ms beside the creates and 55 ms beside the drops, against 15 and 13 ms |
+| A wall-clock profile of the tariff's follower during six creates | 97% of its samples were waits for the log, or outside its Java code |
+
+One create takes 5 to 8 s on that machine, because the upload and the segment's construction follow one another.
+
+### What is left
+
+PostgreSQL and MongoDB sources still apply such a commit row by row while their queries wait. A read at a snapshot before a large drop scans its before-images, as it did before.
