@@ -25,6 +25,12 @@ public final class DocumentAssembler {
   private static final int WIDE_BATCH_SIZE = 256;
   private static final int NARROW_BATCH_SIZE = 4096;
 
+  /** A batch of a few header fields grows further, because it may call every partition. */
+  private static final int MAX_HEADER_BATCH_SIZE = 32_768;
+
+  /** The heap size of the objects that refer to one document's rows. */
+  private static final int BYTES_PER_DOCUMENT = 200;
+
   /** What the sources of one target may return for a full batch. Rows beyond it are streamed. */
   private static final int TARGET_BYTES = 4 << 20;
 
@@ -166,11 +172,16 @@ public final class DocumentAssembler {
     idsByTarget.values().removeIf(IdList::isEmpty);
     fetchFromSources(idsByTarget, batch);
     long byteCount = batch.getByteCount();
-    bindJoin.runner().context().governor().reserveMemory(byteCount);
-    reservedBytes = byteCount;
+    long heapBytes = byteCount + (long) BYTES_PER_DOCUMENT * ids.size();
+    bindJoin.runner().context().governor().reserveMemory(heapBytes);
+    reservedBytes = heapBytes;
     if (ids.size() >= WIDE_BATCH_SIZE) {
       long fittingCount = (long) TARGET_BYTES / GROWTH_MARGIN * ids.size() / Math.max(1, byteCount);
-      maxBatchSize = Math.clamp(fittingCount, initialBatchSize, NARROW_BATCH_SIZE);
+      maxBatchSize =
+          Math.clamp(
+              fittingCount,
+              initialBatchSize,
+              initialBatchSize == WIDE_BATCH_SIZE ? NARROW_BATCH_SIZE : MAX_HEADER_BATCH_SIZE);
     }
     return partsByDocument;
   }

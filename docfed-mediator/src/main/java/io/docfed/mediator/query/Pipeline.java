@@ -329,7 +329,8 @@ final class Pipeline {
     Iterator<List<@Nullable Object>> rows =
         Iterators.concat(
             Iterators.transform(
-                input.rows().iterator(), row -> Lists.transform(row, evaluator::evaluate)),
+                input.rows().iterator(),
+                row -> Lists.<Expression, @Nullable Object>transform(row, evaluator::evaluate)),
             Iterators.concat(
                 Iterators.transform(
                     query.branches().iterator(), branch -> createBranch(branch).openColumns())));

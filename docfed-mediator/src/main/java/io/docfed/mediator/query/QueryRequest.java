@@ -87,67 +87,38 @@ public record QueryRequest(
   }
 
   public QueryRequest withPageSize(long size) {
+    return copy(size, allowPartial, snapshot, time);
+  }
+
+  public QueryRequest withAllowPartial(boolean allowed) {
+    return copy(pageSize, allowed, snapshot, time);
+  }
+
+  public QueryRequest withSnapshot(long number) {
+    return copy(pageSize, allowPartial, number, time);
+  }
+
+  public QueryRequest withTimeZone(ZoneId zone) {
+    return copy(pageSize, allowPartial, snapshot, new SessionTime(zone, time.now()));
+  }
+
+  /** Fixes the value of now(), as a transaction does for all its statements. */
+  public QueryRequest withCurrentTime(Instant now) {
+    return copy(pageSize, allowPartial, snapshot, new SessionTime(time.zone(), now));
+  }
+
+  private QueryRequest copy(
+      long size, boolean allowed, @Nullable Long number, SessionTime newTime) {
     return new QueryRequest(
         sql,
         parameters,
         parameterTypes,
         size,
-        allowPartial,
-        maxCollectionSize,
-        numbersAsStrings,
-        useViews,
-        snapshot,
-        time);
-  }
-
-  public QueryRequest withAllowPartial(boolean allowed) {
-    return new QueryRequest(
-        sql,
-        parameters,
-        parameterTypes,
-        pageSize,
         allowed,
         maxCollectionSize,
         numbersAsStrings,
         useViews,
-        snapshot,
-        time);
-  }
-
-  public QueryRequest withSnapshot(long number) {
-    return new QueryRequest(
-        sql,
-        parameters,
-        parameterTypes,
-        pageSize,
-        allowPartial,
-        maxCollectionSize,
-        numbersAsStrings,
-        useViews,
         number,
-        time);
-  }
-
-  public QueryRequest withTimeZone(ZoneId zone) {
-    return withTime(new SessionTime(zone, time.now()));
-  }
-
-  /** Fixes the value of now(), as a transaction does for all its statements. */
-  public QueryRequest withCurrentTime(Instant now) {
-    return withTime(new SessionTime(time.zone(), now));
-  }
-
-  private QueryRequest withTime(SessionTime newTime) {
-    return new QueryRequest(
-        sql,
-        parameters,
-        parameterTypes,
-        pageSize,
-        allowPartial,
-        maxCollectionSize,
-        numbersAsStrings,
-        useViews,
-        snapshot,
         newTime);
   }
 }

@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class StatementBinder {
   private static final int MAX_SET_SIZE = 250_000;
 
-  /** A set must fit one message to a source, at three bytes for each character. */
+  /** Counts a set once for each place in the plans that tests against it. */
+  private static final int MAX_EXPANDED_ROW_COUNT = 1_000_000;
+
+  /** All sets together must fit one message to a source, at three bytes for each character. */
   private static final int MAX_SET_BYTES = 16 << 20;
 
   /** The size of a set's row, of its literals and of their look-up entries, without the values. */
@@ -48,8 +51,10 @@ final class StatementBinder {
   private final OperatorContext context;
   private final @Nullable Object[] slots;
   private final Map<Integer, List<List<@Nullable Object>>> setsBySlot = new HashMap<>();
-  private final Map<Expression, Expression> expansions = new HashMap<>();
+
   private final List<PlanStep> steps = new ArrayList<>();
+  private long valueBytes;
+  private long expandedRowCount;
 
   /** The binder writes the results into the slots. */
   StatementBinder(
@@ -133,7 +138,7 @@ final class StatementBinder {
 
   private void collectSet(int slot, Iterator<List<@Nullable Object>> rows) {
     Set<List<@Nullable Object>> set = new LinkedHashSet<>();
-    long valueBytes = 0;
+
     while (rows.hasNext()) {
       @Nullable Object[] row = rows.next().toArray();
       long rowBytes = context.countTuple(row);
@@ -142,7 +147,7 @@ final class StatementBinder {
         if (set.size() > MAX_SET_SIZE || valueBytes > MAX_SET_BYTES) {
           throw new DocfedException(
               ErrorCode.LIMIT_EXCEEDED,
-              "an array or a subquery in IN or ANY has more than %d distinct rows or %d bytes"
+              "an array or a subquery in IN or ANY has more than %d distinct rows, or all have more than %d bytes"
                   .formatted(MAX_SET_SIZE, MAX_SET_BYTES));
         }
         context.changeMemory(BYTES_PER_ROW + rowBytes);
@@ -169,7 +174,7 @@ final class StatementBinder {
         expression,
         node ->
             node instanceof Call call && call.function() == ScalarFunction.ANY
-                ? expansions.computeIfAbsent(call, _ -> expand(call))
+                ? expand(call)
                 : node);
   }
 
@@ -179,6 +184,13 @@ final class StatementBinder {
     if (rows == null) {
       // The slot holds NULL for a NULL array, or else an unknown value.
       return new Parameter(slot, DataType.BOOLEAN);
+    }
+    expandedRowCount += rows.size();
+    if (expandedRowCount > MAX_EXPANDED_ROW_COUNT) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement tests against more than %d rows of arrays and subqueries in total"
+              .formatted(MAX_EXPANDED_ROW_COUNT));
     }
     context.meter().addWork((long) BYTES_PER_ROW * rows.size());
     context.changeMemory((long) BYTES_PER_ROW * rows.size());

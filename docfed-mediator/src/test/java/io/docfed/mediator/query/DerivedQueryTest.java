@@ -29,6 +29,20 @@ class DerivedQueryTest {
     orders = new OrdersFixture(60, directory);
   }
 
+  @Test
+  void subqueriesRunFirstAndReachTheReaderAsConstants() {
+    orders.query(
+        "SELECT id FROM orders WHERE region = (SELECT region FROM orders WHERE id = 4)"
+            + " AND amount IN (SELECT price FROM lines WHERE id = 2) AND code = ANY ($1)",
+        Arrays.asList("a", null, "a"));
+
+    assertThat(orders.readers.requests)
+        .containsExactly(
+            "scan id = 4",
+            "scan id = 2 AND EXISTS (SELECT 1 FROM lines)",
+            "scan region = 'r1' AND amount IN (6.50, 7.00) AND code IN ('a')");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -77,20 +91,6 @@ class DerivedQueryTest {
   void aResidualImpliesAFilterForTheSources(String predicate, String expectedFilter) {
     assertThat(orders.query("SELECT id FROM orders o WHERE " + predicate)).isNotEmpty();
     assertThat(orders.readers.requests).singleElement().asString().contains(expectedFilter);
-  }
-
-  @Test
-  void subqueriesRunFirstAndReachTheReaderAsConstants() {
-    orders.query(
-        "SELECT id FROM orders WHERE region = (SELECT region FROM orders WHERE id = 4)"
-            + " AND amount IN (SELECT price FROM lines WHERE id = 2) AND code = ANY ($1)",
-        Arrays.asList("a", null, "a"));
-
-    assertThat(orders.readers.requests)
-        .containsExactly(
-            "scan id = 4",
-            "scan id = 2 AND EXISTS (SELECT 1 FROM lines)",
-            "scan region = 'r1' AND amount IN (6.50, 7.00) AND code IN ('a')");
   }
 
   @Test
@@ -199,6 +199,9 @@ class DerivedQueryTest {
             List.of(
                 orders.getError(doubling),
                 orders.getError(branching),
+                orders.getError(
+                    "SELECT 1" + ", id = ANY ($1)".repeat(200) + " FROM orders",
+                    LongStream.range(0, 10_000).boxed().toList()),
                 orders.getError("SELECT 'a' ~ '((a{200}){200}){200}'"),
                 orders.getError(
                     "SELECT 1 FROM orders WHERE id = ANY ($1)",

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 public record StatisticsResult(
     long documentCount, IdRange idRange, List<FragmentSample> fragments, IdList sampledIds) {
 
+  private static final int MAX_SAMPLE_BYTES = 8 << 20;
+
   public StatisticsResult(long documentCount, IdRange idRange, List<FragmentSample> fragments) {
     this(documentCount, idRange, fragments, IdList.EMPTY);
   }
@@ -28,6 +30,7 @@ public record StatisticsResult(
    */
   public record FragmentSample(int fragmentIndex, long rowCount, List<Row> rows) {}
 
+  /** Samples are thinned evenly until they fit a message, however long their values are. */
   public void write(ByteWriter output) {
     output.writeVarLong(documentCount);
     idRange.write(output);
@@ -35,11 +38,26 @@ public record StatisticsResult(
     for (FragmentSample sample : fragments) {
       output.writeVarLong(sample.fragmentIndex());
       output.writeVarLong(sample.rowCount());
-      output.writeVarLong(sample.rows().size());
-      sample.rows().forEach(row -> row.write(output));
+      writeRows(output, sample.rows(), MAX_SAMPLE_BYTES / fragments.size());
     }
     if (idRange.start() instanceof DocumentId.Text) {
       sampledIds.write(output);
+    }
+  }
+
+  private static void writeRows(ByteWriter output, List<Row> rows, int maxBytes) {
+    int start = output.size();
+    for (int stride = 1; ; stride *= 2) {
+      output.setSize(start);
+      output.writeVarLong(Math.ceilDiv(rows.size(), stride));
+      int index = 0;
+      while (index < rows.size() && output.size() - start <= maxBytes) {
+        rows.get(index).write(output);
+        index += stride;
+      }
+      if (index >= rows.size()) {
+        return;
+      }
     }
   }
 
