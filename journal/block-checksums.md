@@ -1,5 +1,24 @@
 # Verifying segments as they are read
 
+## The present design: verify in every read
+
+The sections below chose marks that a count of disk reads invalidates. On real machines that count always moves, because the guest kernel reclaims idle cache, so every block was verified twice:
+25 to 32% of a source's CPU at 300 million dossiers. Where the count stood still, `getrusage` was 8% of a mediator with local views, and any page fault cost a 44 µs read of `/proc/vmstat`.
+
+One warm cluster (3 million dossiers, no views, 1,000 searches/s, load average 60) changed its mode every half second, 30 times each. CPU ms a search:
+
+| Mode | Sources | All nodes (standard error 0.2 to 0.3) |
+|---|--:|--:|
+| Marks, with the count held still | 5.02 | 7.81 |
+| Marks that nothing checks, which is unsafe | 4.79 | 7.53 |
+| Each read verifies its blocks once | 5.46 | 7.97 |
+
+So plain verification cost 2% by the totals, and 5.6% by the sources' share, against the old scheme's best case. That was before two changes that make it cheaper, whose effect on this mix was not measured:
+the [bitmaps](cost-per-id.md), and a direct-mapped cache of blocks, tagged with an epoch that each read advances, in place of a hash set behind a scoped value.
+
+It removed the counter, the retries, the check of modification times and its window of one second. It gave up the second verification: a page that is evicted and read back damaged between verification and use, within one read, now escapes.
+Only verified copies avoid that. A private mapping whose verified pages are copied on write was considered and not built, because it needs a memory budget for each process and does nothing once data exceeds memory.
+
 ## Problem
 
 A segment had one CRC-32C, verified at start, at merges and daily. A block that the disk damaged in between reached answers.

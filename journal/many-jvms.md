@@ -34,3 +34,37 @@ Writing answers was 12.4% of the mediator's samples. Copying keys and strings a 
 ## Huge pages
 
 Transparent huge pages are on for the heaps, on the argument that a woken process has a cold TLB. The shared machine was too noisy to measure their gain alone.
+
+## The raised thresholds were wrong without views
+
+Without views, every search calls all ports, and a call cost 300 µs. A port's profile was flat, and 20 to 39% of it was the compiler, six minutes after the start.
+With raised thresholds, the call path stays in the first tier's profiling code for 150,000 calls, and its rarer methods much longer.
+
+Twenty ports of one cluster got five settings in turn, so all shared the same traffic (500 searches/s) and the same load average of 100 to 200. CPU of one port:
+
+| Setting | Compilers, s in total | Other work after 40 s, ms/s | After 180 s |
+|---|--:|--:|--:|
+| Raised thresholds | 3.6 | 82 | 193 |
+| Default thresholds | 11.7 | 61 | 77 |
+| **Default thresholds, less inlining** | 6.3 | 61 | 83 |
+| The same, with still less inlining and no loop optimizations | 5.3 | 67 | 94 |
+| First tier only | 0.9 | 52 | 144 |
+
+Compare only within a column: the machine's load, and with it the work done, changed between them.
+
+A second such run found nothing in Netty's pooled allocator (102 against 104 ms/s) or a 4 MiB young generation (103). Thresholds a third of the default gained 10 to 20% in the first minute only.
+
+Reading segments through a `ByteBuffer` instead of a `MemorySegment` made four port subqueries 1.4 to 5 times faster in profiling code. Optimized code showed no difference above the noise, and `Unsafe` gained nothing more.
+
+## The ahead-of-time cache
+
+One port recorded a cache under real traffic (`-XX:AOTCacheOutput`, 53 MB, no measurable cost until it exits). Ten ports then started with it, and ten without:
+
+| | Without | With |
+|---|--:|--:|
+| CPU until ready, s (one node each) | 3.8 | 3.0 |
+| Work in the first 25 s of traffic, ms/s | 107 | 73 |
+| Work from 40 to 55 s | 122 | 113 |
+| Compilers, s in total | 5.7 | 5.1 |
+
+Java 25 stores profiles but no machine code, so nearly all compilation remains. The cache needs a training run with traffic for each build, so it cannot help a first start. It is an option for restarts, and not the default.

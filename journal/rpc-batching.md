@@ -78,3 +78,18 @@ faults. The scheduler measures instead: a shape whose moving average is under 0.
 loop with a 2 ms deadline, and runs again on a worker if it overruns. In the profile above, the
 header sources spent 2.96 cores on their loops and 0.07 on workers; the two large item sources spent
 0.27 and 0.80. Always using a worker was not measured.
+
+## Ticks on the real mix
+
+One warm cluster (3 million dossiers, no views, 1,000 searches/s offered, 41 calls each) changed its tick every half second, 30 times each. Node CPU, ms a search, with a standard error of 0.2 for the totals:
+
+| Tick | Ports | All nodes |
+|---|--:|--:|
+| none | 3.49 | 7.51 |
+| 1 ms | 3.43 | 7.53 |
+| 2 ms | 3.29 | 7.32 |
+
+The gain is at most 6% of the ports. The machine's load average was 60, so calls were already queueing, and an idle machine should gain more.
+The guess that wake-ups were the main cost was wrong: the kernel was 8 to 11% of a port, and code that had not been optimized was most of the rest ([many-jvms.md](many-jvms.md)).
+
+The tick now follows the rate to each peer as well as the total, since 140 shards at the same total rate would have nothing to batch.

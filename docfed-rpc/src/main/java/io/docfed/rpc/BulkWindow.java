@@ -23,18 +23,44 @@ public final class BulkWindow {
   /** A peer that is further away keeps the kernel's window, which it needs for any throughput. */
   private static final long MAX_ROUND_TRIP_MICROS = 8000;
 
-  private BulkWindow() {}
+  private final Channel channel;
+
+  /** Confined to the channel's event loop. */
+  private long roundTripMicros = Long.MAX_VALUE;
+
+  /** Measures the round trip, so create it before the transfer can lengthen that. */
+  public BulkWindow(Channel channel) {
+    this.channel = channel;
+    if (channel instanceof EpollSocketChannel socket && !isLocal(socket)) {
+      runIfActive(() -> roundTripMicros = socket.tcpInfo().rtt());
+    }
+  }
 
   /** Limits the send buffer for the rest of the connection, if the peer is on a nearby machine. */
-  public static void limitSendBuffer(Channel channel) {
-    if (channel instanceof EpollSocketChannel socket && socket.isActive() && !isLocal(socket)) {
-      long roundTripMicros = socket.tcpInfo().rtt();
-      if (roundTripMicros <= MAX_ROUND_TRIP_MICROS) {
-        int byteCount =
-            Math.clamp(
-                roundTripMicros * BUFFER_BYTES_PER_MICROSECOND, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        socket.config().setOption(ChannelOption.SO_SNDBUF, byteCount);
-      }
+  public void limitSendBuffer() {
+    runIfActive(
+        () -> {
+          if (roundTripMicros <= MAX_ROUND_TRIP_MICROS) {
+            long byteCount = roundTripMicros * BUFFER_BYTES_PER_MICROSECOND;
+            channel
+                .config()
+                .setOption(
+                    ChannelOption.SO_SNDBUF,
+                    Math.clamp(byteCount, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+          }
+        });
+  }
+
+  private void runIfActive(Runnable action) {
+    if (channel.isActive()) {
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                if (channel.isActive()) {
+                  action.run();
+                }
+              });
     }
   }
 

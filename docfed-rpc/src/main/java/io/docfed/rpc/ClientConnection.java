@@ -247,7 +247,7 @@ final class ClientConnection extends FramedConnection {
             (transport.acceptsCompression(channel) ? Frames.ACCEPTS_COMPRESSION_OPTION : 0)
                 | (isBulk ? Frames.BULK_OPTION : 0));
     if (isBulk) {
-      BulkWindow.limitSendBuffer(channel);
+      new BulkWindow(channel).limitSendBuffer();
     }
     authenticated = true;
     link.handleConnected();

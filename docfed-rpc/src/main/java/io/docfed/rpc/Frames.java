@@ -47,8 +47,8 @@ final class Frames {
   static final int ACCEPTS_COMPRESSION_OPTION = 1;
   static final int BULK_OPTION = 2;
 
-  /** Compressing a smaller body saves less than one packet. */
-  static final int MIN_COMPRESSED_BYTES = 2048;
+  /** A smaller body costs three times as much CPU for each byte, and shrinks less. */
+  static final int MIN_COMPRESSED_BYTES = 8192;
 
   static final int PROTOCOL_VERSION = 1;
   static final int HEADER_BYTES = 9;

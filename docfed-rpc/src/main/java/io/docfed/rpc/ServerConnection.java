@@ -100,7 +100,7 @@ final class ServerConnection extends FramedConnection {
       int options = body.isReadable() ? body.readByte() : 0;
       compresses = (options & Frames.ACCEPTS_COMPRESSION_OPTION) != 0 && ZstdCodec.isAvailable();
       if ((options & Frames.BULK_OPTION) != 0) {
-        BulkWindow.limitSendBuffer(channel);
+        new BulkWindow(channel).limitSendBuffer();
       }
     } else {
       throw new CorruptedFrameException("the peer did not prove that it knows the cluster secret");

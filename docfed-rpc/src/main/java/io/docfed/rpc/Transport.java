@@ -39,7 +39,7 @@ public final class Transport implements AutoCloseable {
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
   /**
-   * By default, responses from other machines are compressed. That halves their bytes for about 3
+   * By default, responses from other machines are compressed. That halves their bytes for about 4
    * us of CPU a KB, so turn it {@code off} where the network is idle and the cores are busy; {@code
    * on} also compresses within a machine. See journal/compression.md.
    */

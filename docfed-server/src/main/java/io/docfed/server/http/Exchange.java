@@ -70,6 +70,7 @@ public final class Exchange implements JsonSink {
   private @Nullable RequestBody body;
   private @Nullable ByteWriter buffer;
   private @Nullable ContentEncoder encoder;
+  private @Nullable BulkWindow bulkWindow;
   private long sentBodyBytes;
   private boolean keepAlive;
 
@@ -176,13 +177,9 @@ public final class Exchange implements JsonSink {
       request.awaitAudit();
       boolean isFirst = !output.hasStarted();
       if (isFirst) {
+        bulkWindow = new BulkWindow(channel);
         startEncoder();
       }
-      if (sentBodyBytes <= MAX_INTERACTIVE_BYTES
-          && sentBodyBytes + content.size() > MAX_INTERACTIVE_BYTES) {
-        BulkWindow.limitSendBuffer(channel);
-      }
-      sentBodyBytes += content.size();
       output.writeChunk(
           content,
           request.ticket(),
@@ -204,7 +201,13 @@ public final class Exchange implements JsonSink {
   }
 
   private ByteBuf encodeChunk(ByteBuf content, boolean isLast) {
-    return encoder == null ? content : encoder.encodeChunk(content, isLast);
+    ByteBuf encoded = encoder == null ? content : encoder.encodeChunk(content, isLast);
+    if (bulkWindow != null && sentBodyBytes > MAX_INTERACTIVE_BYTES) {
+      bulkWindow.limitSendBuffer();
+      bulkWindow = null;
+    }
+    sentBodyBytes += encoded.readableBytes();
+    return encoded;
   }
 
   void startHandler(RequestBody received) {

@@ -1,0 +1,26 @@
+# Compressing responses
+
+## Problem
+
+At 3 billion dossiers an answer averages 363 KB, `top_value` 3.4 MB, and the test cluster's tunnel costs about 20 µs of CPU a KB.
+
+## Codecs
+
+Ratio, and µs of thread CPU a KB to compress + decompress, on a shared machine. The window is 128 KiB.
+
+| Payload | zstd -5 | zstd -1 | zstd 1 | zstd 3 | deflate 1 |
+|---|---|---|---|---|---|
+| Answers as JSON, 154 KB | 3.6, 2.1 + 1.0 | 4.6, 1.8 + 0.6 | **5.5, 2.0 + 0.7** | 5.5, 2.6 + 0.7 | 4.5, 6.3 |
+| The tariff's 50 dossiers, 54 KB | 1.9, 1.9 + 0.7 | 2.1, 2.2 + 0.7 | **2.3, 2.6 + 1.0** | 2.4, 4.8 + 1.2 | 2.3, 12.8 |
+| The treasury's 50 dossiers, 2.9 KB | 1.4, 2.2 + 1.3 | 1.7, 2.9 + 1.3 | 1.8, 6.7 + 3.2 | 1.8, 7.4 + 2.6 | 1.8, 24.5 |
+| A list of ids, 0.9 KB | 1.0 | 1.0 | 1.1 | 1.1 | 1.1 |
+
+The negative levels were expected to be much faster, and were not. Level 1 is used everywhere.
+
+## Choices
+
+- **To clients**, the handler's thread compresses each 384 KiB chunk. Netty's `HttpContentCompressor` would run on the event loop, where 3.4 MB take 7 ms from every other connection.
+  A body is one stream, flushed after each chunk, so no client needs to support concatenated frames or members.
+- **Between nodes**, a KB of a large fetch saves 11 µs of that tunnel and costs 3.7. Small responses and id lists gain nothing, so the threshold is 8 KiB, and a result that saves under an eighth is sent plain.
+  Within one machine it is off. The option travels in a byte after the handshake's proof, which an older node ignores.
+- On one machine, compression to clients only costs: about 0.16 ms of the mediator for the mix's 80 KB a search. Measure CPU there with `--compression none`.
