@@ -63,6 +63,7 @@ final class Subqueries {
         shapes.put("carrier, value, 64", () -> find(Selection.of(atom(carrier(), above("declared_value"))), 64));
         shapes.put("top 1000 values of a window", () -> new Subquery.Find(Selection.of(atom(window())), new Order(Stores.getField("declared_value"), true), 1000, List.of()));
         shapes.put("many: carrier", () -> find(Selection.of(atom(carrier())), 20_000));
+        shapes.put("many: carrier, window", () -> find(Selection.of(atom(carrier(), window())), 20_000));
         shapes.put("many: carrier, 5000 ids", () -> find(Selection.of(atom(carrier())).withIds(drawIds(5000)), 5000));
         shapes.put("many: value of 5000 ids", () -> new Subquery.Find(Selection.of().withIds(drawIds(5000)), Order.IDENTITY_DESCENDING, 5000, List.of(new Output.HeaderValue(Stores.getField("declared_value")))));
         shapes.put("bounds of a window", () -> new Subquery.Bounds(Selection.of(atom(window()))));

@@ -33,8 +33,10 @@ record ColumnFilter(
   }
 
   ColumnFilter excludeNulls() {
-    RowPredicate valuePredicate = predicate;
-    return new ColumnFilter(
-        column, row -> valuePredicate.test(row) && !column.isNull(row), min, max, points);
+    return withPredicate(row -> predicate.test(row) && !column.isNull(row));
+  }
+
+  ColumnFilter withPredicate(RowPredicate newPredicate) {
+    return new ColumnFilter(column, newPredicate, min, max, points);
   }
 }

@@ -22,10 +22,7 @@ final class DocumentProbe {
 
   /** Moves the ordinals with a matching row to the front, and returns their count. */
   int filter(int[] ordinals, int count) {
-    for (int i = 0; i < count; i++) {
-      starts[i] = table.getFirstRow(ordinals[i]);
-      ends[i] = table.getEndRow(ordinals[i], starts[i]);
-    }
+    table.getRowRanges(ordinals, count, starts, ends);
     int rowCount = 0;
     for (int i = 0; i < count; i++) {
       if (!isLarge(i)) {

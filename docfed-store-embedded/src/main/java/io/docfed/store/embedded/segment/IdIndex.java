@@ -25,7 +25,7 @@ public sealed interface IdIndex {
     private static final int IDS_PER_BUCKET = 2;
 
     /** Ordinals that lie this close together are decoded fastest from the file. */
-    private static final int MAX_DENSE_GAP = 24;
+    private static final int MAX_DENSE_GAP = 12;
 
     private final int count;
     private final long min;
@@ -131,6 +131,7 @@ public sealed interface IdIndex {
     /** Returns the ids of the ascending ordinals. */
     public IdList getAll(int[] ordinals, int ordinalCount) {
       long[] values = new long[ordinalCount];
+      RankedBitmap copy = bitmap;
       for (int start = 0; start < ordinalCount; start += BatchSink.BATCH_SIZE) {
         int end = Math.min(ordinalCount, start + BatchSink.BATCH_SIZE);
         if (!consecutive && ordinals[end - 1] - ordinals[start] < MAX_DENSE_GAP * (end - start)) {
@@ -138,6 +139,8 @@ public sealed interface IdIndex {
           for (int i = start; i < end; i++) {
             values[i] = ids.getUnverified(ordinals[i]);
           }
+        } else if (copy != null) {
+          copy.getAll(ordinals, start, end, values);
         } else {
           for (int i = start; i < end; i++) {
             values[i] = getLong(ordinals[i]);

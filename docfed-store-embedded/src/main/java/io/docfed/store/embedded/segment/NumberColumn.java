@@ -135,7 +135,12 @@ public final class NumberColumn implements StoredColumn {
                       .toArray());
           case FieldFilter.Prefix _ -> null;
         };
-    return compiled != null && hasNulls ? compiled.excludeNulls() : compiled;
+    if (compiled == null || hasNulls) {
+      return compiled == null ? null : compiled.excludeNulls();
+    }
+    return zoneMap != null && compiled.points() == null && zoneMap.isClustered()
+        ? compiled.withPredicate(new ZonedRange(zoneMap, compiled))
+        : compiled;
   }
 
   private static long encodeZigzag(long value) {

@@ -1,5 +1,7 @@
 package io.docfed.store.embedded.segment;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ final class RankedBitmap {
   private static final int WORD_BITS = 6;
   private static final int GROUP_BITS = 8;
   private static final int WORDS_PER_GROUP = 1 << (GROUP_BITS - WORD_BITS);
-  private static final int HINT_BITS = 6;
+  private static final int MAX_HINT_BITS = 7;
   private static final int READ_ELEMENT_COUNT = 1 << 15;
   private static final AtomicLong AVAILABLE_BYTES =
       new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
@@ -26,8 +28,10 @@ final class RankedBitmap {
   /** How many elements lie before each group of words. */
   private final int[] ranks;
 
-  /** The group of every 64th element, and then the last group. */
+  /** The bit of every element whose index is a multiple of 2^hintBits, about one for each group. */
   private final int[] hints;
+
+  private final int hintBits;
 
   private final long reservedBytes;
 
@@ -36,8 +40,8 @@ final class RankedBitmap {
     this.reservedBytes = reservedBytes;
     words = new long[groupCount * WORDS_PER_GROUP];
     ranks = new int[groupCount + 1];
-    hints = new int[((count - 1) >> HINT_BITS) + 2];
-    hints[hints.length - 1] = groupCount - 1;
+    hintBits = getHintBits(count, groupCount);
+    hints = new int[(count >> hintBits) + 1];
     for (int start = 0; start < count; start += READ_ELEMENT_COUNT) {
       int end = Math.min(count, start + READ_ELEMENT_COUNT);
       array.requestPages(start, end - 1);
@@ -45,8 +49,8 @@ final class RankedBitmap {
       for (int index = start; index < end; index++) {
         long bit = array.getUnverified(index) - min;
         words[(int) (bit >>> WORD_BITS)] |= 1L << bit;
-        if (index % (1 << HINT_BITS) == 0) {
-          hints[index >> HINT_BITS] = (int) (bit >>> GROUP_BITS);
+        if (index % (1 << hintBits) == 0) {
+          hints[index >> hintBits] = (int) bit;
         }
       }
     }
@@ -61,13 +65,13 @@ final class RankedBitmap {
   static @Nullable RankedBitmap tryCopy(ReadValidator validator, PackedArray array, int count) {
     long min = validator.runRead(() -> array.get(0));
     long span = validator.runRead(() -> array.get(count - 1)) - min;
-    if (span < count - 1 || span > (long) MAX_BITS_PER_ELEMENT * count) {
+    if (span < count - 1 || span > Math.min(Integer.MAX_VALUE, (long) MAX_BITS_PER_ELEMENT * count)) {
       return null;
     }
     int groupCount = (int) (span >>> GROUP_BITS) + 1;
     long byteCount =
         (long) groupCount * (WORDS_PER_GROUP * Long.BYTES + Integer.BYTES)
-            + (long) (count >> HINT_BITS) * Integer.BYTES;
+            + (long) (count >> getHintBits(count, groupCount)) * Integer.BYTES;
     RankedBitmap bitmap = null;
     try {
       if (AVAILABLE_BYTES.addAndGet(-byteCount) >= 0) {
@@ -79,6 +83,10 @@ final class RankedBitmap {
     } finally {
       AVAILABLE_BYTES.addAndGet(bitmap == null ? byteCount : 0);
     }
+  }
+
+  private static int getHintBits(int count, int groupCount) {
+    return Math.min(MAX_HINT_BITS, IntMath.log2(count / groupCount + 1, RoundingMode.FLOOR));
   }
 
   /** Returns the bitmap's share of the heap. */
@@ -106,23 +114,38 @@ final class RankedBitmap {
   }
 
   long get(int index) {
-    int group = hints[index >> HINT_BITS];
-    for (int length = hints[(index >> HINT_BITS) + 1] - group + 1; length > 1; ) {
-      int half = length / 2;
-      group += half & ((ranks[group + half] - index - 1) >> 31);
-      length -= half;
+    int hint = hints[index >> hintBits];
+    return findElement(index, hint, words[hint >>> WORD_BITS]);
+  }
+
+  /**
+   * Sets target to the elements at the indexes, from..to in both. Each step is a loop of its own,
+   * so that the cache misses of all elements overlap.
+   */
+  void getAll(int[] indexes, int from, int to, long[] target) {
+    int[] bits = new int[to - from];
+    for (int i = from; i < to; i++) {
+      bits[i - from] = hints[indexes[i] >> hintBits];
     }
-    int word = group * WORDS_PER_GROUP;
-    int remaining = index - ranks[group];
-    for (int i = 0; i < WORDS_PER_GROUP - 1; i++) {
-      int bitCount = Long.bitCount(words[word]);
-      int skips = (bitCount - remaining - 1) >> 31;
-      remaining -= bitCount & skips;
-      word -= skips;
+    for (int i = from; i < to; i++) {
+      target[i] = words[bits[i - from] >>> WORD_BITS];
+    }
+    for (int i = from; i < to; i++) {
+      target[i] = findElement(indexes[i], bits[i - from], target[i]);
+    }
+  }
+
+  private long findElement(int index, int hint, long hintWord) {
+    int remaining = index & ((1 << hintBits) - 1);
+    int wordIndex = hint >>> WORD_BITS;
+    long word = hintWord & (-1L << hint);
+    while (remaining >= Long.bitCount(word)) {
+      remaining -= Long.bitCount(word);
+      word = words[++wordIndex];
     }
     return min
-        + ((long) word << WORD_BITS)
-        + Long.numberOfTrailingZeros(Long.expand(1L << remaining, words[word]));
+        + ((long) wordIndex << WORD_BITS)
+        + Long.numberOfTrailingZeros(Long.expand(1L << remaining, word));
   }
 
   /** Returns the element at index + 1, given the one at index. */

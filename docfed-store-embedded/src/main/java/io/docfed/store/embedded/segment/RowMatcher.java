@@ -254,10 +254,7 @@ public final class RowMatcher {
     }
     int[] starts = new int[count];
     int[] ends = new int[count];
-    for (int i = 0; i < count; i++) {
-      starts[i] = table.getFirstRow(ordinals[i]);
-      ends[i] = table.getEndRow(ordinals[i], starts[i]);
-    }
+    table.getRowRanges(ordinals, count, starts, ends);
     boolean[] marks = new boolean[count];
     Objects.requireNonNull(chooseIntersectedLists(count, ends[count - 1] - starts[0]))
         .markRanges(starts, ends, count, marks);

@@ -141,6 +141,22 @@ public final class Table {
     return bitmap == null ? getFirstRow(ordinal + 1) : (int) bitmap.getNext(ordinal, firstRow);
   }
 
+  /** Sets the first row and the end of each document's rows. */
+  void getRowRanges(int[] ordinals, int count, int[] starts, int[] ends) {
+    RankedBitmap bitmap = firstRowBitmap;
+    long[] firstRowValues = new long[bitmap == null ? 0 : count];
+    for (int start = 0; start < count; start += BatchSink.BATCH_SIZE) {
+      int end = Math.min(count, start + BatchSink.BATCH_SIZE);
+      if (bitmap != null) {
+        bitmap.getAll(ordinals, start, end, firstRowValues);
+      }
+      for (int i = start; i < end; i++) {
+        starts[i] = bitmap == null ? getFirstRow(ordinals[i]) : (int) firstRowValues[i];
+        ends[i] = getEndRow(ordinals[i], starts[i]);
+      }
+    }
+  }
+
   public int getOrdinal(int row) {
     if (oneRowPerDocument) {
       return row;

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded.segment;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /** A tree of the minimum and maximum of a column's non-null values. Level 0 holds the leaves. */
@@ -11,6 +12,9 @@ public final class ZoneMap {
 
   /** By level: each zone's minimum, then its maximum. */
   private final PackedArray[] levels;
+
+  /** Threads that race store the same value. */
+  private volatile @Nullable Boolean clustered;
 
   ZoneMap(int rowCount, long min, long max, SectionAllocator sections) {
     this.rowCount = rowCount;
@@ -90,6 +94,29 @@ public final class ZoneMap {
       end = ((end - 1) >> bits) << bits;
     }
     return from;
+  }
+
+  /** Returns whether the first and the last rows share no values, as in a creation time. */
+  boolean isClustered() {
+    if (clustered == null) {
+      int last = getRootLevel() < 2 ? 0 : getZoneCount(1) - 1;
+      clustered = last > 0 && (getMax(1, 0) < getMin(1, last) || getMin(1, 0) > getMax(1, last));
+    }
+    return Boolean.TRUE.equals(clustered);
+  }
+
+  /**
+   * Returns the row bits of the largest zone above the leaves around row whose values all lie in
+   * min..max, or 0. A leaf would cost as much to read as the row.
+   */
+  int getIncludedBits(int row, long min, long max) {
+    for (int level = getRootLevel(); level > 0; level--) {
+      int zone = (int) ((long) row >> getRowBits(level));
+      if (getMin(level, zone) >= min && getMax(level, zone) <= max) {
+        return getRowBits(level);
+      }
+    }
+    return 0;
   }
 
   /** Returns the row bits of the largest zone around row with no value in min..max, or 0. */

@@ -41,12 +41,14 @@ class DerivedIndexTest {
           .addField("country", DataType.VARCHAR, false)
           .addField("product", DataType.VARCHAR, false)
           .addField("amount", DataType.BIGINT, false)
+          .addField("issued", DataType.BIGINT, false)
           .build();
   private final Field state = schema.header().getField("state");
   private final Field kind = schema.header().getField("kind");
   private final Field country = schema.header().getField("country");
   private final Field product = schema.header().getField("product");
   private final Field amount = schema.header().getField("amount");
+  private final Field issued = schema.header().getField("issued");
   private final List<Row> rows = new ArrayList<>();
 
   @TempDir Path directory;
@@ -82,6 +84,7 @@ class DerivedIndexTest {
           checkFilters(table, new FieldFilter.Range(amount, 500_000, 501_000));
           checkFilters(table, open, FieldFilter.In.of(kind, "kind-1"), firstCountry);
           checkFilters(table, firstCountry, new FieldFilter.Prefix(product, "12"));
+          checkFilters(table, firstCountry, new FieldFilter.Range(issued, 20_000, 170_000));
           return table;
         });
     segment.release();
@@ -116,6 +119,7 @@ class DerivedIndexTest {
             kind, EQUALITY,
             country, EQUALITY,
             product, Set.of(FieldFilter.Operator.PREFIX),
+            issued, Set.of(FieldFilter.Operator.RANGE),
             amount, Set.of(FieldFilter.Operator.RANGE));
     return new StoreSchema(
         schema,
@@ -141,7 +145,8 @@ class DerivedIndexTest {
                 "kind-" + random.nextInt(3),
                 "country-" + random.nextInt(50),
                 String.valueOf(random.nextInt(1000, 2000)),
-                random.nextLong(1_000_000)));
+                random.nextLong(1_000_000),
+ id + random.nextLong(3000)));
         writer.beginDocument(DocumentId.of(id), 0);
         RowCodec.write(writer.beginRow(0), schema.header().fields(), rows.getLast());
         writer.endDocument();

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded.segment;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
@@ -32,6 +33,9 @@ class RankedBitmapTest {
       assertThat(bitmap.getBit(probe)).isEqualTo(index >= 0 ? 1 : 0);
       assertThat(bitmap.countBelow(probe)).isEqualTo(index >= 0 ? index : -index - 1);
     }
+    long[] all = new long[values.length];
+    bitmap.getAll(IntStream.range(0, values.length).toArray(), 0, values.length, all);
+    assertThat(all).isEqualTo(values);
     RankedBitmap.release(bitmap);
   }
 
