@@ -23,4 +23,4 @@ The negative levels were expected to be much faster, and were not. Level 1 is us
   A body is one stream, flushed after each chunk, so no client needs to support concatenated frames or members.
 - **Between nodes**, a KB of a large fetch saves 11 µs of that tunnel and costs 3.7. Small responses and id lists gain nothing, so the threshold is 8 KiB, and a result that saves under an eighth is sent plain.
   Within one machine it is off. The option travels in a byte after the handshake's proof, which an older node ignores.
-- On one machine, compression to clients only costs: about 0.16 ms of the mediator for the mix's 80 KB a search. Measure CPU there with `--compression none`.
+- On one machine, compression to clients only costs: about 0.16 ms of the mediator for the mix's 80 KB a search. It was 38% of a mediator's Java samples with views, so the driver does not ask for it on loopback.

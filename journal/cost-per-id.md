@@ -34,6 +34,19 @@ The first step's parts landed together and were not timed apart. The profile of 
 
 The intersection alternates between the bound documents' row ranges and each posting list, and reads a row only in a boundary list. The last column compares it with the first step, in a second run.
 
+## The second round
+
+The cluster's capacity rose from 350 to about 750 searches/s with the first step. Selecting ids from the bitmap was then 16 to 26% of the sources, and verifying scattered rows 31 to 45%.
+
+| Change | Subquery | Before | After |
+|---|---|--:|--:|
+| Hints that name a bit, and a loop for each dependent miss | largest port: a carrier, 8,300 ids | 292 | 115 |
+| | small port: a carrier, 1,700 ids | 39 | 11 |
+| | treasury: unpaid duty over 5,000 among 5,000 bound ids | 1,802 | 780 |
+| The same, and no row test in a zone that lies within a range | largest port: a carrier in a date window | 136 | 34 |
+
+The mediator also encoded the same ids once for each of 30 ports. It now compares them with recent lists instead, which was not timed.
+
 ## What failed
 
 **Blocks of 256 bytes.** A scattered row should then cost 4 cache lines instead of 16. Reading a value of scattered documents went from 1,522 to 772 µs, but the treasury's three shapes became 1.7 to 3 times slower, in one noisy run.

@@ -113,18 +113,19 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LoadSettings settings;
+    Target target;
     CustomsGenerator data;
     try {
       checkArgument(
           rates.stream().allMatch(rate -> rate > 0), "--rate must be positive, but is %s", rates);
       checkArgument(rateStepFactor > 1, "--rate-step must be above 1, but is %s", rateStepFactor);
       checkArgument(warmUpSeconds >= 0, "--warm-up must not be negative, but is %s", warmUpSeconds);
-      settings = trafficOptions.buildSettings();
+      target = targetOptions.buildTarget();
+      settings = trafficOptions.buildSettings(target);
       data = createGenerator();
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }
-    Target target = targetOptions.buildTarget();
     System.out.println(
         "traffic seed "
             + settings.trafficSeed()

@@ -2,7 +2,9 @@ package io.docfed.cli.bench;
 
 import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
+import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.workload.Mix;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +43,10 @@ final class TrafficOptions {
   @Option(
       names = "--compression",
       paramLabel = "zstd|gzip|none",
-      description = "How answers are compressed. Latency includes decompression. Default: zstd.")
-  private Compression compression = Compression.ZSTD;
+      description =
+          "How answers are compressed. Latency includes decompression."
+              + " Default: none if every mediator has a loopback address, else zstd.")
+  private @Nullable Compression compression;
 
   @Option(
       names = "--connections",
@@ -134,7 +138,7 @@ final class TrafficOptions {
   private int verificationSeconds = 30;
 
   /** Throws IllegalArgumentException for a value out of range. */
-  LoadSettings buildSettings() {
+  LoadSettings buildSettings(Target target) throws UnknownHostException {
     return new LoadSettings(
         Duration.ofSeconds(durationSeconds),
         amendmentRate,
@@ -143,7 +147,7 @@ final class TrafficOptions {
         mix,
         uniform,
         !noViews,
-        compression,
+        compression != null ? compression : target.isLocal() ? Compression.NONE : Compression.ZSTD,
         Duration.ofSeconds(timeoutSeconds),
         trafficSeed,
         new LoadSettings.HugeFetches(

@@ -78,7 +78,7 @@ public final class SubqueryCodec {
       }
       case Subquery.Fetch fetch -> {
         output.writeByte(FETCH);
-        fetch.ids().write(output);
+        IdListEncoder.writeIds(output, fetch.ids());
         writeList(output, fetch.projections(), SubqueryCodec::writeProjection);
         Values.write(output, fetch.afterKey());
         output.writeVarLong(fetch.maxBytes());
@@ -111,7 +111,7 @@ public final class SubqueryCodec {
     IdList ids = selection.ids();
     output.writeBoolean(ids != null);
     if (ids != null) {
-      ids.write(output);
+      IdListEncoder.writeIds(output, ids);
     }
     writeList(output, selection.atoms(), SubqueryCodec::writeAtom);
   }

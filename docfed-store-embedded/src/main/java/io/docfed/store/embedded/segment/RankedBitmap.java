@@ -65,7 +65,8 @@ final class RankedBitmap {
   static @Nullable RankedBitmap tryCopy(ReadValidator validator, PackedArray array, int count) {
     long min = validator.runRead(() -> array.get(0));
     long span = validator.runRead(() -> array.get(count - 1)) - min;
-    if (span < count - 1 || span > Math.min(Integer.MAX_VALUE, (long) MAX_BITS_PER_ELEMENT * count)) {
+    if (span < count - 1
+        || span > Math.min(Integer.MAX_VALUE, (long) MAX_BITS_PER_ELEMENT * count)) {
       return null;
     }
     int groupCount = (int) (span >>> GROUP_BITS) + 1;

@@ -1,7 +1,7 @@
 package io.docfed.store.embedded.segment;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A tree of the minimum and maximum of a column's non-null values. Level 0 holds the leaves. */
 public final class ZoneMap {

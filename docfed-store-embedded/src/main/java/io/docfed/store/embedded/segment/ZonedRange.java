@@ -1,8 +1,8 @@
 package io.docfed.store.embedded.segment;
 
 /**
- * A range filter on a column that follows the identity and has no nulls. It reads no row of
- * a zone that lies wholly within the range. For one thread.
+ * A range filter on a column that follows the identity and has no nulls. It reads no row of a zone
+ * that lies wholly within the range. For one thread.
  */
 final class ZonedRange implements RowPredicate {
   private final ZoneMap zoneMap;

@@ -115,12 +115,18 @@ class DerivedIndexTest {
   private StoreSchema createStoreSchema(boolean scan) {
     Map<Field, Set<FieldFilter.Operator>> filters =
         Map.of(
-            state, EQUALITY,
-            kind, EQUALITY,
-            country, EQUALITY,
-            product, Set.of(FieldFilter.Operator.PREFIX),
-            issued, Set.of(FieldFilter.Operator.RANGE),
-            amount, Set.of(FieldFilter.Operator.RANGE));
+            state,
+            EQUALITY,
+            kind,
+            EQUALITY,
+            country,
+            EQUALITY,
+            product,
+            Set.of(FieldFilter.Operator.PREFIX),
+            issued,
+            Set.of(FieldFilter.Operator.RANGE),
+            amount,
+            Set.of(FieldFilter.Operator.RANGE));
     return new StoreSchema(
         schema,
         new Source(
@@ -146,7 +152,7 @@ class DerivedIndexTest {
                 "country-" + random.nextInt(50),
                 String.valueOf(random.nextInt(1000, 2000)),
                 random.nextLong(1_000_000),
- id + random.nextLong(3000)));
+                id + random.nextLong(3000)));
         writer.beginDocument(DocumentId.of(id), 0);
         RowCodec.write(writer.beginRow(0), schema.header().fields(), rows.getLast());
         writer.endDocument();
