@@ -9,7 +9,6 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class OperandSearch implements PagedSearch {
   private static final int ID_BATCH_SIZE = 32_768;
-  private static final int WINDOW_GROWTH = 4;
 
   private final PagedSearch viewSearch;
   private final ViewChoice choice;
@@ -31,7 +29,6 @@ final class OperandSearch implements PagedSearch {
   private final Federation federation;
   private final Condition remaining;
   private final double documentCount;
-  private final double coveredCount;
   private final FederatedSearch combined;
   private @Nullable Condition bounds;
 
@@ -43,7 +40,7 @@ final class OperandSearch implements PagedSearch {
     this.federation = federation;
     remaining = createRemainingCondition(choice, federation);
     documentCount = estimateMatchCount(Condition.All.TRUE);
-    coveredCount = estimateMatchCount(Condition.all(choice.covered()));
+    double coveredCount = estimateMatchCount(Condition.all(choice.covered()));
     combined =
         sources.withOperand(new ViewOperand(viewSearch, Math.min(1, coveredCount / documentCount)));
   }
@@ -116,54 +113,24 @@ final class OperandSearch implements PagedSearch {
         : findPageByField(restriction, order, after, limit);
   }
 
-  /**
-   * Walks the order in the view and filters each window at the sources, for as long as that is
-   * expected to read fewer ids than listing all matches and ranking them.
-   */
   private List<Scan.Position> findPageByField(
       Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
-    double remainingCount = estimateMatchCount(remaining);
-    double rankingCost =
-        remaining.conjuncts().stream().anyMatch(conjunct -> canList(conjunct, federation))
-            ? Math.min(coveredCount, remainingCount)
-            : coveredCount;
     SourceSearch filter = new SourceSearch(sources, remaining, false);
-    List<Scan.Position> matches = new ArrayList<>();
-    Scan.Position position = after;
-    double windowSize = 1.5 * limit * Math.max(1, documentCount / remainingCount);
-    for (double walkedCount = 0;
-        walkedCount + windowSize <= rankingCost;
-        windowSize *= WINDOW_GROWTH) {
-      int count = (int) Math.min(windowSize, Subquery.MAX_IDS);
-      List<Scan.Position> candidates = viewSearch.findPage(restriction, order, position, count);
-      IdList matchingIds = filter.filter(Positions.collectIds(candidates));
-      candidates.stream()
-          .filter(candidate -> matchingIds.contains(candidate.id()))
-          .limit(limit - matches.size())
-          .forEach(matches::add);
-      if (matches.size() == limit || candidates.size() < count) {
-        return matches;
-      }
-      position = candidates.getLast();
-      walkedCount += count;
-    }
-    matches.addAll(rankMatches(restriction, order, position, limit - matches.size()));
-    return matches;
+    return new FieldOrderRace(viewSearch, filter, restriction, order, after, limit)
+        .findPage(
+            Math.min(1, estimateMatchCount(remaining) / documentCount),
+            () -> createListing(filter, restriction));
   }
 
-  private List<Scan.Position> rankMatches(
-      Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
-    List<Scan.Position> best = new ArrayList<>();
-    forEachIdBatch(
-        restriction,
-        ids -> {
-          List<Scan.Position> previous = List.copyOf(best);
-          best.clear();
-          best.addAll(
-              Positions.merge(
-                  previous, viewSearch.findPage(ids, order, after, limit), order, limit));
-        });
-    return best;
+  private FieldOrderRace.Listing createListing(SourceSearch filter, Condition restriction) {
+    boolean isListable =
+        remaining.conjuncts().stream().anyMatch(conjunct -> canList(conjunct, federation));
+    Condition bounded = isListable ? Conditions.and(restriction, getBounds()) : restriction;
+    return new FieldOrderRace.Listing(
+        isListable
+            ? estimateMatchCount(Conditions.and(remaining, bounded))
+            : Double.POSITIVE_INFINITY,
+        () -> filter.openStream(bounded));
   }
 
   /** Returns whether the sources find the conjunct's matches without being given candidates. */

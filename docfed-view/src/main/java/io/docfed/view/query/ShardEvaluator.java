@@ -41,9 +41,7 @@ final class ShardEvaluator {
     try (ViewRead read = reader.read(request, context.deadline())) {
       boolean isDescending =
           operation instanceof ViewOperation.Find find && find.order().descending();
-      SliceVisitor visitor =
-          new SliceVisitor(
-              isDescending ? read.slices().reversed() : read.slices(), context, checkpoint);
+      SliceVisitor visitor = new SliceVisitor(read.slices(), isDescending, context, checkpoint);
       Object result =
           switch (operation) {
             case ViewOperation.Find find -> {

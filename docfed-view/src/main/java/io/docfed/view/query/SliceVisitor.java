@@ -9,13 +9,14 @@ import io.docfed.view.SliceUnavailableException;
 import io.docfed.view.ViewRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  * runs long shares its remaining slices with the cores that are idle.
  */
 final class SliceVisitor {
-  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** Platform threads, so that the operating system lets light calls preempt them. */
   private static final ExecutorService HELPERS =
@@ -39,10 +40,11 @@ final class SliceVisitor {
   private final long startNanos = System.nanoTime();
   private final QueryContext context;
   private final Runnable checkpoint;
-  private final List<PinnedSlice> slices;
-  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final boolean descending;
+  private final Queue<PinnedSlice> remainingSlices;
   private final List<CompletableFuture<Void>> helpers = new ArrayList<>(0);
   private final List<IdRange> failedRanges = new ArrayList<>(0);
+  private boolean isSplit;
 
   /** Work on one slice at a time, from several threads. */
   interface Work {
@@ -58,11 +60,14 @@ final class SliceVisitor {
   /**
    * Creates a visitor for the calling thread.
    *
-   * @param slices in the order in which they are started
+   * @param slices in ascending order
+   * @param descending whether the last slice is started first
    * @param checkpoint runs on the calling thread between parts of the work, and may block or throw
    */
-  SliceVisitor(List<PinnedSlice> slices, QueryContext context, Runnable checkpoint) {
-    this.slices = slices;
+  SliceVisitor(
+      List<PinnedSlice> slices, boolean descending, QueryContext context, Runnable checkpoint) {
+    remainingSlices = new ConcurrentLinkedQueue<>(descending ? slices.reversed() : slices);
+    this.descending = descending;
     this.context = context;
     this.checkpoint = checkpoint;
   }
@@ -76,7 +81,7 @@ final class SliceVisitor {
       visitRemaining(work);
     } finally {
       // No helper may read a slice after the caller has closed it.
-      nextIndex.set(slices.size());
+      remainingSlices.clear();
       helpers.forEach(helper -> helper.exceptionally(_ -> null).join());
     }
     helpers.forEach(context.deadline()::await);
@@ -84,12 +89,25 @@ final class SliceVisitor {
 
   private void visitRemaining(Work work) {
     while (!work.isDone()) {
-      int index = nextIndex.getAndIncrement();
-      if (index >= slices.size()) {
+      beginPart(work);
+      PinnedSlice slice = remainingSlices.poll();
+      if (slice == null) {
         return;
       }
-      beginPart(work);
-      visit(slices.get(index), work);
+      visit(slice, work);
+    }
+  }
+
+  /** Divides the slices that have not started into parts. No helper may have started. */
+  void splitSlices() {
+    if (!isSplit) {
+      isSplit = true;
+      List<PinnedSlice> slices = List.copyOf(remainingSlices);
+      remainingSlices.clear();
+      for (PinnedSlice slice : slices) {
+        List<PinnedSlice> parts = SlicePart.split(slice);
+        remainingSlices.addAll(descending ? parts.reversed() : parts);
+      }
     }
   }
 
@@ -101,8 +119,9 @@ final class SliceVisitor {
     }
     checkpoint.run();
     if (System.nanoTime() - startNanos > SERIAL_NANOS) {
+      splitSlices();
       // Doubling bounds the work that a full page makes useless.
-      int helperCount = Math.min(2 * helpers.size() + 3, slices.size() - nextIndex.get());
+      int helperCount = Math.min(2 * helpers.size() + 3, remainingSlices.size());
       try {
         while (helpers.size() < helperCount) {
           helpers.add(CompletableFuture.runAsync(() -> visitRemaining(work), HELPERS));

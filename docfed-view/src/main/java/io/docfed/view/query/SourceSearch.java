@@ -29,11 +29,14 @@ final class SourceSearch implements PagedSearch {
     return sources.findMatches(createRequest(restriction, order, after, limit)).next(limit, limit);
   }
 
+  MatchStream openStream(Condition restriction) {
+    return sources.findMatches(
+        createRequest(restriction, Order.IDENTITY_DESCENDING, null, Long.MAX_VALUE));
+  }
+
   /** Passes every match to the consumer, in batches. */
   void forEachBatch(Condition restriction, int batchSize, Consumer<List<Scan.Position>> consumer) {
-    MatchStream matches =
-        sources.findMatches(
-            createRequest(restriction, Order.IDENTITY_DESCENDING, null, Long.MAX_VALUE));
+    MatchStream matches = openStream(restriction);
     boolean hasNext = true;
     while (hasNext) {
       List<Scan.Position> batch = matches.next(batchSize, Long.MAX_VALUE);

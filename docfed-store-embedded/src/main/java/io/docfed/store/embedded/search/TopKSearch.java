@@ -110,9 +110,14 @@ final class TopKSearch {
     for (; compareValues(start, last) <= 0 && !best.excludes(start); rowCount *= RANGE_GROWTH) {
       long end = getEarlier(table.findBound(field, start, (long) rowCount, descending), last);
       end = best.isFull() ? getEarlier(end, best.getThreshold()) : end;
-      FieldFilter.Range range =
-          new FieldFilter.Range(field, Math.min(start, end), Math.max(start, end));
-      SourceSearch part = selection.withRange(header, range).prepare(search.source, IdRange.ALL);
+      SegmentSearch part = prepareValueRange(selection, search, start, end);
+      if (part != null
+          && end != last
+          && part.estimateCandidateCount(part.from, part.to) * RANGE_GROWTH > candidateCount) {
+        // Another filter would list most of the same candidates again for each further range.
+        end = best.isFull() ? getEarlier(last, best.getThreshold()) : last;
+        part = prepareValueRange(selection, search, start, end);
+      }
       if (part != null) {
         scan(sourceNumber, part, part.from, part.to);
       }
@@ -122,6 +127,13 @@ final class TopKSearch {
       start = descending ? end - 1 : end + 1;
     }
     return true;
+  }
+
+  private @Nullable SegmentSearch prepareValueRange(
+      PreparedSelection selection, SegmentSearch search, long start, long end) {
+    FieldFilter.Range range =
+        new FieldFilter.Range(field, Math.min(start, end), Math.max(start, end));
+    return (SegmentSearch) selection.withRange(header, range).prepare(search.source, IdRange.ALL);
   }
 
   private long getEarlier(long left, long right) {

@@ -1,0 +1,129 @@
+package io.docfed.view.query;
+
+import com.google.common.base.Suppliers;
+import io.docfed.mediator.read.Scan;
+import io.docfed.mediator.search.MatchStream;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.rewrite.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one page in an order by a field, when a view holds that field and the sources evaluate some
+ * conjuncts. Two methods take turns with growing budgets, since estimates of rare values are poor:
+ *
+ * <ul>
+ *   <li>Walk the order in the view, and filter each window at the sources. This ends soon if the
+ *       sources pass many candidates, or the view has few.
+ *   <li>List the sources' matches, and rank them in the view. This ends soon if they are few.
+ * </ul>
+ */
+final class FieldOrderRace {
+  private static final int GROWTH = 4;
+
+  /** Walking to one candidate and probing it costs as much as listing and ranking this many ids. */
+  private static final int LISTED_IDS_PER_CANDIDATE = 8;
+
+  /** The estimate is trusted not to exceed the number of the sources' matches by more than this. */
+  private static final int MAX_OVERESTIMATE = 8;
+
+  private static final int MAX_FIRST_WINDOW_SIZE = 4096;
+
+  private final PagedSearch view;
+  private final SourceSearch sources;
+  private final Condition restriction;
+  private final Order order;
+  private final int limit;
+  private final List<Scan.Position> walkedMatches = new ArrayList<>();
+  private Scan.@Nullable Position position;
+
+  /**
+   * The sources' matches, within the ids that the view's matches span.
+   *
+   * @param expectedCount infinite if the sources cannot list them
+   */
+  record Listing(double expectedCount, Supplier<MatchStream> opener) {}
+
+  FieldOrderRace(
+      PagedSearch view,
+      SourceSearch sources,
+      Condition restriction,
+      Order order,
+      Scan.@Nullable Position after,
+      int limit) {
+    this.view = view;
+    this.sources = sources;
+    this.restriction = restriction;
+    this.order = order;
+    this.limit = limit;
+    position = after;
+  }
+
+  /**
+   * Returns the page.
+   *
+   * @param passRate the expected fraction of candidates that the sources pass
+   * @param listingFactory may call the view, and runs only if the first window is not expected to
+   *     fill the page
+   */
+  List<Scan.Position> findPage(double passRate, Supplier<Listing> listingFactory) {
+    double expectedWindowSize = 1.5 * limit / passRate;
+    long windowSize = (long) Math.max(limit, Math.min(expectedWindowSize, MAX_FIRST_WINDOW_SIZE));
+    if (windowSize >= (long) expectedWindowSize) {
+      if (walkWindow(windowSize)) {
+        return walkedMatches;
+      }
+      windowSize *= GROWTH;
+    }
+    Listing listing = listingFactory.get();
+    Supplier<MatchStream> stream = Suppliers.memoize(listing.opener()::get);
+    List<Scan.Position> ranked = List.of();
+    for (long budget = 0; ; windowSize = Math.min(windowSize * GROWTH, Subquery.MAX_IDS)) {
+      budget += windowSize * LISTED_IDS_PER_CANDIDATE;
+      for (long rest = windowSize * LISTED_IDS_PER_CANDIDATE;
+          rest > 0 && listing.expectedCount() <= (double) budget * MAX_OVERESTIMATE;
+          rest -= Subquery.MAX_IDS) {
+        int count = (int) Math.min(rest, Subquery.MAX_IDS);
+        List<Scan.Position> batch = stream.get().next(count, count);
+        ranked = Positions.merge(ranked, rank(batch), order, limit);
+        if (batch.size() < count) {
+          return Positions.merge(walkedMatches, ranked, order, limit);
+        }
+      }
+      if (walkWindow(windowSize)) {
+        return walkedMatches;
+      }
+    }
+  }
+
+  /** Returns the first of the ids that the view matches, after those that were walked. */
+  private List<Scan.Position> rank(List<Scan.Position> batch) {
+    return batch.isEmpty()
+        ? List.of()
+        : view.findPage(
+            Conditions.and(new Condition.IdIn(Positions.collectIds(batch)), restriction),
+            order,
+            position,
+            limit);
+  }
+
+  /** Returns whether the page is complete. */
+  private boolean walkWindow(long windowSize) {
+    int count = (int) Math.min(windowSize, Subquery.MAX_IDS);
+    List<Scan.Position> candidates = view.findPage(restriction, order, position, count);
+    IdList matchingIds = sources.filter(Positions.collectIds(candidates));
+    candidates.stream()
+        .filter(candidate -> matchingIds.contains(candidate.id()))
+        .limit(limit - walkedMatches.size())
+        .forEach(walkedMatches::add);
+    if (walkedMatches.size() == limit || candidates.size() < count) {
+      return true;
+    }
+    position = candidates.getLast();
+    return false;
+  }
+}

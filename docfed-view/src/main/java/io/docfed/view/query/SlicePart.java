@@ -1,0 +1,56 @@
+package io.docfed.view.query;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.view.PinnedSlice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Part of a slice's range, so that several cores share one slice. The slice's read closes it. */
+record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
+  private static final int DOCUMENTS_PER_PART = 1 << 19;
+
+  /** Returns ascending parts that cover the slice's range. Text ids are not divided. */
+  static List<PinnedSlice> split(PinnedSlice slice) {
+    SourceStatistics statistics = slice.getStatistics();
+    int partCount = (int) (statistics.documentCount() / DOCUMENTS_PER_PART);
+    if (partCount < 2
+        || !(statistics.idRange()
+            instanceof IdRange(DocumentId.Numeric(long first), DocumentId.Numeric(long end)))) {
+      return List.of(slice);
+    }
+    List<PinnedSlice> parts = new ArrayList<>(partCount);
+    DocumentId start = null;
+    for (int number = 1; number <= partCount; number++) {
+      DocumentId next =
+          number == partCount ? null : DocumentId.of(first + (end - first) / partCount * number);
+      IdRange range = slice.getRange().intersect(new IdRange(start, next));
+      if (!range.isEmpty()) {
+        parts.add(new SlicePart(slice, range));
+      }
+      start = next;
+    }
+    return parts;
+  }
+
+  @Override
+  public IdRange getRange() {
+    return range;
+  }
+
+  @Override
+  public SourceStatistics getStatistics() {
+    return slice.getStatistics();
+  }
+
+  @Override
+  public <R> R execute(Subquery<R> subquery, Deadline deadline) {
+    return slice.execute(subquery, deadline);
+  }
+
+  @Override
+  public void close() {}
+}
