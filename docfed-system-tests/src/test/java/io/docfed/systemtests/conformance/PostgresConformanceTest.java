@@ -1,5 +1,6 @@
 package io.docfed.systemtests.conformance;
 
+import io.docfed.systemtests.fixture.ClusterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,22 +40,33 @@ class PostgresConformanceTest {
   private static final long FIRST_SEED = Long.getLong("conformance.seed", 0);
   private static final int STATEMENT_COUNT = Integer.getInteger("conformance.count", 2000);
   private static final int DOCUMENT_COUNT = 60;
-  private static final String EDGE_CASE_ZONE = "Europe/Berlin";
+  private static final Session EDGE_CASE_SESSION = new Session("Europe/Berlin", true, false);
 
   private static PostgresServer server;
   private static Connection postgres;
   private static LocalFederation federation;
+  private static ApiClient restrictedClient;
+
+  /**
+   * The settings under which both systems run a statement.
+   *
+   * @param isRestricted whether a row filter applies. PostgreSQL then reads a schema that holds
+   *     only the permitted documents
+   */
+  private record Session(String zone, boolean useViews, boolean isRestricted) {}
 
   @BeforeAll
   static void startBothSystems() throws Exception {
     server = PostgresServer.start();
     postgres = server.connect();
     List<ObjectNode> documents = generateDocuments();
-    loadTable(Table.HEADER, documents);
-    for (Table collection : Table.COLLECTIONS) {
-      loadTable(collection, documents);
-    }
-    federation = LocalFederation.start(new CustomsConfig(3).toTree(), documents, 1);
+    loadSchema("public", documents);
+    loadSchema("restricted", documents.stream().filter(document -> !document.get("port").asText().equals("P02")).toList());
+    ObjectNode settings = Json.createObject();
+    settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
+    federation = LocalFederation.start(new CustomsConfig(3).toTree(), documents, 1, settings);
+    federation.getClient(0).waitUntilViewsAreBuilt();
+    restrictedClient = federation.getClient(0).createAnalyst("restricted", "port IN ('P01', 'P03')");
   }
 
   @AfterAll
@@ -74,11 +86,11 @@ class PostgresConformanceTest {
         seed < FIRST_SEED + STATEMENT_COUNT && differences.size() < 8;
         seed++) {
       GeneratedStatement statement = GeneratedStatement.generate(seed);
-      String zone = seed % 3 == 0 ? "America/New_York" : "UTC";
-      List<List<String>> expected = queryPostgres(statement.postgresSql(), zone);
+      Session session = new Session(seed % 3 == 0 ? "America/New_York" : "UTC", seed % 4 < 2, seed % 5 == 0);
+      List<List<String>> expected = queryPostgres(statement.postgresSql(), session);
       // Every other statement is read in about three pages.
       int pageSize = seed % 2 == 0 ? 100_000 : expected.size() / 3 + 1;
-      List<List<String>> actual = queryDocfed(statement, pageSize, zone);
+      List<List<String>> actual = queryDocfed(statement, pageSize, session);
       nonEmptyCount += expected.isEmpty() ? 0 : 1;
       if (!actual.equals(expected)) {
         int index = Arrays.mismatch(actual.toArray(), expected.toArray());
@@ -132,8 +144,8 @@ class PostgresConformanceTest {
         "SELECT dossier_id, sum(duty), count(*) FROM line_items WHERE item_value > 1 GROUP BY 1 HAVING sum(duty) > 5 ORDER BY 2 DESC, 1"
       })
   void edgeCasesGiveTheSameRows(String sql) throws SQLException {
-    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_ZONE))
-        .isEqualTo(queryPostgres(sql, EDGE_CASE_ZONE));
+    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
+        .isEqualTo(queryPostgres(sql, EDGE_CASE_SESSION));
   }
 
   @ParameterizedTest
@@ -186,20 +198,18 @@ class PostgresConformanceTest {
         "SELECT 1 FROM other.public.dossiers"
       })
   void bothRefuseInvalidStatements(String sql) {
-    assertThatThrownBy(() -> queryPostgres(sql, "UTC")).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION)).isInstanceOf(SQLException.class);
     federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
   }
 
   /** A failure becomes the last row, so that it is reported with its statement. */
   private static List<List<String>> queryDocfed(
-      GeneratedStatement statement, int pageSize, String zone) {
+      GeneratedStatement statement, int pageSize, Session session) {
     ObjectNode request =
         ApiClient.createQuery(statement.docfedSql(), statement.parameters().toArray());
     List<List<String>> rows = new ArrayList<>();
     for (ApiResponse page :
-        federation
-            .getClient(0)
-            .fetchAllPages(request.put("page_size", pageSize).put("time_zone", zone))) {
+        (session.isRestricted() ? restrictedClient : federation.getClient(0)).fetchAllPages(request.put("page_size", pageSize).put("time_zone", session.zone()).put("use_views", session.useViews()))) {
       for (JsonNode row : page.body().path("rows")) {
         rows.add(
             row.valueStream()
@@ -218,9 +228,9 @@ class PostgresConformanceTest {
     return rows;
   }
 
-  private static List<List<String>> queryPostgres(String sql, String zone) throws SQLException {
+  private static List<List<String>> queryPostgres(String sql, Session session) throws SQLException {
     try (Statement setting = postgres.createStatement()) {
-      setting.execute("SET TimeZone = '" + zone + "'");
+      setting.execute("SET TimeZone = '%s'; SET search_path = %s".formatted(session.zone(), session.isRestricted() ? "restricted" : "public"));
     }
     try (Statement statement = postgres.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
@@ -279,6 +289,16 @@ class PostgresConformanceTest {
       row.put(attribute.name(), value.equals("null") ? null : value);
     }
     return row;
+  }
+
+  private static void loadSchema(String name, List<ObjectNode> documents) throws SQLException {
+    try (Statement create = postgres.createStatement()) {
+      create.execute("CREATE SCHEMA IF NOT EXISTS %s; SET search_path = %<s".formatted(name));
+    }
+    loadTable(Table.HEADER, documents);
+    for (Table collection : Table.COLLECTIONS) {
+      loadTable(collection, documents);
+    }
   }
 
   private static void loadTable(Table table, List<ObjectNode> documents) throws SQLException {
