@@ -2,7 +2,6 @@ package io.docfed.mediator.query;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
@@ -328,9 +327,7 @@ final class Pipeline {
     }
     Iterator<List<@Nullable Object>> rows =
         Iterators.concat(
-            Iterators.transform(
-                input.rows().iterator(),
-                row -> Lists.<Expression, @Nullable Object>transform(row, evaluator::evaluate)),
+            Iterators.transform(input.rows().iterator(), row -> evaluator.evaluateAll(row)),
             Iterators.concat(
                 Iterators.transform(
                     query.branches().iterator(), branch -> createBranch(branch).openColumns())));

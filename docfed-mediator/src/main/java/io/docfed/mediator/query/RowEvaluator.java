@@ -10,6 +10,7 @@ import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.RowValue;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -72,19 +73,35 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
 
       private void charge(long byteCount) {
         textBytes += byteCount;
-        if (textBytes > MAX_ROW_BYTES) {
-          throw new DocfedException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "the columns and keys of one row exceed " + MAX_ROW_BYTES / 2 + " characters");
-        }
+        checkRowSize(textBytes);
         context.changeMemory(byteCount);
         context.meter().addWork(byteCount);
       }
     };
   }
 
+  /** Returns the values of a row of constants. */
+  List<@Nullable Object> evaluateAll(List<Expression> constants) {
+    List<@Nullable Object> row = new ArrayList<>(constants.size());
+    long byteCount = 0;
+    for (Expression constant : constants) {
+      row.add(evaluate(constant));
+      byteCount += SqlValues.estimateBytes(row.getLast());
+      checkRowSize(byteCount);
+    }
+    return row;
+  }
+
+  private static void checkRowSize(long byteCount) {
+    if (byteCount > MAX_ROW_BYTES) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the columns and keys of one row exceed " + MAX_ROW_BYTES / 2 + " characters");
+    }
+  }
+
   /** Returns an UnknownValue if a partial answer lacks the data. */
-  @Nullable Object evaluate(Expression expression) {
+  private @Nullable Object evaluate(Expression expression) {
     try {
       return Interpreter.evaluate(expression, values);
     } catch (DocfedException e) {

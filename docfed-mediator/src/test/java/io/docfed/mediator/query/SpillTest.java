@@ -29,6 +29,9 @@ class SpillTest {
             + " FROM orders LEFT JOIN lines USING (id) GROUP BY 1 HAVING count(*) > 1",
         "SELECT count(DISTINCT code), sum(DISTINCT id % 900), max(amount) FROM orders",
         "SELECT code, count(*) FROM orders GROUP BY code",
+        "SELECT id % 700, string_agg(code, ',' ORDER BY id DESC), string_agg(DISTINCT region, ''), stddev(amount),"
+            + " sum(id * INTERVAL '1 hour'), max(amount::float8) FROM orders GROUP BY 1",
+        "SELECT code FROM orders UNION SELECT body FROM notes",
         "SELECT count(DISTINCT CASE WHEN id % 2 = 0 THEN id / 2 ELSE id * 1.00 END) FROM orders"
       })
   void spillingDoesNotChangeTheResult(String sql) throws IOException {

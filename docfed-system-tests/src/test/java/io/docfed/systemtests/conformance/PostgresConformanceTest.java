@@ -1,6 +1,5 @@
 package io.docfed.systemtests.conformance;
 
-import io.docfed.systemtests.fixture.ClusterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import com.google.common.collect.Iterables;
 import io.docfed.systemtests.conformance.Table.Attribute;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
@@ -61,12 +61,17 @@ class PostgresConformanceTest {
     postgres = server.connect();
     List<ObjectNode> documents = generateDocuments();
     loadSchema("public", documents);
-    loadSchema("restricted", documents.stream().filter(document -> !document.get("port").asText().equals("P02")).toList());
+    loadSchema(
+        "restricted",
+        documents.stream()
+            .filter(document -> !document.get("port").asText().equals("P02"))
+            .toList());
     ObjectNode settings = Json.createObject();
     settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
     federation = LocalFederation.start(new CustomsConfig(3).toTree(), documents, 1, settings);
     federation.getClient(0).waitUntilViewsAreBuilt();
-    restrictedClient = federation.getClient(0).createAnalyst("restricted", "port IN ('P01', 'P03')");
+    restrictedClient =
+        federation.getClient(0).createAnalyst("restricted", "port IN ('P01', 'P03')");
   }
 
   @AfterAll
@@ -86,7 +91,8 @@ class PostgresConformanceTest {
         seed < FIRST_SEED + STATEMENT_COUNT && differences.size() < 8;
         seed++) {
       GeneratedStatement statement = GeneratedStatement.generate(seed);
-      Session session = new Session(seed % 3 == 0 ? "America/New_York" : "UTC", seed % 4 < 2, seed % 5 == 0);
+      Session session =
+          new Session(seed % 3 == 0 ? "America/New_York" : "UTC", seed % 4 < 2, seed % 5 == 0);
       List<List<String>> expected = queryPostgres(statement.postgresSql(), session);
       // Every other statement is read in about three pages.
       int pageSize = seed % 2 == 0 ? 100_000 : expected.size() / 3 + 1;
@@ -198,7 +204,8 @@ class PostgresConformanceTest {
         "SELECT 1 FROM other.public.dossiers"
       })
   void bothRefuseInvalidStatements(String sql) {
-    assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION)).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION))
+        .isInstanceOf(SQLException.class);
     federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
   }
 
@@ -209,7 +216,12 @@ class PostgresConformanceTest {
         ApiClient.createQuery(statement.docfedSql(), statement.parameters().toArray());
     List<List<String>> rows = new ArrayList<>();
     for (ApiResponse page :
-        (session.isRestricted() ? restrictedClient : federation.getClient(0)).fetchAllPages(request.put("page_size", pageSize).put("time_zone", session.zone()).put("use_views", session.useViews()))) {
+        (session.isRestricted() ? restrictedClient : federation.getClient(0))
+            .fetchAllPages(
+                request
+                    .put("page_size", pageSize)
+                    .put("time_zone", session.zone())
+                    .put("use_views", session.useViews()))) {
       for (JsonNode row : page.body().path("rows")) {
         rows.add(
             row.valueStream()
@@ -230,7 +242,9 @@ class PostgresConformanceTest {
 
   private static List<List<String>> queryPostgres(String sql, Session session) throws SQLException {
     try (Statement setting = postgres.createStatement()) {
-      setting.execute("SET TimeZone = '%s'; SET search_path = %s".formatted(session.zone(), session.isRestricted() ? "restricted" : "public"));
+      setting.execute(
+          "SET TimeZone = '%s'; SET search_path = %s"
+              .formatted(session.zone(), session.isRestricted() ? "restricted" : "public"));
     }
     try (Statement statement = postgres.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
