@@ -68,7 +68,7 @@ final class ManagedTables {
         version,
         settings.bindTables(connection),
         precondition,
-        new ReadPipeline(writer.getDatabase(), precondition));
+        new ReadPipeline(writer.getDatabase(), () -> precondition));
   }
 
   private String formatCall(String functionName, CatalogVersion version) {

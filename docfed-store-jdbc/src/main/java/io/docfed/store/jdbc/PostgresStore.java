@@ -123,7 +123,7 @@ abstract sealed class PostgresStore extends ReadableStore implements BatchingSto
   @Override
   public Batch beginBatch() {
     Binding binding = getBinding();
-    ReadPipeline.Batch statements = binding.pipeline().new Batch();
+    ReadPipeline.QuickStatements statements = binding.pipeline().new QuickStatements();
     return new Batch() {
       @Override
       @SuppressWarnings("unchecked") // The result of Bounds is an IdRange.

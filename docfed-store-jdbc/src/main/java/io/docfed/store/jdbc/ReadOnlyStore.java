@@ -1,5 +1,6 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.server.postgres.catalog.Binding;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
@@ -33,8 +34,7 @@ final class ReadOnlyStore extends PostgresStore {
       List<MappedTable> tables,
       ValueCheck valueCheck,
       Sql transactionStart,
-      Sql sameVersion,
-      ReadPipeline pipeline)
+      VersionCheck versionCheck, ReadPipeline pipeline)
       implements Binding {
     /** Without checks a subquery is one statement, whose snapshot is taken after its locks. */
     @Override
@@ -77,18 +77,13 @@ final class ReadOnlyStore extends PostgresStore {
         statements.add(lock);
       }
     }
-    Sql sameVersion =
-        Sql.of(
-            "{} = {}",
-            CatalogVersion.formatExpression(version.arguments()),
-            Sql.quoteLiteral(version.text()));
-    return new CheckedBinding(
+    VersionCheck versionCheck = new VersionCheck(version);
+return new CheckedBinding(
         version,
         tables,
         new ValueCheck(connection, tables),
         Sql.join("; ", statements),
-        sameVersion,
-        new ReadPipeline(database, sameVersion));
+        versionCheck, new ReadPipeline(database, versionCheck));
   }
 
   /**
@@ -150,7 +145,7 @@ final class ReadOnlyStore extends PostgresStore {
     used.transactionStart().execute(connection);
     T result = read.run(connection, new ReadScope(used.tables(), options, null, Sql.TRUE));
     check.run(connection, used.valueCheck(), result);
-    return Sql.of("SELECT WHERE {}", used.sameVersion()).queryExists(connection)
+    return used.versionCheck().isCurrent(connection)
         ? Optional.of(result)
         : Optional.empty();
   }

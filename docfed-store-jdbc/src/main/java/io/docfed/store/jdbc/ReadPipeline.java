@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs subqueries that are one statement each, with the plans that {@link PlanChooser} selects.
- * Those of one {@link Batch} share a round trip, a transaction and a check of the definitions.
+ * Those of one {@link QuickStatements} share a round trip, a transaction and a check of the definitions.
  * Thread-safe.
  */
 final class ReadPipeline {
@@ -45,6 +45,16 @@ final class ReadPipeline {
   private static final Sql CUSTOM_MODE = selectMode("force_custom_plan", TIMEOUT_MILLIS);
   private static final Sql UNLIMITED_GENERIC_MODE = selectMode("force_generic_plan", 0);
   private static final Sql UNLIMITED_CUSTOM_MODE = selectMode("force_custom_plan", 0);
+
+  /** Decides, after the statements of a batch, whether their results count. */
+  interface Postcondition {
+    /** Returns expressions for the batch's last statement. They may fail it. */
+    Sql getSelectList();
+
+    default boolean holds(Connection connection, ResultSet row, int firstIndex) throws SQLException {
+      return true;
+    }
+  }
 
   private static final class Entry<T> {
     final ReadStatement<T> statement;
@@ -72,7 +82,7 @@ final class ReadPipeline {
   }
 
   /** Quick statements that run together. For one thread and one use. */
-  final class Batch {
+  final class QuickStatements {
     private final List<Entry<?>> entries = new ArrayList<>();
     private long expectedMicros;
     private int byteCount;
@@ -107,14 +117,15 @@ final class ReadPipeline {
   }
 
   private final Database database;
-  private final Sql lastStatement;
+  private final Postcondition postcondition;
+ private final Sql lastStatement;
   private final Map<String, Integer> typeIds = new ConcurrentHashMap<>();
   private final Map<Long, PlanChooser> choosersByShape = new ConcurrentHashMap<>();
 
-  /** A batch's results count only if the postcondition is true afterwards. */
-  ReadPipeline(Database database, Sql postcondition) {
+  ReadPipeline(Database database, Postcondition postcondition) {
     this.database = database;
-    lastStatement = Sql.of("{}, {}", CLOCK, postcondition);
+    this.postcondition = postcondition;
+    lastStatement = Sql.of("{}, {}", CLOCK, postcondition.getSelectList());
   }
 
   /** A timeout of 0 keeps the role's own. */
@@ -169,7 +180,7 @@ final class ReadPipeline {
       }
       return false;
     }
-    if (!results.getLast().next() || !results.getLast().getBoolean(2)) {
+    if (!results.getLast().next() || !postcondition.holds(connection, results.getLast(), 2)) {
       return false;
     }
     for (Entry<?> entry : entries) {
