@@ -89,9 +89,32 @@ For thousands of ids and an `EXISTS` on line items, a statement took 100 to 160 
 
 Another job used some of the cores, which may explain the two collapses. The CPU column is the reliable one.
 
+## Without views
+
+600,000 dossiers on 8 cores of a machine that others kept at a load average of 50 to 200. Each row is one run with the changes above it, so only large differences count. A search makes 35 calls. postgres_fdw answered 219/s and 246/s there, at 33 and 31 ms of CPU.
+
+| step | JVMs | offered/s | CPU ms/query | PostgreSQL | source nodes |
+|---|---|--:|--:|--:|--:|
+| start | default | 100 | 77 | 31 | 42 |
+| measured choice of plans; waiting workers share a round trip | C1 only | 150 | 52 | 18 | 27 |
+| bound ids are looked up, not found along the order's index | C1 only | 150 | 44 | 14 | 24 |
+| tried: the mediator writes every 10 ms | C1 only | 200 | 37 | 13 | 19 |
+| tried: that, and virtual threads on one carrier | C1 only | 200 | 34 | 12 | 18 |
+| one thread runs a whole batch, without collecting | C1 only | 150 | 42 | 15 | 21 |
+| it collects for 10 ms | default, third minute | 300 | 22 | 10 | 10 |
+
+**Plans.** Planning took 29 s beside 36 s of execution, and ten times the execution for the commonest finds. The server's automatic choice cannot fix that: it had picked the generic plan that misses a partial index. The node now reads the server's clock around one execution in eight, and gives the slower mode about 2% of the time. Planning fell to a fifth of the execution time. Timing at the client was rejected, because on a busy machine it measures the run queue.
+
+**Bound ids.** With 1,700 ids, an order and a limit, the planner expects every id to exist, and walks the order's index. A port has one in thirty, so it read the whole table: half of all execution time. The sort key is now wrapped so that no index serves it.
+
+**Batches.** The first design let blocked workers share a round trip. Batches averaged two statements, and each call still woke a thread twice; under overload, elapsed times moved whole shapes to the bulk workers, which made it worse. Virtual threads helped little. What costs is running a long path with cold caches in 33 processes, so one thread now does all the work of a batch, and collects calls only when they are frequent. Pacing in the mediator would delay calls to every kind of source, and would not help with many mediators.
+
+JDBC has no way to send different prepared queries in one round trip: a joined text is a new statement for each combination, and `executeBatch` drops rows. `StatementBatch` uses the driver's executor, and a test checks that each statement is prepared once. Parameters need declared types, or the driver ends the round trip after each statement.
+
+**Read-only mode** makes 55 calls a search, because of the id probes and the lack of zone maps. With columns that allow NULL in required fields, each subquery is a transaction of several statements; the peers' tables had none declared, and now have `NOT NULL` for every system.
+
 ## Not built
 
-- A cheaper uncached path. Without views a search takes over 100 ms of CPU, of which 60 to 70 are in the 33 young JVMs. In a port's profile, building the same fetch statement again is a fifth of the time, so caching its text is the next step.
 - A scan for view builds. They find ids and then probe two indexes for each. The search view over all dossiers took 17 to 20 s on a cold cluster with 16 cores, and the row view 8 to 9 s. On 10 shared cores, 100 searches/s timed out during the first 20 s.
 - Fewer transactions for an amendment. It takes about 12 over its sources, each with a second round trip for the commit.
 - A faster adoption. It took 30 s before it had a checksum of each row's text, and takes 85 to 100 s with it, in one backend for the 66 million line items.

@@ -1,37 +1,42 @@
 package io.docfed.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.docfed.cli.Main;
+import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ClusterFile;
+import io.docfed.systemtests.fixture.Commands;
+import io.docfed.systemtests.fixture.CustomsConfig;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.ProcessCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
-import io.docfed.systemtests.fixture.CustomsConfig;
-import org.junit.jupiter.api.AutoClose;
-import java.util.regex.Pattern;
-import io.docfed.cli.Main;
-import io.docfed.systemtests.fixture.ClusterFile;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.docfed.systemtests.fixture.ProcessCluster;
-import io.docfed.systemtests.fixture.Json;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import java.util.List;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.docfed.systemtests.fixture.PostgresServer;
-import io.docfed.store.jdbc.LocalPostgres;
-import io.docfed.systemtests.fixture.Commands;
-import io.docfed.systemtests.fixture.ApiClient;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 /** Follows docs/tutorial.md on real processes, and then edits its federation file. */
 class TutorialTest {
-  private final String page = Files.readString(CustomsConfig.REPOSITORY.resolve("docs/tutorial.md"));
-  private final ObjectNode config = (ObjectNode) new YAMLMapper().readTree(readBlocks("yaml").getFirst());
+  private final String page =
+      Files.readString(CustomsConfig.REPOSITORY.resolve("docs/tutorial.md"));
+  private final ObjectNode config =
+      (ObjectNode) new YAMLMapper().readTree(readBlocks("yaml").getFirst());
 
   @AutoClose private final PostgresServer fixture = PostgresServer.start();
   private final LocalPostgres server = fixture.getServer();
   @AutoClose private final ProcessCluster cluster = new ProcessCluster(config);
 
   TutorialTest() throws Exception {
-    Matcher database = Pattern.compile("(?s)CREATE DATABASE (\\w+);\n\\\\connect \\w+\n(.*?\n)(\n|$)").matcher(readBlocks("sql").getFirst());
+    Matcher database =
+        Pattern.compile("(?s)CREATE DATABASE (\\w+);\n\\\\connect \\w+\n(.*?\n)(\n|$)")
+            .matcher(readBlocks("sql").getFirst());
     while (database.find()) {
       String name = database.group(1);
       server.execute("postgres", "CREATE DATABASE " + name);
@@ -45,11 +50,21 @@ class TutorialTest {
   @Test
   void searchesThreeDatabasesAndAppliesEdits() throws Exception {
     assertThat(runCheck().requireSuccess().lines().filter(line -> line.contains("warning")))
-        .containsExactlyElementsOf(readBlocks("text").getFirst().lines().filter(line -> line.contains("warning")).toList());
+        .containsExactlyElementsOf(
+            readBlocks("text")
+                .getFirst()
+                .lines()
+                .filter(line -> line.contains("warning"))
+                .toList());
     runUp().requireSuccess();
     String search = readBlocks("sh").getLast().replaceFirst("(?s)^[^\"]*\"(.*)\"\n$", "$1");
-    assertThat(cluster.createClient(0).sendQuery(search).getColumn("order_id")).containsExactly("2", "1000001", "1000003");
-    assertThat(cluster.createClient(0).sendQuery("SELECT order_id FROM orders WHERE state = 'OPEN' AND note IS NULL").getColumn("order_id"))
+    assertThat(cluster.createClient(0).sendQuery(search).getColumn("order_id"))
+        .containsExactly("2", "1000001", "1000003");
+    assertThat(
+            cluster
+                .createClient(0)
+                .sendQuery("SELECT order_id FROM orders WHERE state = 'OPEN' AND note IS NULL")
+                .getColumn("order_id"))
         .containsExactly("1000002", "1000001");
 
     config.withObject("/fields").put("total", "DECIMAL(14,2)");
@@ -57,7 +72,10 @@ class TutorialTest {
     server.execute("north", "ALTER TABLE orders ALTER total TYPE numeric(14, 2)");
     runUp().requireSuccess();
     cluster.createClient(0).waitUntilSourcesAreReachable();
-    cluster.createClient(0).sendAmendment("orders", 2, Json.parse("{\"set\": {\"total\": 123456789012.25}}")).requireSuccess();
+    cluster
+        .createClient(0)
+        .sendAmendment("orders", 2, Json.parse("{\"set\": {\"total\": 123456789012.25}}"))
+        .requireSuccess();
 
     config.withObject("/sources").remove("south");
     cluster.runCommand("cluster", "down").requireSuccess();
@@ -65,17 +83,24 @@ class TutorialTest {
     config.putArray("removed_sources").add("south");
     runUp().requireSuccess();
     ApiClient client = cluster.createClient(0);
-    assertThat(client.sendQuery("SELECT CAST(total AS VARCHAR) AS total FROM orders ORDER BY order_id").getColumn("total"))
+    assertThat(
+            client
+                .sendQuery("SELECT CAST(total AS VARCHAR) AS total FROM orders ORDER BY order_id")
+                .getColumn("total"))
         .containsExactly("120.00", "123456789012.25");
-    assertThat(client.sendQuery("SELECT count(*) FROM payments").getColumn("count")).containsExactly("2");
+    assertThat(client.sendQuery("SELECT count(*) FROM payments").getColumn("count"))
+        .containsExactly("2");
   }
 
   @Test
   void reportsSharedIdsBeforeAndAtTheStart() throws Exception {
     config.withObject("/sources/south/store/options/mapping/orders/identity").remove("offset");
-    config.withObject("/sources/south/store/options/mapping/orders/fields/state/codes").put("P", "PENDING");
+    config
+        .withObject("/sources/south/store/options/mapping/orders/fields/state/codes")
+        .put("P", "PENDING");
     for (boolean isReadOnly : List.of(true, false)) {
-      List.of("north", "south").forEach(name -> config.withObject("/sources/" + name).put("read_only", isReadOnly));
+      List.of("north", "south")
+          .forEach(name -> config.withObject("/sources/" + name).put("read_only", isReadOnly));
       Commands.Result check = runCheck();
       assertThat(check.exitCode()).isNotZero();
       assertThat(check.standardError()).contains("north", "south", "share 2 ids", "order_id 1");
@@ -93,11 +118,18 @@ class TutorialTest {
   }
 
   private Commands.Result runCheck() throws Exception {
-    List<String> arguments = List.of("config", "check", "--values", "--config", writeConfig().toString());
-    return Commands.runCommand(new ProcessBuilder(Commands.createJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class, arguments)));
+    List<String> arguments =
+        List.of("config", "check", "--values", "--config", writeConfig().toString());
+    return Commands.runCommand(
+        new ProcessBuilder(
+            Commands.createJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class, arguments)));
   }
 
   private List<String> readBlocks(String language) {
-    return Pattern.compile("(?s)```" + language + "\n(.*?)```").matcher(page).results().map(match -> match.group(1)).toList();
+    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
+        .matcher(page)
+        .results()
+        .map(match -> match.group(1))
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.server.postgres.catalog.Binding;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
@@ -34,7 +33,8 @@ final class ReadOnlyStore extends PostgresStore {
       List<MappedTable> tables,
       ValueCheck valueCheck,
       Sql transactionStart,
-      VersionCheck versionCheck, ReadPipeline pipeline)
+      VersionCheck versionCheck,
+      ReadPipeline pipeline)
       implements Binding {
     /** Without checks a subquery is one statement, whose snapshot is taken after its locks. */
     @Override
@@ -78,12 +78,13 @@ final class ReadOnlyStore extends PostgresStore {
       }
     }
     VersionCheck versionCheck = new VersionCheck(version);
-return new CheckedBinding(
+    return new CheckedBinding(
         version,
         tables,
         new ValueCheck(connection, tables),
         Sql.join("; ", statements),
-        versionCheck, new ReadPipeline(database, versionCheck));
+        versionCheck,
+        new ReadPipeline(database, versionCheck));
   }
 
   /**
@@ -145,9 +146,7 @@ return new CheckedBinding(
     used.transactionStart().execute(connection);
     T result = read.run(connection, new ReadScope(used.tables(), options, null, Sql.TRUE));
     check.run(connection, used.valueCheck(), result);
-    return used.versionCheck().isCurrent(connection)
-        ? Optional.of(result)
-        : Optional.empty();
+    return used.versionCheck().isCurrent(connection) ? Optional.of(result) : Optional.empty();
   }
 
   @Override

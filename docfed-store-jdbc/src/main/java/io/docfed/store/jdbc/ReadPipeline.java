@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs subqueries that are one statement each, with the plans that {@link PlanChooser} selects.
- * Those of one {@link QuickStatements} share a round trip, a transaction and a check of the definitions.
- * Thread-safe.
+ * Those of one {@link QuickStatements} share a round trip, a transaction and a check of the
+ * definitions. Thread-safe.
  */
 final class ReadPipeline {
   private static final Logger LOG = LoggerFactory.getLogger(ReadPipeline.class);
@@ -51,7 +51,8 @@ final class ReadPipeline {
     /** Returns expressions for the batch's last statement. They may fail it. */
     Sql getSelectList();
 
-    default boolean holds(Connection connection, ResultSet row, int firstIndex) throws SQLException {
+    default boolean holds(Connection connection, ResultSet row, int firstIndex)
+        throws SQLException {
       return true;
     }
   }
@@ -118,7 +119,7 @@ final class ReadPipeline {
 
   private final Database database;
   private final Postcondition postcondition;
- private final Sql lastStatement;
+  private final Sql lastStatement;
   private final Map<String, Integer> typeIds = new ConcurrentHashMap<>();
   private final Map<Long, PlanChooser> choosersByShape = new ConcurrentHashMap<>();
 

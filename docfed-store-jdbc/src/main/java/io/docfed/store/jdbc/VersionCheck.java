@@ -1,12 +1,12 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.store.jdbc.table.CatalogVersion;
+import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import io.docfed.store.jdbc.table.CatalogVersion;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import io.docfed.store.jdbc.table.Sql;
 
 /**
  * Tells a read-only source whether its tables' definitions are the bound ones, mostly without
@@ -25,7 +25,11 @@ final class VersionCheck implements ReadPipeline.Postcondition {
 
   VersionCheck(CatalogVersion version) {
     this.version = version;
-    comparison = Sql.of("SELECT WHERE {} = {}", CatalogVersion.formatExpression(version.arguments()), Sql.quoteLiteral(version.text()));
+    comparison =
+        Sql.of(
+            "SELECT WHERE {} = {}",
+            CatalogVersion.formatExpression(version.arguments()),
+            Sql.quoteLiteral(version.text()));
   }
 
   /** Reads the catalog. */
@@ -33,10 +37,12 @@ final class VersionCheck implements ReadPipeline.Postcondition {
     return comparison.queryExists(connection);
   }
 
-  
   @Override
   public Sql getSelectList() {
-    return Sql.of("date_part('epoch', 'now'::timestamptz), cardinality({}) + cardinality({})", version.arguments().get(0), version.arguments().get(1));
+    return Sql.of(
+        "date_part('epoch', 'now'::timestamptz), cardinality({}) + cardinality({})",
+        version.arguments().get(0),
+        version.arguments().get(1));
   }
 
   @Override

@@ -27,10 +27,10 @@ public record CatalogVersion(List<String> arguments, String text) {
         ARRAY(SELECT oid FROM types JOIN pg_type ON oid = id WHERE typtype = 'e') AS enum_ids FROM tables OFFSET 0) a""";
 
   public boolean hasEnums() {
- return !arguments.getLast().startsWith("'{}'");
- }
+    return !arguments.getLast().startsWith("'{}'");
+  }
 
- /** Reads the version of the named tables, of which any may be missing. */
+  /** Reads the version of the named tables, of which any may be missing. */
   public static CatalogVersion read(Connection connection, List<String> names) throws SQLException {
     List<String> sqlNames = Lists.transform(names, CatalogTable::quoteTableName);
     String tableIds =

@@ -1,0 +1,40 @@
+# An owner's DDL, locks and transactions
+
+## Rows that change without a trigger
+
+The guard refuses other sessions' writes, but `DROP TABLE partition`, `DETACH`, `ATTACH` and `ALTER COLUMN ... USING` fire no trigger. Each changed a managed shard's rows outside the commit log, so replicas and views disagreed.
+
+| option | verdict |
+|---|---|
+| An event trigger | Needs a superuser. |
+| Dependencies that block the DDL, such as naming the columns in a trigger | Blocks the harmless `integer` to `bigint` too, and not `DETACH`. |
+| Refuse after any such DDL until an operator overrides it | Dropping an empty partition would stop the source, and the override would prove nothing. |
+| A running sum of row hashes, verified by a scan only after suspicious DDL | Chosen. Costs two statements for each changed table in a write's round trip, and one more scan at adoption. |
+
+The hash is over canonical text, so a change of type that keeps the values passes. `hash_numeric` would be faster, but ignores the sign.
+
+A scan is needed if a relation has gone, a new one has rows, a mapped column has another number or type, or both a file and a column's catalog row have changed. `VACUUM FULL` changes only the first and `SET NOT NULL` only the second.
+
+No statement may run between the DDL and the check. A managed statement therefore calls a function that is declared immutable and reads the catalog: the planner folds it, and plans again after DDL. A read-only source cannot create functions. Its batches end with a prepared statement that has the literal `'now'`, which the server evaluates only when it analyzes the statement again.
+
+## One snapshot for a read-only subquery
+
+The rows, the count of a cut collection and the search for invalid values were separate statements. A test that commits between them showed a header of one version beside the item count of the next, and an invalid row that the answer had skipped and the check no longer saw.
+
+A `REPEATABLE READ` transaction alone adds a fault: a snapshot from before a `TRUNCATE` sees neither the old rows nor the new. So the transaction locks its tables first. Where `LOCK` is refused, as with column privileges, the table's file number is part of the compared definitions.
+
+Numbers and dates out of range no longer count as undecidable: they compare correctly, and looking for them cost every range filter a second statement. We tried to distrust `NOT NULL` on foreign tables too. The test failed on PostgreSQL 18, whose planner trusts the constraint and drops the check, so such a constraint counts as the owner's assertion.
+
+## Locks
+
+The trial run of an amendment waited for an owner's row lock on the shard's only writing session. It now waits 20 ms, and refuses that amendment. A lock that is taken between the trial and the commit still delays the shard, because commits apply in order. The node then reports it after 3 s. Holding the row lock from the trial on would need an open transaction for each intent.
+
+## Silent connections
+
+A new connection proved only that the server was alive. The probe now looks up the waiting session. An idle backend is not enough, since the node may be building a large statement, so the node's thread must also be inside the driver's socket code, at two probes in a row.
+
+## MongoDB
+
+Counting every ObjectId as unmapped data would have made each backup need `--mapped-fields-only`. The engine instead derives the `_id` of its own inserts from identity and key, so only the owner's are reported.
+
+The guard's validator refuses all writes, so a trial write cannot test the owner's. An aggregation matches the new documents against it instead.
