@@ -19,13 +19,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -49,11 +49,10 @@ final class RowSpool implements Closeable {
   private long flushedBytes;
 
   RowSpool(Path directory, int fragmentCount) throws IOException {
-    path = directory.resolve(UUID.randomUUID() + ".spool");
+    path = Files.createTempFile(directory, "rows", ".spool");
     channel =
         FileChannel.open(
             path,
-            StandardOpenOption.CREATE_NEW,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE);
