@@ -1,0 +1,75 @@
+# Materialized views: storage, build and maintenance
+
+## Problem
+
+Each mediator used to build [cached views](cached-views.md) for itself, from sampled traffic, each within one snapshot's lifetime. At 300 million dossiers over 1% of searches missed in each of the first 97 s,
+eight mediators built the same three views, and a mediator took 61 s to restart. At 3 billion only the smallest view could exist. Commit 376e76e is the last with that cache.
+
+The figures below come from a 32-core machine that other work kept at a load average of 40 to 100, unless they say otherwise. CPU times are the more reliable.
+
+## Slices
+
+A replica is a set of slices, each an embedded store under the sources' `VersionedStore`, with its own position and oldest snapshot.
+
+| option | result |
+|---|---|
+| One store for each view, as in the cache | Its build must end within the snapshot retention, and an import or one damaged file loses all of it |
+| Slice boundaries agreed by the cluster | Not built. A slice could then not end early, so a slow source or clustered ids could keep it from ever finishing |
+| **Only the shard boundaries are agreed; slices are local** | Chosen. A node builds whatever gaps its range has, so a first build, a resumed one, an import and damage are one case |
+
+The mediators learn the layout by polling the view nodes. It is only a hint, since each read reports its own coverage.
+
+## Waiting for the right commit
+
+A view shard must know which commit it needs before it answers at snapshot S, without reading every commit.
+
+| option | result |
+|---|---|
+| Wait for S itself | Every follower wakes for every commit: with 26 view nodes and 2,000 amendments/s, up to 52,000 calls/s at the log's leader (calculated) |
+| A last commit for each fixed id bucket, in the log's state | Not built. No fixed bucket suits dense, sparse and text ids at once, and it changes the stored state |
+| **The head update carries the ids of the new commits** | Chosen. A mediator keeps the last 2,048, and finds the last commit of any range by a scan. Older ones count as touching everything, which costs nothing because a follower's position is at most one poll behind |
+
+An import records its id bounds. Its record is unchanged without them, so old checksums hold.
+
+## Documents that enter a filtered view
+
+The cache fetched such a document at its commit's snapshot, which stalled the follower and failed after an outage. Now the id is a *gap* until it has been fetched at a fresh snapshot.
+The insert belongs to no commit, and on a quiet log there is no later commit number to give it. So a slice counts in versions, 1,024 to a commit, and a read takes its version and its gaps from one immutable state.
+Rows and coverage therefore cannot disagree, and the query side needs no exclusion list.
+
+- The first version applied a large amendment's chunks in the follower. That reads about 40 MB from the log while searches wait, so a large amendment now opens a gap too.
+- The first fetch asked all 30 ports and failed if one was down, so one outage kept every entering document uncovered. A document found in one partition now needs no other.
+- A document that leaves the filter is evicted only after the retention, because hot documents move in and out.
+
+Under 500 searches and 50 amendments a second on 3 million dossiers, the follower of all three customs views took 2.7 s of the mediator's 175 s of CPU, in its first minute.
+
+## Build
+
+The builder lists ids by range at the shards that can evaluate the filter, fetches 16,384 documents at a time in the bulk lane, and pushes sums down. Rows stay encoded until the one thread that writes the slice reaches them.
+
+| measurement | result |
+|---|---|
+| `all_dossiers`, one slice of 1 million, in a new JVM | 14.8 s of CPU: 65% builds the segment (31% its indexes), 16% decodes, 7% spools |
+| all three views of 3 million, in one mediator | 16 s; 562 MiB, 196 bytes a dossier |
+| 300 million on 8 view machines | 3.3 million dossiers a minute for each core |
+
+The segment builder is the limit, and it is shared with imports. What the views could save themselves is the repetition: replicas take turns at slices and copy the others' files, from a RocksDB checkpoint and hard links.
+Two replicas planned from slightly different statistics do not have the same boundaries, so a copy may answer for only a part of what it stores.
+
+What failed on the first run at 300 million, where all machines started at once:
+
+- **Planning from the sources that happened to be up.** With no port ready, the layout gave all ids to shard 0, which built whole views. A layout or a build now needs every source's statistics; only copies go ahead without.
+- **Keeping the last failure until a slice was finished.** A node showed `blocked` 100 s after its source was back.
+- **Copies shared the build threads**, so a 1 MB slice waited behind builds of minutes.
+
+## Cold code
+
+Stored views did not make a restart warm, so a short warm-up stays: 5 s of searches drawn from the newest documents, with no saved profile.
+
+COLD_TABLE
+
+## Left
+
+- Coverage is by id range only. A slice is not built while one of its partitions is down.
+- Numeric ids are taken as uniform within each source shard, so clustered ids give uneven view shards. Slices are cut by count, and are not affected.
+- A new layout discards the slices that move, although their old owner could serve them until the copy is done.
