@@ -66,7 +66,7 @@ What failed on the first run at 300 million, where all machines started at once:
 
 Stored views did not make a restart warm, so a short warm-up stays: 5 s of searches drawn from the newest documents, with no saved profile.
 
-COLD_TABLE
+
 
 ## Left
 

@@ -162,13 +162,17 @@ class ClusterCommandsTest {
     JsonNode expected = client.sendQuery(query).requireSuccess().get("rows");
     cluster.killNodes(List.of(source));
     ApiResponse withViews = client.sendQuery(query);
-query.put("use_views", false);
-ApiResponse refusal = client.sendQuery(query);
+    query.put("use_views", false);
+    ApiResponse refusal = client.sendQuery(query);
     ApiResponse partial = client.sendQuery(query.deepCopy().put("allow_partial", true));
     cluster.startNode(source);
     // A view holds the ports' rows, and only a part of the other sources'.
-if (source.startsWith("port-")) { assertThat(withViews.requireSuccess().get("rows")).isEqualTo(expected); } else { withViews.requireError(503, "SOURCE_UNREACHABLE"); }
-refusal.requireError(503, "SOURCE_UNREACHABLE");
+    if (source.startsWith("port-")) {
+      assertThat(withViews.requireSuccess().get("rows")).isEqualTo(expected);
+    } else {
+      withViews.requireError(503, "SOURCE_UNREACHABLE");
+    }
+    refusal.requireError(503, "SOURCE_UNREACHABLE");
     assertThat(refusal.getStrings("/error/unreachable_sources")).containsExactly(source);
     assertThat(partial.requireSuccess().get("complete").booleanValue()).isFalse();
     assertThat(partial.getStrings("/unreachable_sources")).containsExactly(source);

@@ -5,6 +5,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Topology;
+import io.docfed.view.build.BuildSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,6 +24,7 @@ import org.rocksdb.util.Environment;
 /** The JVM options of each role. journal/node-startup.md has the measurements behind them. */
 final class JvmOptions {
   private static final int MAX_NODES_PER_CORE = 8;
+  private static final int MIN_VIEW_CORES = 4;
 
   private JvmOptions() {}
 
@@ -43,11 +45,14 @@ final class JvmOptions {
                 "-XX:+UseCompactObjectHeaders",
                 // Compiles less code twice.
                 "-XX:InlineSmallCode=1000",
+                // Otherwise loading classes forces full collections, also in the first seconds of
+                // traffic.
+                "-XX:MetaspaceSize=128m",
                 // The counters are a mapped file, and a write to it can block a safepoint on a busy
                 // disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Djava.library.path=" + extractRocksDbLibrary(directory)));
-    if (node.role() == Topology.Role.MEDIATOR) {
+    if (node.role() == Topology.Role.MEDIATOR || node.role() == Topology.Role.VIEW) {
       options.addAll(
           List.of(
               "-XX:+UseG1GC",
@@ -61,11 +66,12 @@ final class JvmOptions {
               "-XX:MaxHeapFreeRatio=100",
               "-XX:GCTimeRatio=3"));
       if (node.heap() == null) {
-        options.add(
-            "-XX:MaxNewSize="
-                + ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                        .getTotalMemorySize()
-                    / 128);
+        long memoryBytes =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        options.addAll(
+            node.role() == Topology.Role.VIEW
+                ? listViewHeapOptions(memoryBytes, localNodeCount)
+                : List.of("-XX:MaxNewSize=" + memoryBytes / 128));
       }
       if (localNodeCount > Runtime.getRuntime().availableProcessors() / 2) {
         // Other nodes need the cores too, and fewer carriers wake each other less.
@@ -74,17 +80,6 @@ final class JvmOptions {
                 + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         options.add("-XX:CICompilerCount=4");
       }
-    } else if (node.role() == Topology.Role.VIEW) {
-      // A build allocates on every core, and the page cache needs most of the memory for the
-      // slices.
-      options.addAll(
-          List.of(
-              "-XX:+UseG1GC",
-              "-XX:MaxGCPauseMillis=20",
-              "-Xms256m",
-              "-Xmn128m",
-              "-XX:MaxRAMPercentage=20",
-              "-XX:+AlwaysPreTouch"));
     } else {
       // Little of these heaps is live, so one collector thread pauses briefly and costs the least
       // CPU.
@@ -128,6 +123,18 @@ final class JvmOptions {
           .forEach(match -> options.add(match.group()));
     }
     return options;
+  }
+
+  /**
+   * A build grows the heap to its limit, and it never shrinks, so the limit is what this node's
+   * share of the cores needs for building. The page cache needs the rest for the slices.
+   */
+  static List<String> listViewHeapOptions(long memoryBytes, int localNodeCount) {
+    int coreCount =
+        Math.max(MIN_VIEW_CORES, Runtime.getRuntime().availableProcessors() / localNodeCount);
+    long maxMib = Math.min(coreCount * BuildSettings.HEAP_BYTES_PER_THREAD, memoryBytes / 4) >> 20;
+    return List.of(
+        "-Xms" + maxMib / 4 + "m", "-XX:MaxNewSize=" + maxMib / 8 + "m", "-Xmx" + maxMib + "m");
   }
 
   /**

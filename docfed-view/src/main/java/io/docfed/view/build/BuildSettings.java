@@ -21,7 +21,8 @@ public record BuildSettings(
     Duration maxReadTime,
     int maxRowCount,
     long maxByteCount) {
-  private static final long HEAP_BYTES_PER_THREAD = 256L << 20;
+  public static final long HEAP_BYTES_PER_THREAD = 512L << 20;
+
   private static final int HEAP_BYTES_PER_ROW = 1024;
   private static final int SLICES_PER_SHARD = 8;
   private static final int MAX_BATCH_SIZE = 1 << 14;
@@ -31,7 +32,10 @@ public record BuildSettings(
     return new BuildSettings(
         1 << 20,
         4 << 20,
-        Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors()),
+        Math.clamp(
+            Math.round((double) runtime.maxMemory() / HEAP_BYTES_PER_THREAD),
+            1,
+            runtime.availableProcessors()),
         CommitLog.SNAPSHOT_RETENTION.dividedBy(3),
         (int) Math.min(Integer.MAX_VALUE, runtime.maxMemory() / HEAP_BYTES_PER_ROW),
         Long.MAX_VALUE);

@@ -164,10 +164,10 @@ final class SliceWriter {
   }
 
   /**
-   * Forgets the history below {@code horizon}, and evicts the documents that left the filter before
-   * it. The delay spares a fetch for a document that returns soon.
+   * Forgets the expired gaps, and evicts the documents that left the filter before {@code horizon}.
+   * The delay spares a fetch for a document that returns soon.
    */
-  synchronized void expireHistory(long horizon) {
+  synchronized void expireDocuments(long horizon) {
     Atom filter = view.filter();
     for (var entries = evictionCandidates.entrySet().iterator();
         filter != null && entries.hasNext(); ) {
@@ -184,7 +184,7 @@ final class SliceWriter {
             version, splitChanges(id, listDeletes(id)), slice.getState().position(), List.of());
       }
     }
-    slice.expireHistory(horizon);
+    slice.expireGaps();
   }
 
   private @Nullable Row readHeader(DocumentId id) {

@@ -1,6 +1,5 @@
 package io.docfed.view.follow;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -28,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class ViewFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFollower.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
 
   /** A follower that has not reached the head for this long is not worth waiting for. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
@@ -41,6 +39,7 @@ public final class ViewFollower {
   private volatile long lastCurrentNanos = System.nanoTime();
   private volatile boolean hasReachedHead;
   private volatile long headNumber;
+  private volatile long horizon;
 
   /** Slices that would need more than {@code maxRowCount} rows on the heap are built again. */
   public ViewFollower(Federation federation, CommitLog log, int maxRowCount, Deadline lifetime) {
@@ -102,19 +101,26 @@ public final class ViewFollower {
     return List.copyOf(writers);
   }
 
+  /** Forgets the history below the log's horizon, on the caller's thread and in short steps. */
+  public void expireHistory() {
+    long expired = horizon;
+    for (SliceWriter writer : listWriters()) {
+      Slice slice = writer.getSlice();
+      slice.runOrDiscard(
+          () -> {
+            slice.expireVersions(expired);
+            writer.expireDocuments(expired);
+          });
+    }
+  }
+
   /** Runs until the lifetime ends. */
   public void followLog() {
-    Stopwatch sinceExpiry = Stopwatch.createStarted();
+
     String lastFailure = "";
     while (!lifetime.isExpired()) {
       try {
-        long horizon = followPage();
-        if (sinceExpiry.elapsed().compareTo(EXPIRY_INTERVAL) > 0) {
-          sinceExpiry.reset().start();
-          listWriters()
-              .forEach(
-                  writer -> writer.getSlice().runOrDiscard(() -> writer.expireHistory(horizon)));
-        }
+        followPage();
       } catch (RuntimeException e) {
         if (!lifetime.isExpired() && !lastFailure.equals(e.toString())) {
           lastFailure = e.toString();
@@ -125,13 +131,12 @@ public final class ViewFollower {
     }
   }
 
-  /** Returns the log's horizon. */
-  private long followPage() {
+  private void followPage() {
     List<Slice> slices = Lists.transform(listWriters(), SliceWriter::getSlice);
     if (slices.isEmpty()) {
       recordCurrent();
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
-      return 0;
+      return;
     }
     LogPosition after =
         Collections.min(
@@ -144,7 +149,7 @@ public final class ViewFollower {
       if (page.position().number() >= page.headNumber()) {
         recordCurrent();
       }
-      return page.horizon();
+      horizon = page.horizon();
     } catch (LogDivergedException e) {
       slices.forEach(slice -> slice.discard(String.valueOf(e.getMessage())));
       throw e;

@@ -201,6 +201,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private void maintainViews() {
     views.values().parallelStream().forEach(this::openSlices);
     Deadline nextMetadataRead = Deadline.afterMillis(0);
+    Deadline nextExpiry = Deadline.after(METADATA_INTERVAL);
     Deadline nextMeasurement = Deadline.after(MEASUREMENT_INTERVAL);
     while (!lifetime.isExpired()) {
       try {
@@ -213,6 +214,10 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         planBuilds();
       } catch (RuntimeException e) {
         views.values().forEach(view -> scheduler.recordFailure(view, e));
+      }
+      if (nextExpiry.isExpired()) {
+        follower.expireHistory();
+        nextExpiry = Deadline.after(METADATA_INTERVAL);
       }
       if (nextMeasurement.isExpired()) {
         listSlices().forEach(slice -> slice.runOrDiscard(slice::measureContent));

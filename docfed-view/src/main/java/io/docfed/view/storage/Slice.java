@@ -200,9 +200,13 @@ public final class Slice implements AutoCloseable {
     publishState(position, gaps);
   }
 
-  /** Forgets what only the snapshots below {@code horizon} need, and saves the position. */
-  public void expireHistory(long horizon) {
+  /** Deletes what only the snapshots below {@code horizon} need. May overlap another write. */
+  public void expireVersions(long horizon) {
     versions.expire(SliceState.toVersion(horizon));
+  }
+
+  /** Forgets the gaps that no readable version has, and saves the position. */
+  public void expireGaps() {
     SliceState old = state;
     Map<Boolean, List<SliceState.Gap>> gapsByExpiry =
         old.closedGaps().stream()
