@@ -4,6 +4,9 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +18,19 @@ public enum Compression {
 
   private static final int GZIP_BUFFER_BYTES = 16 << 10;
 
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127\\.[0-9.]+|\\[::1]");
+
   private final String coding;
 
   Compression(String coding) {
     this.coding = coding;
+  }
+
+  /** Returns NONE if all servers are on loopback, where compression only costs CPU, else ZSTD. */
+  public static Compression chooseDefault(List<URI> servers) {
+    return servers.stream().allMatch(server -> LOOPBACK_HOST.matcher(server.getHost()).matches())
+        ? NONE
+        : ZSTD;
   }
 
   /** Returns the value of Accept-Encoding. */

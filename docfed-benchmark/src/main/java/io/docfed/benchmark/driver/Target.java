@@ -1,9 +1,7 @@
 package io.docfed.benchmark.driver;
 
 import io.docfed.benchmark.report.CpuMeter;
-import java.net.InetAddress;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.util.List;
 
 /**
@@ -26,16 +24,6 @@ public record Target(List<URI> mediators, List<String> tokens, CpuMeter cpuMeter
             "expected a mediator URL of the form http[s]://HOST:PORT, but got " + mediator);
       }
     }
-  }
-
-  /** Returns whether every mediator has a loopback address. */
-  public boolean isLocal() throws UnknownHostException {
-    for (URI mediator : mediators) {
-      if (!InetAddress.getByName(mediator.getHost()).isLoopbackAddress()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   URI getMediator(int clientIndex) {

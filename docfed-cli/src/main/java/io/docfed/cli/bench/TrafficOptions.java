@@ -4,7 +4,6 @@ import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.workload.Mix;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +137,7 @@ final class TrafficOptions {
   private int verificationSeconds = 30;
 
   /** Throws IllegalArgumentException for a value out of range. */
-  LoadSettings buildSettings(Target target) throws UnknownHostException {
+  LoadSettings buildSettings(Target target) {
     return new LoadSettings(
         Duration.ofSeconds(durationSeconds),
         amendmentRate,
@@ -147,7 +146,7 @@ final class TrafficOptions {
         mix,
         uniform,
         !noViews,
-        compression != null ? compression : target.isLocal() ? Compression.NONE : Compression.ZSTD,
+        compression != null ? compression : Compression.chooseDefault(target.mediators()),
         Duration.ofSeconds(timeoutSeconds),
         trafficSeed,
         new LoadSettings.HugeFetches(

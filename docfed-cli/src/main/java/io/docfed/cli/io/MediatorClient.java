@@ -16,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client of one mediator's HTTP API. */
@@ -85,7 +86,8 @@ public final class MediatorClient implements AutoCloseable {
   public StreamedResponse openStream(HttpRequest.Builder request)
       throws IOException, InterruptedException {
     try {
-      if (ZstdCodec.isAvailable()) {
+      if (Compression.chooseDefault(List.of(baseUrl)) == Compression.ZSTD
+          && ZstdCodec.isAvailable()) {
         request.setHeader("Accept-Encoding", Compression.ZSTD.getCoding());
       }
       HttpResponse<InputStream> response =
