@@ -99,9 +99,8 @@ public record LinearComparison(List<Term> terms, BigDecimal constant, Comparison
     }
 
     private boolean isZero(Expression node) {
-      return Expressions.isConstant(node)
-          && evaluateNumber(node) instanceof BigDecimal value
-          && value.signum() == 0;
+      BigDecimal value = Expressions.isConstant(node) ? evaluateNumber(node) : null;
+      return value != null && value.signum() == 0;
     }
 
     private @Nullable BigDecimal evaluateNumber(Expression node) {
