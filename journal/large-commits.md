@@ -54,14 +54,16 @@ An attached document needs no before-image, because a revision can already say t
 
 ### Measured
 
-The machine was shared, with a load average of 45 to 120, so every figure is an upper bound and none is an alternating comparison.
+The machine was shared, with a load average of 45 to 120 unless stated, so every figure is an upper bound and none is an alternating comparison.
 
 | run | result |
 |---|---|
 | Staging alone, no views, 300 searches/s | No search was refused. p99 109 ms beside the creates and 149 ms beside the drops, against 36 ms between them |
 | With the mediator's changes and views, `benchmarks/large-writes.sh 300000 300` | p99 24 ms beside the creates and 55 ms beside the drops, against 15 and 13 ms |
+| The same command at a load average of 160 to 220 | No measured search was refused. p99 111 ms beside the creates and 1,704 ms beside the drops, against 361 and 106 ms |
 | A wall-clock profile of the tariff's follower during six creates | 97% of its samples were waits for the log, or outside its Java code |
 
+The drops were the worse phase in all three runs, and the cause is unknown. A write stall in RocksDB from their before-images was a wrong guess: no node logged one.
 One create takes 5 to 8 s on that machine, because the upload and the segment's construction follow one another.
 
 ### What is left
