@@ -37,7 +37,7 @@ Transparent huge pages are on for the heaps, on the argument that a woken proces
 
 ## The raised thresholds were wrong without views
 
-Without views, every search calls all ports, and a call cost 300 µs. A port's profile was flat, and 20 to 39% of it was the compiler, six minutes after the start.
+Without views, every search calls all ports, and a call cost the sources 300 µs on average. A port's profile was flat, and 20 to 39% of it was the compiler, six minutes after the start.
 With raised thresholds, the call path stays in the first tier's profiling code for 150,000 calls, and its rarer methods much longer.
 
 Twenty ports of one cluster got five settings in turn, so all shared the same traffic (500 searches/s) and the same load average of 100 to 200. CPU of one port:

@@ -103,7 +103,7 @@ A search without views makes 39 calls, 35 of them to ports. For 5 ms a search, a
 | An empty call, both ends, many to a system call | 23 to 27 | the table above, at 250,000 calls/s |
 | The same at 37,500 calls/s to 33 processes | 53 to 67 | the table above, with a 2 ms tick |
 | A port's subquery with warm caches | 6 to 50 | `ReadBenchmark` |
-| A port's whole call in the cluster | about 100, measured | 3.5 cores for 35,000 calls/s, at a load average of 130; 300 before |
+| A port's whole call in the cluster | about 100, measured | 3.5 cores for 35,000 calls/s, at a load average of 130. All sources averaged 300 before |
 
 So at 1,500 searches/s the transport alone is near the budget, and the profile of the rest is flat: no method above 3%, and 10% in checksums and copies. Each of 30 processes runs its own copy of the code through caches that the others have emptied.
 What remains is fewer calls, or several partitions in one process.
