@@ -135,7 +135,7 @@ final class GroupTotals {
   }
 
   private static long estimateBytes(@Nullable Object value) {
-    return Long.BYTES + (value instanceof String text ? text.length() : 0);
+    return (long) Long.BYTES + (value instanceof String text ? text.length() : 0);
   }
 
   private static BigInteger getSum(Totals totals, int index) {

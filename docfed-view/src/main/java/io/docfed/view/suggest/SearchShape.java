@@ -40,10 +40,14 @@ record SearchShape(Set<Field> fields, Set<List<LinearComparison.Term>> expressio
           operands.forEach(operand -> addCondition(operand, schema, slots));
       case Condition.Any(List<Condition> operands) ->
           operands.forEach(operand -> addCondition(operand, schema, slots));
-      case Condition.Residual(Expression predicate)
-          when LinearComparison.analyze(predicate, Expression.TRUE, slots)
-              instanceof LinearComparison comparison ->
+      case Condition.Residual(Expression predicate) -> {
+        LinearComparison comparison = LinearComparison.analyze(predicate, Expression.TRUE, slots);
+        if (comparison == null) {
+          fields.addAll(Conditions.listFields(condition, schema));
+        } else {
           expressions.add(comparison.terms());
+        }
+      }
       default -> fields.addAll(Conditions.listFields(condition, schema));
     }
   }
