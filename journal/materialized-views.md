@@ -62,11 +62,24 @@ What failed on the first run at 300 million, where all machines started at once:
 - **Keeping the last failure until a slice was finished.** A node showed `blocked` 100 s after its source was back.
 - **Copies shared the build threads**, so a 1 MB slice waited behind builds of minutes.
 
+On one machine, a small fixed young generation made G1 grow each building node's heap to its limit, a fifth of the memory, for 0.3 GB of live data; the kernel killed two nodes. The limit is now 512 MiB for each building core.
+
 ## Cold code
 
 Stored views did not make a restart warm, so a short warm-up stays: 5 s of searches drawn from the newest documents, with no saved profile.
 
+The first 10 s at 190 searches/s after a restart of the whole cluster; 3 million dossiers, two view nodes, alternating runs. The load average was 150 to 190, so the latencies are mostly noise.
 
+| `warm_up_ms` | node CPU ms a search | p99 ms |
+|---|---|---|
+| 0 | 32.8, 34.2, 31.7 | 2,232, 1,154, 2,619 |
+| 5,000 | 28.3, 29.2, 22.1 | 1,010, 3,631, 62 |
+
+The warm-up is bounded by time, so a busy machine gets less of it: 200 to 400 searches here. Pinning the mediator to four of the busy cores failed as a method, because it then got half a core.
+
+At 300 million on real machines, 1,500 searches/s from the moment of readiness had no miss, and a p99 of 365 ms in the first 30 s (one run). Seconds 6 and 7 had 623 and 412 ms, for an unknown reason.
+Three suspects were removed afterwards, without a measurement of each: full collections forced by class loading, the growth of a view node's heap, and history expiry on the follower's thread.
+A fourth is the first flush of the newest slice, which comes after about 5 s of amendments.
 
 ## Left
 
