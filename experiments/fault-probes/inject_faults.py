@@ -56,12 +56,9 @@ def inject_fault(arguments, fault, targets):
             os.kill(node["pid"], signal.SIGCONT)
             continue
         if fault.startswith("empty"):
-            # A mediator's audit log is not recomputable.
-            for path in Path(node["data_dir"]).iterdir():
-                if path.is_dir() and path.name != "audit":
-                    shutil.rmtree(path)
-                elif path.is_file():
-                    path.unlink()
+            # A mediator keeps its audit log, which cannot be recomputed.
+            suffix = "data/views" if node["role"] == "mediator" else ""
+            shutil.rmtree(Path(node["data_dir"], suffix))
         elif fault == "damage":
             damage_segments(node["data_dir"])
         run_cluster_command(arguments, "start", node["name"])
