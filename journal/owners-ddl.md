@@ -11,6 +11,8 @@ The guard refuses other sessions' writes, but `DROP TABLE partition`, `DETACH`, 
 | Refuse after any such DDL until an operator overrides it | Dropping an empty partition would stop the source, and the override would prove nothing. |
 | A running sum of row hashes, verified by a scan only after suspicious DDL | Chosen. Costs two statements for each changed table in a write's round trip, and one more scan at adoption. |
 
+The sum is adjusted once for a write, because a transaction cannot prune the versions of a row that it updates for every change. That gained less than we guessed: the write-heavy conformance test on an owner's tables took 104 s without checksums, 136 s with one adjustment for each change, and 131 s with one for each write (single runs on a shared machine).
+
 The hash is over canonical text, so a change of type that keeps the values passes. `hash_numeric` would be faster, but ignores the sign.
 
 A scan is needed if a relation has gone, a new one has rows, a mapped column has another number or type, or both a file and a column's catalog row have changed. `VACUUM FULL` changes only the first and `SET NOT NULL` only the second.

@@ -47,6 +47,8 @@ final class PartitionCheck {
 
   private List<Shard> otherShards;
 
+  private long comparedIdCount;
+
   /** Where the current pass continues. */
   private int viewIndex;
 
@@ -151,6 +153,11 @@ final class PartitionCheck {
     return conflicts.describe(federation.schema().identityName());
   }
 
+  /** Returns the ids that were checked so far, times the shards that they were compared with. */
+  long getComparedIdCount() {
+    return comparedIdCount;
+  }
+
   /** Returns how many shards compare their ids with each other. */
   int countPartitions() {
     return otherShards.size() + 1;
@@ -179,6 +186,7 @@ final class PartitionCheck {
   }
 
   private IdConflicts checkPage(IdList ids, Snapshot snapshot, Deadline deadline) {
+    comparedIdCount += (long) ids.size() * countPartitions();
     IdConflicts conflicts = IdConflicts.NONE;
     for (Shard sibling : federation.getShards(shard.source())) {
       if (sibling.number() != shard.number()) {

@@ -37,6 +37,9 @@ final class PartitionGate {
   /** All partitions together spend one part in this many of the time on their passes. */
   private static final int PAUSE_FACTOR = 20;
 
+  /** Bounds the pause by the work of a pass, whose duration may include a stall of the machine. */
+  private static final long MAX_PAUSE_NANOS_PER_ID = 1_000_000;
+
   private final PartitionCheck check;
   private final ShardStorage storage;
   private final Path markerFile;
@@ -104,13 +107,18 @@ final class PartitionGate {
     long nextPassNanos = System.nanoTime();
     while (check.isNeeded() && !lifetime.isCancelled()) {
       long startNanos = System.nanoTime();
+      long startIdCount = check.getComparedIdCount();
       boolean runsPass = startNanos - nextPassNanos >= 0;
       boolean isComplete = tryUpdateConflicts(log, state, lifetime, runsPass);
       long pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
       if (runsPass && isComplete) {
         nextPassNanos =
             System.nanoTime()
-                + Math.max(MIN_PASS_INTERVAL.toNanos(), pauseNanos * check.countPartitions());
+                + Math.max(
+                    MIN_PASS_INTERVAL.toNanos(),
+                    Math.min(
+                        pauseNanos * check.countPartitions(),
+                        MAX_PAUSE_NANOS_PER_ID * (check.getComparedIdCount() - startIdCount)));
       }
       if (state.getIdConflicts().isEmpty() && isComplete) {
         Files.write(markerFile, new byte[0]);

@@ -10,8 +10,11 @@ import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,29 +79,33 @@ final class ChangeStatements {
     return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
   }
 
-  /** Returns {@link #listStatements}, between the statements that keep the checksums current. */
-  List<Sql> listStatementsWithChecksums(DocumentChange change) {
-    List<Sql> statements = new ArrayList<>(listStatements(change));
+  /**
+   * Returns, for each changed table, the statement that adjusts its checksum by the changed rows as
+   * they are then. A write subtracts them before all its changes, and adds them afterwards.
+   */
+  List<Sql> listChecksumUpdates(
+      List<DocumentChange> changes, BiFunction<TableChecksums, Sql, Sql> adjustment) {
+    List<Sql> statements = new ArrayList<>();
     for (MappedTable table : tables) {
-      List<List<@Nullable String>> changedRows =
-          change.rows().stream()
-              .filter(row -> row.fragmentIndex() == table.getMapping().fragment().index())
-              .map(
-                  row ->
-                      table.formatRow(
-                          change.id(),
-                          Objects.requireNonNull(row.after() == null ? row.before() : row.after())))
-              .toList();
-      if (!changedRows.isEmpty()) {
+      Set<List<@Nullable String>> keys = new LinkedHashSet<>();
+      for (DocumentChange change : changes) {
+        for (RowChange row : change.rows()) {
+          if (row.fragmentIndex() == table.getMapping().fragment().index()) {
+            keys.add(
+                table.formatKey(
+                    change.id(),
+                    Objects.requireNonNull(row.after() == null ? row.before() : row.after())));
+          }
+        }
+      }
+      if (!keys.isEmpty()) {
         Sql rows =
             Sql.of(
                 "{} JOIN {} t ON {}",
-                bindRows(table.listKeyColumns(), changedRows),
+                bindRows(table.listKeyColumns(), List.copyOf(keys)),
                 table.getSqlName(),
                 matchKey(table));
-        TableChecksums checksums = new TableChecksums(settings, table);
-        statements.addFirst(checksums.subtractRows(rows));
-        statements.add(checksums.addRows(rows));
+        statements.add(adjustment.apply(new TableChecksums(settings, table), rows));
       }
     }
     return statements;

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -213,7 +214,9 @@ final class ManagedStore extends PostgresStore {
   @CanIgnoreReturnValue
   private static boolean executeAll(Connection connection, List<Sql> statements)
       throws SQLException {
-    Sql.join("; ", statements).execute(connection);
+    if (!statements.isEmpty()) {
+      Sql.join("; ", statements).execute(connection);
+    }
     return true;
   }
 
@@ -259,7 +262,9 @@ final class ManagedStore extends PostgresStore {
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
       // The common write takes one round trip.
       List<Sql> statements = listBookkeeping(write, precondition);
+      statements.addAll(listChecksumUpdates(write, TableChecksums::subtractRows));
       write.changes().forEach(change -> statements.addAll(listStatements(change)));
+      statements.addAll(listChecksumUpdates(write, TableChecksums::addRows));
       return executeAll(connection, statements);
     }
     for (Database.Work<?> step : listSteps(write, precondition)) {
@@ -268,7 +273,10 @@ final class ManagedStore extends PostgresStore {
     return true;
   }
 
-  /** Returns one step for the bookkeeping and the import, and one for each change. */
+  /**
+   * Returns one step for the bookkeeping and the import, one for each change, and two for the
+   * checksums.
+   */
   private List<Database.Work<?>> listSteps(StoreWrite write, Sql precondition) {
     List<Database.Work<?>> steps = new ArrayList<>();
     steps.add(
@@ -279,14 +287,25 @@ final class ManagedStore extends PostgresStore {
           }
           return true;
         });
+    steps.add(
+        connection ->
+            executeAll(connection, listChecksumUpdates(write, TableChecksums::subtractRows)));
     for (DocumentChange change : write.changes()) {
       steps.add(connection -> executeAll(connection, listStatements(change)));
     }
+    steps.add(
+        connection -> executeAll(connection, listChecksumUpdates(write, TableChecksums::addRows)));
     return steps;
   }
 
   private List<Sql> listStatements(DocumentChange change) {
-    return new ChangeStatements(settings, tables.list()).listStatementsWithChecksums(change);
+    return new ChangeStatements(settings, tables.list()).listStatements(change);
+  }
+
+  private List<Sql> listChecksumUpdates(
+      StoreWrite write, BiFunction<TableChecksums, Sql, Sql> adjustment) {
+    return new ChangeStatements(settings, tables.list())
+        .listChecksumUpdates(write.changes(), adjustment);
   }
 
   private List<Sql> listBookkeeping(StoreWrite write, Sql precondition) {
@@ -345,9 +364,7 @@ final class ManagedStore extends PostgresStore {
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
           for (DocumentChange change : changes) {
-            List<Sql> statements =
-                new ArrayList<>(
-                    new ChangeStatements(settings, tables.list()).listStatements(change));
+            List<Sql> statements = new ArrayList<>(listStatements(change));
             statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
             values.addAll(constrained.listRemoved(change));
             executeAll(connection, statements);

@@ -58,7 +58,8 @@ class OwnerDefinitionTest extends ManagedFixture {
       })
   void acceptsDefinitionChangeThatKeepsRows(String sql) {
     try (Store store = source.openManaged("", directory)) {
-      store.write(createWrite(5, createOrder(2, "N", 10), dropFirstOrder()));
+      store.write(
+          createWrite(5, createOrder(2, "N", 10), dropFirstOrder(), createOrder(2, "N", 30)));
       store.write(createWrite(6, createOrder(2, "N", 20)));
       stageAndCheck(store, "import", createImport(3, "N", 30));
       store.write(createAttach(7, "import"));

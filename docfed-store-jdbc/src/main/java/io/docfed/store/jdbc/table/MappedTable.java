@@ -184,6 +184,16 @@ public final class MappedTable {
     return literals;
   }
 
+  /** Returns the literals of a row that are aligned with {@link #listKeyColumns}. */
+  public List<@Nullable String> formatKey(DocumentId id, Row row) {
+    List<@Nullable String> literals = new ArrayList<>(2);
+    literals.add(identity.formatValue(mapping.toExternalId(id).storedValue()));
+    if (!isHeader()) {
+      literals.add(columns.getFirst().formatValue(row.key()));
+    }
+    return literals;
+  }
+
   public Sql matchFilters(String alias, List<FieldFilter> filters) {
     return Sql.and(
         Lists.transform(filters, filter -> getField(filter.field()).matchFilter(alias, filter)));
