@@ -105,6 +105,8 @@ Another job used some of the cores, which may explain the two collapses. The CPU
 
 The highest rate at p99 <= 700 ms, one run each, was 78/s at the start and 463/s at the end in managed mode, at 16 ms of CPU. Read-only mode reached 425/s at 18 ms. These include that period's changes to the mediator's planner. At 240/s, read-only mode took 31 ms while each batch read the catalog, and about 25 ms at 280/s once it no longer did. The CPU of a search falls as the rate rises, because batches grow.
 
+The goal of twice postgres_fdw at 3 million dossiers was missed: 1.3 to 1.9 times in managed mode, and 0.6 to 1.2 times in read-only mode before it stopped reading the catalog for each batch (docs/postgresql-store.md). At that size PostgreSQL takes two thirds of the CPU, so fewer and smaller calls are what is left: every bound id goes to all 30 ports, and read-only ports have no zone maps.
+
 **Plans.** Planning took 29 s beside 36 s of execution, and ten times the execution for the commonest finds. The server's automatic choice cannot fix that: it had picked the generic plan that misses a partial index. The node now reads the server's clock around one execution in eight, and gives the slower mode about 2% of the time. Planning fell to a fifth of the execution time. Timing at the client was rejected, because on a busy machine it measures the run queue.
 
 **Bound ids.** With 1,700 ids, an order and a limit, the planner expects every id to exist, and walks the order's index. A port has one in thirty, so it read the whole table: half of all execution time. The sort key is now wrapped so that no index serves it.

@@ -45,7 +45,7 @@ class PostgresSourceTest {
 
   @Test
   void attachesExistingDatabaseWhileServingAndRecoversItFromOlderCopies() throws Exception {
-    ObjectNode federation = new CustomsConfig(1).toTree();
+    ObjectNode federation = new CustomsConfig(1).removeViews().toTree();
     try (PostgresServer fixture = PostgresServer.start();
         ProcessCluster cluster = new ProcessCluster(federation)) {
       LocalPostgres server = fixture.getServer();
