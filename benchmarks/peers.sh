@@ -6,8 +6,10 @@ print_usage() {
   cat <<USAGE
 Usage: benchmarks/peers.sh [OPTION VALUE]... [STEP]...
 
-Steps, run in the order given (default: central fdw trino docfed-postgresql docfed):
+Steps, run in the order given (default: opensearch central fdw trino docfed-postgresql docfed):
   prepare   only install, build and load the peers; the other steps do so when needed
+  opensearch
+            one OpenSearch that holds a copy of every dossier, with amendments
   central   one PostgreSQL that holds all the data
   fdw       postgres_fdw over 33 databases, staged by hand
   trino     Trino over the same 33 databases, staged by hand
@@ -23,7 +25,7 @@ Steps, run in the order given (default: central fdw trino docfed-postgresql docf
   --cores LIST    $cores; for the servers and their clients, as for taskset
   --duration S    $duration; seconds of each run
   --rate R        $rate_per_core; searches a second and core at which docfed-managed and docfed-read-only begin
-  --memory GB     $memory_gb; PostgreSQL's shared buffers, and Trino's heap
+  --memory GB     $memory_gb; PostgreSQL's shared buffers and Trino's heap; OpenSearch's heap is a third
   --port P        $port; uses ports up to P+510
   --work-dir DIR  $work_directory; installations, databases and results, kept for the next invocation
 USAGE
@@ -43,16 +45,17 @@ while (($#)); do
     --memory) memory_gb=$2 && shift ;;
     --port) port=$2 && shift ;;
     --work-dir) work_directory=$(readlink -m "$2") && shift ;;
-    prepare | central | fdw | trino | docfed-postgresql | docfed-managed | docfed-read-only | adopt | docfed) steps+=("$1") ;;
+    prepare | opensearch | central | fdw | trino | docfed-postgresql | docfed-managed | docfed-read-only | adopt | docfed) steps+=("$1") ;;
     --help) print_usage && exit ;;
     *) echo "Unknown argument: $1" >&2 && print_usage >&2 && exit 2 ;;
   esac
   shift
 done
-((${#steps[@]})) || steps=(central fdw trino docfed-postgresql docfed)
+((${#steps[@]})) || steps=(opensearch central fdw trino docfed-postgresql docfed)
 
 core_count=$(taskset -c "$cores" nproc)
 database_directory=$work_directory/databases-$((dossier_count))-$((seed))
+index_directory=$work_directory/index-$((dossier_count))-$((seed))
 result_directory=$work_directory/results-$((dossier_count))-$((seed))
 mkdir -p "$result_directory"
 # shellcheck source=distribution/bin/java-home.sh
@@ -65,12 +68,29 @@ trap stop_servers EXIT
 run_peer_driver() {
   taskset -c "$cores" "$JAVA_HOME/bin/java" -XX:+UseParallelGC \
     -cp "$root/benchmarks/peers/target/classes:$root/benchmarks/peers/target/lib/*" io.docfed.peers.PeerBenchmark "$@" \
-    --dossiers "$dossier_count" --seed "$seed" --postgresql-port "$postgresql_port" --trino-port "$trino_port"
+    --dossiers "$dossier_count" --seed "$seed" --postgresql-port "$postgresql_port" --trino-port "$trino_port" \
+    --opensearch-port "$opensearch_port"
+}
+
+build_peer_driver() {
+  [[ -n ${is_built:-} ]] || (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
+  is_built=true
+}
+
+prepare_opensearch() {
+  build_peer_driver
+  install_conda_package opensearch opensearch=3.5
+  if [[ ! -e $index_directory/.loaded ]]; then
+    rm -rf "$index_directory"
+    start_opensearch
+    run_peer_driver opensearch_load
+    stop_servers
+    touch "$index_directory/.loaded"
+  fi
 }
 
 prepare_peers() {
-  [[ -z ${is_prepared:-} || ! -e $database_directory/.loaded ]] || return 0
-  (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
+  build_peer_driver
   install_conda_package postgresql postgresql=18
   if [[ ! -e $database_directory/.loaded ]]; then
     rm -rf "$database_directory"-*
@@ -80,7 +100,6 @@ prepare_peers() {
     stop_servers
     touch "$database_directory/.loaded"
   fi
-  is_prepared=true
 }
 
 install_trino() {
@@ -114,11 +133,24 @@ measure_without_views() {
   stop_servers
 }
 
+# The same for docfed and OpenSearch.
+open_loop_options=(--rate "$((375 * core_count / 4)),$((250 * core_count))" --max-p99 50 --max-trials 7
+  --warm-up "$((5 * duration))" --duration "$duration")
+
 for step in "${steps[@]}"; do
   case $step in
     prepare)
+      prepare_opensearch
       prepare_peers
       install_trino
+      ;;
+    opensearch)
+      prepare_opensearch
+      start_opensearch
+      run_peer_driver opensearch --clients "$((16 * core_count))" "${open_loop_options[@]}" --traffic-seed "$RANDOM" \
+        --journal "$index_directory/amendments.jsonl" --process "opensearch=$opensearch_pid" \
+        --json "$result_directory/$step.json" | tee "$result_directory/$step.txt"
+      stop_servers
       ;;
     central)
       prepare_peers
@@ -164,8 +196,7 @@ for step in "${steps[@]}"; do
       ;;
     docfed)
       "$root/benchmarks/run-cluster.sh" --dossiers "$dossier_count" --seed "$seed" --cores "$cores" --port "$docfed_port" -- \
-        --rate "$((25 * core_count)),$((100 * core_count)),$((200 * core_count))" --max-p99 50 --max-trials 7 \
-        --warm-up "$((5 * duration))" --duration "$duration" --json "$result_directory/docfed.json" |
+        "${open_loop_options[@]}" --huge-rate 0 --json "$result_directory/docfed.json" |
         tee "$result_directory/docfed.txt"
       ;;
   esac

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>docfed-peer-benchmark</artifactId>
-  <description>Loads and runs the customs benchmark on PostgreSQL, postgres_fdw and Trino. Not part of the product.</description>
+  <description>Loads and runs the customs benchmark on OpenSearch, PostgreSQL, postgres_fdw and Trino. Not part of the product.</description>
 
   <dependencies>
     <dependency>
@@ -26,6 +26,11 @@
       <artifactId>checker-qual</artifactId>
       <version>3.49.5</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.4</version>
     </dependency>
     <dependency>
       <groupId>io.trino</groupId>

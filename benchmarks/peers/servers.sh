@@ -1,11 +1,12 @@
 # shellcheck shell=bash disable=SC2154,SC2034
-# Sourced by peers.sh, which sets root, work_directory, database_directory, cores, port and memory_gb.
+# Sourced by peers.sh, which sets root, work_directory, database_directory, index_directory, cores, port and memory_gb.
 # Installs, starts and stops the measured servers. All of them listen on 127.0.0.1 only.
 
 config_directory=$root/benchmarks/peers/config
 postgresql_port=$port
 pgbouncer_port=$((port + 1))
 trino_port=$((port + 2))
+opensearch_port=$((port + 3))
 docfed_port=$((port + 10))
 background_pids=()
 
@@ -13,7 +14,7 @@ background_pids=()
 PGPASSWORD=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
 export PGPASSWORD
 
-# PostgreSQL and PgBouncer refuse to run as root.
+# PostgreSQL, PgBouncer and OpenSearch refuse to run as root.
 server_prefix=(taskset -c "$cores")
 if [[ $(id -u) == 0 ]]; then
   server_prefix+=(setpriv --reuid nobody --regid "$(id -g nobody)" --clear-groups)
@@ -119,12 +120,36 @@ start_trino() {
     >"$directory/server.log" 2>&1 &
   trino_pid=$!
   background_pids+=("$!")
+  wait_for_server "$trino_pid" "http://127.0.0.1:$trino_port/v1/info" '"starting":false' "$directory/server.log"
+}
+
+# The index is read through the page cache, so a third of memory_gb is ample for the heap.
+start_opensearch() {
+  local home=$work_directory/opensearch heap_mb=$((memory_gb * 1024 / 3))
+  mkdir -p "$index_directory"/{config,logs}
+  cp "$home/libexec/opensearch/config/log4j2.properties" "$config_directory/opensearch/opensearch.yml" "$index_directory/config"
+  # The packaged options write a GC log into the installation, which the server's user cannot modify.
+  grep -v 'logs/' "$home/libexec/opensearch/config/jvm.options" >"$index_directory/config/jvm.options"
+  [[ $(id -u) != 0 ]] || chown -R nobody "$index_directory"
+  mkdir -p "$home/libexec/opensearch/plugins"
+  OPENSEARCH_JAVA_HOME=$home/lib/jvm OPENSEARCH_PATH_CONF=$index_directory/config \
+    OPENSEARCH_JAVA_OPTS="-Xms${heap_mb}m -Xmx${heap_mb}m -XX:+UseTransparentHugePages" \
+    env --chdir "$index_directory" "${server_prefix[@]}" "$home/libexec/opensearch/bin/opensearch" \
+    "-Epath.data=$index_directory/data" "-Epath.logs=$index_directory/logs" \
+    "-Ehttp.port=$opensearch_port" "-Etransport.port=$((opensearch_port + 1))" >"$index_directory/server.log" 2>&1 &
+  opensearch_pid=$!
+  background_pids+=("$!")
+  wait_for_server "$opensearch_pid" "http://127.0.0.1:$opensearch_port/_cluster/health" '"status":"green"' "$index_directory/server.log"
+}
+
+wait_for_server() {
+  local pid=$1 url=$2 expected_text=$3 log_file=$4
   for _ in {1..180}; do
-    curl --silent --noproxy '*' "http://127.0.0.1:$trino_port/v1/info" | grep -q '"starting":false' && return
-    kill -0 "$trino_pid" 2>/dev/null || break
+    curl --silent --noproxy '*' "$url" | grep -q "$expected_text" && return
+    kill -0 "$pid" 2>/dev/null || break
     sleep 1
   done
-  echo "Trino did not start; see $directory/server.log" >&2
+  echo "$url did not return $expected_text; see $log_file" >&2
   return 1
 }
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.postgresql.util.PSQLState;
 
 /**
- * The fastest way to run each kind of search on the central warehouse, found by timing all four on
+ * The fastest way to run each kind of search on the central warehouse, found by timing all six on
  * the loaded data. Searches with one of the 30 busiest carriers or traders are tuned apart.
  */
 final class CentralTuning {
@@ -28,7 +28,13 @@ final class CentralTuning {
   private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(3);
   private static final long TRIAL_SEED = -1;
 
-  private record Strategy(boolean isStaged, boolean usesGenericPlans) {}
+  private enum Plan {
+    MATERIALIZED,
+    STAGED,
+    SUBQUERIES
+  }
+
+  private record Strategy(Plan plan, boolean usesGenericPlans) {}
 
   private record Kind(QueryClass queryClass, boolean hasWindow, boolean isFrequent) {
     static Kind of(Search search) {
@@ -44,11 +50,9 @@ final class CentralTuning {
   }
 
   private static final List<Strategy> STRATEGIES =
-      List.of(
-          new Strategy(true, false),
-          new Strategy(true, true),
-          new Strategy(false, false),
-          new Strategy(false, true));
+      Stream.of(Plan.values())
+          .flatMap(plan -> Stream.of(new Strategy(plan, false), new Strategy(plan, true)))
+          .toList();
 
   private final CustomsGenerator data;
   private final Map<Kind, Strategy> strategies = new ConcurrentHashMap<>();
@@ -121,8 +125,14 @@ final class CentralTuning {
   private String runStrategy(PostgresSession session, Search search, Strategy strategy)
       throws SQLException {
     session.setGenericPlans(strategy.usesGenericPlans());
-    return strategy.isStaged()
-        ? session.runStages(new StagedPlan(session, data, search))
-        : SingleStatementPlan.runSearch(session, data, search);
+    return switch (strategy.plan()) {
+      case MATERIALIZED ->
+          SingleStatementPlan.runSearch(
+              session, data, search, MaterializedColumns.formatFilter(search));
+      case STAGED -> session.runStages(new StagedPlan(session, data, search));
+      case SUBQUERIES ->
+          SingleStatementPlan.runSearch(
+              session, data, search, SingleStatementPlan.formatFilter(search));
+    };
   }
 }

@@ -22,6 +22,7 @@ final class Parameters {
         Math.min(
             data.getDossierCount(),
             window == null ? Long.MAX_VALUE : data.computeMaxId(window.end())));
+    setValue("commodity", search.commodity().origin() + search.commodity().codePrefix());
     setValue("prefix", search.commodity().codePrefix());
     setValue("prefix_end", search.commodity().codePrefix() + "A");
   }

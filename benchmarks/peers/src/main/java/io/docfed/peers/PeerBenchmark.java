@@ -1,6 +1,7 @@
 package io.docfed.peers;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.benchmark.customs.CustomsGenerator;
@@ -47,6 +48,8 @@ public final class PeerBenchmark implements Callable<Integer> {
     CENTRAL,
     FDW,
     TRINO,
+    OPENSEARCH_LOAD,
+    OPENSEARCH,
     /** Counts the torn reads of a docfed cluster; {@code docfed bench} measures its speed. */
     DOCFED
   }
@@ -80,6 +83,25 @@ public final class PeerBenchmark implements Callable<Integer> {
 
   @Option(names = "--trino-port")
   private int trinoPort;
+
+  @Option(names = "--opensearch-port")
+  private int openSearchPort;
+
+  @Option(names = "--journal", description = "The amendments to OpenSearch since its load.")
+  private @Nullable Path journalFile;
+
+  @Option(names = "--traffic-seed", description = "Seeds the requests; by default, --seed does.")
+  private @Nullable Long trafficSeed;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      description =
+          "Poisson runs from all clients, instead of closed loops. --max-p99 starts at the last.")
+  private List<Double> rates = new ArrayList<>();
+
+  @Option(names = "--max-trials", description = "The most runs of the search for --max-p99.")
+  private int maxTrialCount = 6;
 
   @Option(names = "--url", description = "The mediator of the action DOCFED.")
   private @Nullable URI mediatorUrl;
@@ -139,11 +161,21 @@ public final class PeerBenchmark implements Callable<Integer> {
       printTornReads(createDocfedTarget(), data);
       return 0;
     }
+    if (action == Action.OPENSEARCH_LOAD) {
+      new OpenSearchLoader(openSearchPort, data).loadAll();
+      return 0;
+    }
+    if (action == Action.OPENSEARCH) {
+      try (OpenSearchPeer peer =
+          new OpenSearchPeer(
+              openSearchPort, data, requireNonNull(journalFile, "--journal is required"))) {
+        clients.addAll(peer.createClients(Collections.max(clientCounts)));
+        return measurePeer(data, peer).countWrongAnswers() == 0 ? 0 : 1;
+      }
+    }
     try {
       openClients(databases, data, Collections.max(clientCounts));
-      BenchmarkReport report = measurePeer(data);
-      report.writeFile(reportFile);
-      System.out.println(TextReport.formatHeadline(report));
+      BenchmarkReport report = measurePeer(data, null);
       if (!isAdopted) {
         try (PeerTarget target =
             new PeerTarget(databases, clients.getFirst(), action == Action.CENTRAL)) {
@@ -196,39 +228,64 @@ public final class PeerBenchmark implements Callable<Integer> {
    * The headline is the highest rate within the p99 bound if there is one, else the highest
    * throughput.
    */
-  private BenchmarkReport measurePeer(CustomsGenerator data)
+  private BenchmarkReport measurePeer(
+      CustomsGenerator data, PeerDriver.@Nullable Amendments amendments)
       throws IOException, InterruptedException {
     Map<String, List<Long>> pidsByRole = new HashMap<>();
     pids.forEach((name, pid) -> pidsByRole.put(name, List.of(pid)));
-    PeerDriver driver = new PeerDriver(data, new CpuMeter(pidsByRole, pids.keySet()), seed);
+    PeerDriver driver =
+        new PeerDriver(
+            data,
+            new CpuMeter(pidsByRole, pids.keySet()),
+            requireNonNullElse(trafficSeed, seed),
+            amendments);
     Duration duration = Duration.ofSeconds(durationSeconds);
     System.out.println(
         "warm-up: "
             + TextReport.formatSummary(
-                driver.runTraffic(clients, 0, Duration.ofSeconds(warmUpSeconds))));
-    for (int clientCount : clientCounts) {
-      addRun(
-          clientCount + " clients",
-          driver.runTraffic(clients.subList(0, clientCount), 0, duration));
+                driver.runTraffic(
+                    clients,
+                    rates.isEmpty() ? 0 : rates.getFirst(),
+                    Duration.ofSeconds(warmUpSeconds))));
+    RateSearch.Trial trial =
+        rate -> addRun("open loop", driver.runTraffic(clients, rate, duration));
+    if (rates.isEmpty()) {
+      for (int clientCount : clientCounts) {
+        addRun(
+            clientCount + " clients",
+            driver.runTraffic(clients.subList(0, clientCount), 0, duration));
+      }
+    } else {
+      for (double rate : maxP99Millis > 0 ? rates.subList(0, rates.size() - 1) : rates) {
+        trial.runAtRate(rate);
+      }
     }
     RunReport headline =
-        Collections.max(runs, Comparator.comparingDouble(run -> run.warm().answersPerSecond()));
+        runs.stream()
+            .max(Comparator.comparingDouble(run -> run.warm().answersPerSecond()))
+            .orElse(null);
     if (maxP99Millis > 0) {
       headline =
           RateSearch.findHighestRate(
-              0.45 * headline.warm().answersPerSecond(),
+              rates.isEmpty()
+                  ? 0.45 * requireNonNull(headline).warm().answersPerSecond()
+                  : rates.getLast(),
               2,
-              6,
-              rate -> addRun("open loop", driver.runTraffic(clients, rate, duration)),
+              maxTrialCount,
+              trial,
               run -> run.meetsBounds(maxP99Millis, Double.POSITIVE_INFINITY));
     }
     String system =
         switch (action) {
           case FDW -> "postgres_fdw, staged";
           case TRINO -> "Trino, staged";
+          case OPENSEARCH -> "central OpenSearch";
           default -> "central PostgreSQL";
         };
-    return BenchmarkReport.create(system, data, runs, headline);
+    BenchmarkReport report = BenchmarkReport.create(system, data, runs, headline);
+    report.writeFile(reportFile);
+    System.out.println(TextReport.formatHeadline(report));
+    return report;
   }
 
   @CanIgnoreReturnValue

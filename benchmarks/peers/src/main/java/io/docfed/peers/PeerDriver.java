@@ -12,8 +12,11 @@ import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
+import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
 import io.docfed.benchmark.workload.SearchGenerator;
+import io.docfed.peers.ArrivalSchedule.Arrival;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -21,103 +24,175 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the searches of the mix to a peer from blocking clients, and compares a sample with the
- * same reference as docfed's. The peers get no amendments and no huge fetches.
+ * same reference as docfed's. The peers get no huge fetches.
  */
 final class PeerDriver {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int SAMPLES_PER_CLASS = 30;
+  private static final int SEARCHES_PER_AMENDMENT = 10;
   private static final int TIMESTAMP_LENGTH = "2026-01-01T00:00:00".length();
 
-  /** One connection. */
+  /** One connection for searches. */
   interface Client {
-    /** Returns the rows as a JSON array. */
-    String runSearch(Search search) throws SQLException;
+    /** Returns the unparsed response, since parsing it would be charged to the peer. */
+    String runSearch(Search search) throws SQLException, IOException;
+
+    /** Returns a response's rows as a JSON array. */
+    default String extractRows(String response) throws IOException {
+      return response;
+    }
   }
 
-  private record Arrival(long time, Search search) {}
+  /** One connection for amendments. */
+  interface Writer {
+    void sendAmendment(RandomGenerator random) throws IOException;
+  }
+
+  /** The write path of a peer that is amended during its runs. */
+  interface Amendments {
+    List<Writer> listWriters();
+
+    /** Makes all amendments searchable, and returns a reference that includes them. */
+    ReferenceEvaluator flushAmendments() throws IOException;
+  }
+
+  /** Returns the size of the response. */
+  private interface Request {
+    long sendRequest() throws SQLException, IOException;
+  }
 
   private final CustomsGenerator data;
   private final SearchGenerator searches;
   private final CpuMeter cpuMeter;
   private final SplittableRandom random;
-  private long nextArrivalTime;
+  private final @Nullable Amendments amendments;
 
-  PeerDriver(CustomsGenerator data, CpuMeter cpuMeter, long trafficSeed) {
+  PeerDriver(
+      CustomsGenerator data, CpuMeter cpuMeter, long trafficSeed, @Nullable Amendments amendments) {
     this.data = data;
     this.cpuMeter = cpuMeter;
+    this.amendments = amendments;
     searches = new SearchGenerator(data, false);
     random = new SplittableRandom(trafficSeed);
   }
 
   /**
    * Sends Poisson arrivals at {@code rate}. At rate 0 the loop is closed: each client sends without
-   * pause.
+   * pause, and there are no amendments.
    */
   RunReport runTraffic(List<Client> clients, double rate, Duration duration)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     SampleVerifier samples = new SampleVerifier(SAMPLES_PER_CLASS);
     RunRecorder recorder = new RunRecorder(Duration.ZERO, duration, TIMEOUT, cpuMeter);
-    synchronized (this) {
-      nextArrivalTime = recorder.getStartTime();
-    }
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      clients.forEach(client -> executor.execute(() -> runClient(client, rate, recorder, samples)));
+      ArrivalSchedule schedule = new ArrivalSchedule(recorder, rate, random.split());
+      clients.forEach(
+          client -> executor.execute(() -> runClient(client, schedule, recorder, samples)));
+      if (amendments != null && rate > 0) {
+        ArrivalSchedule writes =
+            new ArrivalSchedule(recorder, rate / SEARCHES_PER_AMENDMENT, random.split());
+        amendments
+            .listWriters()
+            .forEach(writer -> executor.execute(() -> runWriter(writer, writes, recorder)));
+      }
       recorder.awaitEnd();
     }
+    ReferenceEvaluator reference = new ReferenceEvaluator(data, List.of());
+    if (amendments != null) {
+      reference = amendments.flushAmendments();
+      sampleFinalState(clients.getFirst(), samples);
+    }
     return recorder.buildReport(
-        rate,
-        samples.verifySamples(
-            new ReferenceEvaluator(data, List.of()),
-            Duration.ofMinutes(1),
-            PeerDriver::normalizeRows));
+        rate, samples.verifySamples(reference, Duration.ofMinutes(1), PeerDriver::normalizeRows));
   }
 
-  private void runClient(Client client, double rate, RunRecorder recorder, SampleVerifier samples) {
-    for (Arrival arrival = drawArrival(rate);
-        arrival.time() - recorder.getEndTime() < 0;
-        arrival = drawArrival(rate)) {
-      while (arrival.time() - System.nanoTime() > 0) {
-        LockSupport.parkNanos(arrival.time() - System.nanoTime());
-      }
+  private void runClient(
+      Client client, ArrivalSchedule schedule, RunRecorder recorder, SampleVerifier samples) {
+    for (Arrival arrival = schedule.awaitArrival();
+        arrival != null;
+        arrival = schedule.awaitArrival()) {
+      Search search = searches.drawSearch(arrival.random());
       long sentTime = System.nanoTime();
       Completion completion =
-          sentTime - arrival.time() > TIMEOUT.toNanos()
-              ? Completion.ofMiss(Outcome.LATE, "no free connection within the timeout")
-              : sendSearch(client, arrival.search(), samples);
+          completeRequest(
+              arrival,
+              () -> {
+                String response = client.runSearch(search);
+                if (amendments == null) {
+                  offerSample(client, search, response, samples);
+                }
+                return response.length();
+              });
       recorder.recordSearch(
-          arrival.search().queryClass(), arrival.time(), sentTime, System.nanoTime(), completion);
+          search.queryClass(), arrival.time(), sentTime, System.nanoTime(), completion);
     }
   }
 
-  private synchronized Arrival drawArrival(double rate) {
-    nextArrivalTime =
-        rate == 0
-            ? System.nanoTime()
-            : nextArrivalTime + (long) (random.nextExponential() * 1e9 / rate);
-    return new Arrival(nextArrivalTime, searches.drawSearch(random));
+  private static void runWriter(Writer writer, ArrivalSchedule schedule, RunRecorder recorder) {
+    for (Arrival arrival = schedule.awaitArrival();
+        arrival != null;
+        arrival = schedule.awaitArrival()) {
+      RandomGenerator source = arrival.random();
+      Completion completion =
+          completeRequest(
+              arrival,
+              () -> {
+                writer.sendAmendment(source);
+                return 0;
+              });
+      long completionTime = System.nanoTime();
+      recorder.recordRequest(
+          RunReport.AMENDMENT_SERIES,
+          arrival.time(),
+          completionTime,
+          recorder.applyTimeout(completionTime - arrival.time(), completion));
+    }
   }
 
-  /** Does not count the rows, since that would charge the peer for parsing its answer. */
-  private static Completion sendSearch(Client client, Search search, SampleVerifier samples) {
+  private static Completion completeRequest(Arrival arrival, Request request) {
+    if (System.nanoTime() - arrival.time() > TIMEOUT.toNanos()) {
+      return Completion.ofMiss(Outcome.LATE, "no free connection within the timeout");
+    }
     try {
-      String rows = client.runSearch(search);
-      samples.offerAnswer(
-          search.queryClass(),
-          () -> new SampleVerifier.Sample(search, 0, ("{\"rows\":" + rows + "}").getBytes(UTF_8)));
-      return Completion.ofSuccess(0, rows.length());
-    } catch (SQLException e) {
+      return Completion.ofSuccess(0, request.sendRequest());
+    } catch (SQLException | IOException e) {
       return Completion.ofMiss(Outcome.ERROR, e.toString());
     }
   }
 
-  /** Removes what the peers do not produce: {@code _truncated}, and one spelling of timestamps. */
+  /** An answer during amendments has no snapshot to compare at, so this samples after them. */
+  private void sampleFinalState(Client client, SampleVerifier samples) throws IOException {
+    for (QueryClass queryClass : QueryClass.values()) {
+      for (int index = 0; index < SAMPLES_PER_CLASS; index++) {
+        Search search = searches.drawSearch(queryClass, random);
+        try {
+          offerSample(client, search, client.runSearch(search), samples);
+        } catch (SQLException e) {
+          throw new IOException("cannot sample " + search, e);
+        }
+      }
+    }
+  }
+
+  private static void offerSample(
+      Client client, Search search, String response, SampleVerifier samples) throws IOException {
+    String rows = client.extractRows(response);
+    samples.offerAnswer(
+        search.queryClass(),
+        () ->
+            new SampleVerifier.Sample(
+                search, Long.MAX_VALUE, ("{\"rows\":" + rows + "}").getBytes(UTF_8)));
+  }
+
+  /** Removes the metadata that the peers do not produce, and unifies the timestamps' format. */
   private static JsonNode normalizeRows(JsonNode node) {
     if (node instanceof ObjectNode object) {
-      object.remove("_truncated");
+      object.remove(List.of("_truncated", "_version"));
       for (Map.Entry<String, JsonNode> field : object.properties()) {
         if (field.getKey().endsWith("_at") && field.getValue().isTextual()) {
           field.setValue(

@@ -34,7 +34,7 @@ final class PeerLoader {
         LATERAL (SELECT * FROM dossiers x WHERE x.dossier_id = p.dossier_id OFFSET 0) d
       """;
 
-  private interface Task {
+  interface Task {
     void run() throws SQLException, IOException;
   }
 
@@ -53,6 +53,23 @@ final class PeerLoader {
             .map(database -> () -> createDatabase(database)));
     runStep("copy", listCopyTasks().stream());
     runStep("index", listIndexTasks().stream());
+    runStep(
+        "materialize",
+        Stream.of(
+            createTask(
+                Databases.CENTRAL,
+                Stream.of(
+                        List.of("ANALYZE"),
+                        MaterializedColumns.TABLE_STATEMENTS,
+                        List.of(PARTY_VIEW))
+                    .flatMap(List::stream)
+                    .toList())));
+    runStep(
+        "index the central headers",
+        Stream.concat(
+                Table.DOSSIERS.listIndexStatements().stream(),
+                MaterializedColumns.INDEX_STATEMENTS.stream())
+            .map(sql -> createTask(Databases.CENTRAL, List.of(sql))));
     // Alone in each database: a concurrent transaction would keep VACUUM from marking pages
     // all-visible.
     runStep(
@@ -128,6 +145,9 @@ final class PeerLoader {
     List<Task> tasks = new ArrayList<>();
     for (String database : Databases.SOURCE_NAMES) {
       for (Table table : Databases.listTables(database)) {
+        if (table == Table.DOSSIERS && database.equals(Databases.CENTRAL)) {
+          continue; // It is indexed after MaterializedColumns has replaced it.
+        }
         // The line items take longest, so they start first.
         table
             .listIndexStatements()
@@ -138,10 +158,6 @@ final class PeerLoader {
                         createTask(database, List.of(sql))));
       }
     }
-    tasks.add(
-        createTask(
-            Databases.CENTRAL,
-            List.of("CREATE INDEX ON dossiers (port, dossier_id) INCLUDE (lodged_at)")));
     return tasks;
   }
 
@@ -201,7 +217,8 @@ final class PeerLoader {
     return () -> databases.executeStatements(database, statements);
   }
 
-  private static void runStep(String name, Stream<Task> tasks)
+  /** Runs the tasks on all cores, and prints their total time. */
+  static void runStep(String name, Stream<Task> tasks)
       throws InterruptedException, ExecutionException {
     long start = System.nanoTime();
     try (ExecutorService executor =

@@ -25,12 +25,13 @@ final class SingleStatementPlan {
 
   private SingleStatementPlan() {}
 
-  /** Returns the rows as a JSON array. */
-  static String runSearch(PeerSession session, CustomsGenerator data, Search search)
+  /** Returns the rows as a JSON array. {@code classFilter} lacks the date window. */
+  static String runSearch(
+      PeerSession session, CustomsGenerator data, Search search, String classFilter)
       throws SQLException {
     Parameters parameters = new Parameters(data, search);
     String filter =
-        formatFilter(search) + Conditions.formatWindow(search) + Conditions.formatIdRange(search);
+        classFilter + Conditions.formatWindow(search) + Conditions.formatIdRange(search);
     if (search.queryClass() == QueryClass.COUNT_BY_PORT) {
       return StagedPlan.formatCounts(
           session.queryRows(
@@ -59,7 +60,8 @@ final class SingleStatementPlan {
         .collect(Collectors.joining(",", "[", "]"));
   }
 
-  private static String formatFilter(Search search) {
+  /** Returns the class's filter as subqueries on the collections' tables. */
+  static String formatFilter(Search search) {
     String failed = formatExists(search, Table.INSPECTIONS, FAILED);
     return switch (search.queryClass()) {
       case CARRIER_FAILED_UNPAID ->
