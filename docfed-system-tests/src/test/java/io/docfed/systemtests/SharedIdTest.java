@@ -87,4 +87,19 @@ class SharedIdTest {
     assertThat(partial.getColumn("count")).containsExactly("10000");
     assertThat(partial.getStrings("/unreachable_sources")).containsExactly("north");
   }
+
+  @Test
+  void hiddenIdIsNotCheckedAtOtherPartitions() throws Exception {
+    server.execute("south", "INSERT INTO orders VALUES (15001, 'S', 'shared')");
+    ApiClient restricted = client.createAnalyst("restricted", "lower(reference) = '12'");
+    for (long id : List.of(15001L, 11L)) {
+      assertThat(
+              restricted
+                  .sendQuery("SELECT * FROM orders WHERE region = 'S' AND id = " + id)
+                  .getColumn("id"))
+          .isEmpty();
+    }
+    assertThat(restricted.sendQuery("SELECT * FROM orders WHERE id = 12").getColumn("id"))
+        .containsExactly("12");
+  }
 }

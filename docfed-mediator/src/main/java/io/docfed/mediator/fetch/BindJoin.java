@@ -86,6 +86,10 @@ public final class BindJoin {
     return runner;
   }
 
+  public LocationEvidence evidence() {
+    return evidence;
+  }
+
   public DocumentLocator locator() {
     return locator;
   }

@@ -1,6 +1,5 @@
 package io.docfed.mediator.search;
 
-import io.docfed.mediator.fetch.SharedIdCheck;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -8,11 +7,11 @@ import io.docfed.planner.cost.Estimate;
 import java.util.List;
 
 /** An anti-semijoin. Ids that an unreachable source might match are not in the result. */
-record ComplementOperator(LookupOperator lookup, SharedIdCheck idCheck) implements SearchOperator {
+record ComplementOperator(LookupOperator lookup, SearchContext context) implements SearchOperator {
   @Override
   public IdList filter(IdList ids) {
     LookupOperator.Probe probe = lookup.probe(ids);
-    idCheck.verify(probe.matchingIds());
+    context.verifyExcludedIds(probe.matchingIds());
     return ids.subtract(probe.matchingIds()).subtract(probe.unknownIds());
   }
 

@@ -140,7 +140,7 @@ final class ResidualOperator implements SearchOperator {
     }
     passRate.record(candidateIds.size(), matches.size());
     IdList matchingIds = matches.build();
-    context.idCheck().verify(candidateIds.subtract(matchingIds));
+    context.verifyExcludedIds(candidateIds.subtract(matchingIds));
     return matchingIds;
   }
 

@@ -111,8 +111,7 @@ final class SearchBuilder {
           new UnionOperator(createOperators(union.operands(), context), context);
       case SearchPlan.Lookup lookup -> new LookupOperator(lookup, context);
       case SearchPlan.Complement complement ->
-          new ComplementOperator(
-              new LookupOperator(complement.lookup(), context), context.idCheck());
+          new ComplementOperator(new LookupOperator(complement.lookup(), context), context);
       case SearchPlan.IdIn in -> new IdListOperator(in.ids(), context);
       case SearchPlan.IdWithin within -> new IdRangeOperator(within.range(), context);
       case SearchPlan.Residual residual -> new ResidualOperator(residual, context);

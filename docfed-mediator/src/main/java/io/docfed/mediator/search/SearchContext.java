@@ -39,6 +39,16 @@ record SearchContext(
     return new SharedIdCheck(runner(), bindJoin.locator());
   }
 
+  /**
+   * Checks ids that rows of another partition's document could have excluded. The row filter's own
+   * operators, whose evidence is restricted, exclude hidden ids, which must cause no call or error.
+   */
+  void verifyExcludedIds(IdList ids) {
+    if (bindJoin.evidence() == BindJoin.LocationEvidence.ALL) {
+      idCheck().verify(ids);
+    }
+  }
+
   SearchContext restrict(BindJoin.LocationEvidence evidence, boolean onlyCandidates) {
     return new SearchContext(
         bindJoin.withEvidence(evidence),
