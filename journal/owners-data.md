@@ -155,3 +155,16 @@ Sources computed `count` and `sum`, so a key that two partitions held was counte
 
 - A unique index, exclusion constraint, column type or partition bound that appears between a change's check and its commit, and contradicts it, stops the source until the owner removes it.
 - A PostgreSQL superuser or table owner who disables and enables the guard between two checks, replaces its functions, drops a partition or rewrites a column changes the data undetected. Each was tried. The `xmin` of the catalog rows would reveal them, but `pg_restore` changes it too, and every such event would need an acknowledgement; that was not built.
+
+## One transaction for a document, and an id check that never refuses
+
+An owner raised a header's total and a line in one transaction, and `total <> sum(lines)` matched in 109 of 262 runs: the header and the pushed sum were two subqueries.
+
+| option | outcome |
+|---|---|
+| Hold one database transaction for the whole query | Rejected without measuring: it pins a connection for each query and page, and HTTP sources have none |
+| Never push anything to a read-only source | Rejected without measuring: every search would be a scan |
+| **Evaluate again on one fetch, only if the plan reads a source twice** | Chosen. The benchmark's mix reads each source once, so it pays nothing. Fetches of one round to one shard are merged, and a document that overflows a batch is fetched again alone |
+
+The check for ids that two partitions share used to make every other partition relevant, so an outage of `south` refused `region = 'north'`. It now skips unreachable partitions, and runs once on the ids of an answer instead of on every reply. That deleted the tracking of unverified ids in partial answers.
+The price is that an id which an owner reuses during that outage gets the other document's collections until both answer. It also costs a round of its own: 62 calls a search on 30 read-only ports, against 39 on managed ones. Sending the page's fetch to all partitions instead would save about 7.

@@ -37,6 +37,6 @@ At 200,000 dossiers, 41 other query shapes were within 1.9 times their hand-made
   and the treasury became the busiest source of a cold cluster. The constant is now 80 µs.
 - **Fetching a source's own set instead of binding** cannot be used for a partial answer: after a failure it does not tell which candidates are undecided.
 
-## Not done
+## Later
 
-`duty_gap` evaluates its two sums for every candidate, and grows with the data. A cached view over the difference, as a derived column, is the next idea.
+[Window planning](window-planning.md) replaced the choice of driver and window size, and a [materialized view](view-queries.md) indexes the difference of `duty_gap`.
