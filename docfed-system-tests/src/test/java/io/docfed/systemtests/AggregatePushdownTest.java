@@ -9,6 +9,7 @@ import io.docfed.systemtests.fixture.LocalFederation;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,5 +56,19 @@ class AggregatePushdownTest {
 
     assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(ITEM_COUNT);
     assertThat(answer.at("/stats/bytes_from_sources").asInt()).isLessThan(ITEM_COUNT / 10);
+  }
+
+  @Test
+  void groupsAJoinWhoseConditionReadsADocumentAggregate() {
+    JsonNode answer =
+        federation
+            .getClient(0)
+            .sendQuery(
+                "SELECT count(*) AS n FROM dossiers d JOIN d.line_items i ON true"
+                    + " WHERE (SELECT sum(duty) FROM d.line_items) > 1 OR i.hs_code = '0202'"
+                    + " GROUP BY d.port")
+            .requireSuccess();
+
+    assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(ITEM_COUNT);
   }
 }

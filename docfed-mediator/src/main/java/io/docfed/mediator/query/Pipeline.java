@@ -141,7 +141,10 @@ final class Pipeline {
 
   /** Returns how the sources compute the first grouping, or null if it reads its rows. */
   @Nullable SourceGrouping findSourceGrouping() {
-    return SourceGrouping.tryCreate(plan, reader, request.allowPartial());
+    // A per-document aggregate is a slot that changes with each row, which the reader cannot bind.
+    return aggregates.aggregates().isEmpty()
+        ? SourceGrouping.tryCreate(plan, reader, request.allowPartial())
+        : null;
   }
 
   /** Returns the tuples of the page, followed by one more if there is a further page. */
