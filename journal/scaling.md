@@ -1,6 +1,6 @@
 # From 30 million to 3 billion dossiers
 
-All runs were on virtual machines, once each. [docs/scaling.md](../docs/scaling.md) has the hardware and the final figures. This is what broke at each step, in order, in two attempts. The first one's raw results were lost.
+All runs were on virtual machines, once each. [Their final figures](scaling-with-cached-views.md) are recorded separately. This is what broke at each step, in order, in two attempts. The first one's raw results were lost.
 
 ## The client's link, mistaken for the engine
 
@@ -108,3 +108,25 @@ Wider stripes were not built. By my estimate they save about 15 of the calls: a 
 2. Pace large responses, which fill a mediator's link and delay every search behind them.
 3. Build a view once and copy it. One of 14 mediators also chose different fields from its own small sample.
 4. Copy a replica on several threads.
+
+## 300 million with materialized views
+
+The layout is that of [docs/scaling.md](../docs/scaling.md). Each row is one run at 1,500/s unless it gives several; the first rows are the worst driver's p99, the others are merged.
+
+| state | seconds | p99 ms |
+|---|--:|--:|
+| cached views (376e76e) | | 99 to 110 |
+| first version of the views | under 120 | 67 |
+| fetches bounded by bytes, a search's shards asked at once above a miss rate of 0.15, and shard bounds | under 120 | 48 |
+| a later build, with three faults of view nodes | 110 | 48 |
+| 83b0141e, three runs | 300 | 74, 102, 63 |
+
+The short runs met the target and the long ones did not. In the second long run, the p99 of single seconds rose from about 50 ms to 100 to 300 ms in the last minute; nothing was sampled then.
+The third had every machine's steal time sampled, and a log of collections everywhere but the ports. Collections paused for at most 33 ms, and under 0.7% of the time. The hosts withheld up to 1.2 cores of a machine for 30 s.
+Its seconds stayed between 42 and 60 ms for minutes, with no restart since the second, so nothing accumulates from run to run. That points to the hosts, but no run on dedicated machines confirms it.
+
+Overlapping quorum reads of the snapshot number would have saved about 0.6 ms, and was left out.
+
+Without views, an earlier run held 1,000/s without a miss at a p99 of 1.3 s. The final 60 s at that rate had 10 misses and a p99 of 4.8 s, so 1,000/s is at the ports' capacity.
+
+Next: two replicas of the tariff's newest range, so that hedging can hide a slow machine; a warm-up for the amendment path; and a view that holds commodity codes for all dossiers.
