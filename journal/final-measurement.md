@@ -2,6 +2,190 @@
 
 [docs/performance.md](../docs/performance.md) has the figures. This entry has what does not belong in a manual.
 
+## Fourth measurement: materialized views and the new planner
+
+Four virtual machines. No run was repeated or dropped. A script ran `cluster up` and `docfed bench` with the manual's arguments. At 3 million, each run had a fresh copy of the loaded data.
+
+### The views did not make a search cheaper
+
+At 3 million, 2db530b7 is level with 376e76e. The commit log takes less CPU (0.11 against 0.16 ms at 6,000/s), the sources less (0.70 against 0.80), and the mediator more (0.91 against 0.84).
+What the views gain is the start (`cluster up` in 16 s instead of 28) and, at 30 million, the slowest class: 15 to 20 ms, where the previous release's manual had 78 to 92 on another machine.
+
+| p99 ms at | 376e76e | 2db530b7 | 2db530b7, `--no-views` |
+|--:|---|---|---|
+| 2,500/s | | | 34, 45, 37 |
+| 2,739/s | | | 37, 76, 44 |
+| 3,000/s | | | 60, 198, 71 |
+| 4,000/s | 13, 26, 25 | 28, 13, 18 | |
+| 5,477/s | run 2: 32 | run 1: 16 | |
+| 6,000/s | 38, 51, 43 | 51, 30, 27 | |
+| 6,573/s | runs 1 and 3: 51, 121 | runs 2 and 3: 105, 42 | |
+| 7,200/s | runs 1 and 3: 120, 185 | runs 2 and 3: 1,591, 393 | |
+
+### An intermediate commit compressed every answer
+
+In fee4f0a the driver asked for `zstd` on loopback too. Seed 4101, alternating with 376e76e, whose CPU at 1,500/s was 3.31, 3.10, 3.04 ms.
+
+| fee4f0a | CPU ms a search | p99 ms |
+|---|---|---|
+| views, 1,500/s | 3.43, 3.65, 3.58 | 10.2, 10.9, 10.3 |
+| views, 6,000/s | 1.93, 2.07, 1.95 | 114, 3,923 misses, 158 |
+| no views, 1,500/s | 6.35, 7.50, 7.37 | 28, 35, 39 |
+| no views, 3,000/s | 4.36, 4.71, 5.27 | 128, 2,323 misses, 4,983 misses |
+
+One JFR recording of 8 s for each node, as shares of its execution samples:
+
+| node | where the samples were |
+|---|---|
+| mediator, views, 3,000/s | compression 38%, transcoding rows to JSON 20%, searching slices 18% |
+| mediator, no views, 1,500/s | compression 35%, the federated search 20%, transcoding 18% |
+| tariff, views | the fetch 74% |
+| treasury, no views | matching rows 67%, block checksums 20% |
+
+The driver now skips compression on loopback. Other changes landed with that one, so its own gain was not isolated.
+Without views, the tariff and the treasury each used about half a core of the sources' six. The rest is mostly the 30 ports, which a search reaches with one call each.
+
+### PostgreSQL and large writes: commit 6dc8cca7
+
+To save time these two ran at once, on cores 0-15 and 16-31, so each disturbed the other. The host withheld 1,454, 249 and 325 CPU seconds in the three rounds, against at most 23 in the other measurements.
+
+- The rate search starts at 640/s and never returns above a rate that failed. The managed runs were still getting faster: 640/s missed early in all three, and 622/s had a p99 of 186 and 251 later in runs 2 and 3. A longer warm-up may give a higher figure.
+- A read-only source makes 62 calls a search against 39, and PostgreSQL takes 26 to 36 ms against 14 to 20.
+
+### Security gave no figure
+
+With TLS and the row filter, all three runs logged timeouts for searches scheduled in second 0, at 1,500/s over 4,000 connections. The driver was stopped at its limit of 70 s, during the second of two rates and before it wrote a report. The same steps without security take about 50 s.
+The limit was too tight, and only the end of the log was kept, so the number of misses is unknown. The previous release showed the same symptom. The warm-up does not cover TLS, which may be the cause; that was not tested.
+
+### Omissions
+
+No rate was held for 60 s. 376e76e was not run without its caches, nor at 30 million. OpenSearch and central PostgreSQL were not run. The 30 million runs shared one data directory.
+
+## The manual's figures at 376e76e
+
+Seed 7, with per-mediator cached views. The rates were held for 8 s.
+
+### Targets
+
+| target | measured | met |
+|---|---|---|
+| 3 million, 16 cores: 3x central PostgreSQL's rate, at p99 <= 50 | 5,477, 6,573, 5,477/s: 2.8, 3.3, 2.4x its rate at any latency | 1 of 3 runs |
+| 15x the rate of postgres_fdw | 14.8, 16.9, 16.6x | 2 of 3 |
+| 1.5 ms of CPU a search | 1.94, 1.68, 1.94 at those rates | no |
+| 30 million, 32 cores, 1,500/s: p99 <= 20, and each class's <= 100 | 14.5, 14.7, 21.8; worst class 78, 90, 314 | 2 of 3 |
+| 10,000/s at p99 <= 50 | 6,191, 7,098, 6,191/s | no |
+| cold start: p99 <= 200 | 15%, 36%, 30% missed in the first 30 s | no |
+| uniform parameters: p99 <= 200 | 9.8, 9.7, 9.8 | yes |
+| a 10 ms round trip to every source: p99 <= 100 | 43, 49, 49 | yes |
+| 2,000 amendments/s beside 1,500 searches/s: p99 <= 50 | 36, 39, 31; the hottest dossier 49, 58, 38 | 2 of 3 |
+| at most 800 bytes a dossier, with indexes | 746, and 96 to 152 for the mediator's cached views and audit log | at the sources |
+| load 15,000 dossiers a CPU second | 15,600 with generation and JVM starts (one run, 184 s) | yes |
+| a 500,000-item dossier starts within 50 and ends within 1,000 | worst of 20: 14, 24, 16 and 310, 364, 426 | yes |
+| none of 41 other shapes is 10x slower than its hand-made plan | median ratio 0.3, worst 4.6; slowest statement 140 ms (one run) | by an earlier build |
+| TLS, a row policy and auditing cost under 15% | at 4,000/s, 2.9 and 2.8 of CPU, against 2.3 to 2.6 with auditing alone on another machine; one run gave no result | no |
+
+All figures at 30 million are from **an earlier build**, which synced a search's audit record while it read the snapshot number. The plot is `docs/images/latency.svg` in 376e76e.
+
+### 30 million dossiers on 32 cores
+
+```sh
+benchmarks/run-cluster.sh --dossiers 30000000 --seed 7 --data-dir data-30m --cold \
+  -- --warm-up 30 --duration 3 \
+  -- --warm-up 10 --duration 20 \
+  -- --rate 3000,4500 --warm-up 6 --duration 8 --max-p99 50 --rate-step 1.2 \
+  -- --uniform --warm-up 5 --duration 8 \
+  -- --amendment-rate 2000 --warm-up 5 --duration 8
+```
+
+Each run began with a cold start and kept its processes for the later steps. After the first step, `cat` read the sources' files into the page cache, which the script does not do. The amendments of earlier runs stayed in the data.
+
+| class at 1,500/s | p50 | p99 | p99.9 |
+|---|---|---|---|
+| `carrier_failed_unpaid` | 2.5, 2.9, 3.4 | 9.0, 11.8, 15.3 | 14, 16, 27 |
+| `lookup` | 2.9, 3.1, 3.4 | 8.9, 9.1, 12.6 | 14, 12, 23 |
+| `trader_history` | 3.9, 4.4, 4.8 | 11.0, 11.4, 14.1 | 16, 17, 37 |
+| `commodity_unpaid` | 6.2, 5.8, 6.3 | 18.4, 15.4, 18.6 | 32, 18, 31 |
+| `rare_inspection` | 4.1, 4.4, 5.3 | 10.5, 11.3, 20.7 | 14, 17, 33 |
+| `never_inspected` | 5.0, 5.3, 5.5 | 12.7, 13.2, 16.5 | 17, 20, 23 |
+| `either_risk` | 5.5, 6.1, 6.2 | 13.5, 14.8, 20.6 | 19, 22, 28 |
+| `top_value` | 6.1, 6.6, 7.8 | 14.6, 15.5, 314 | 17, 19, 452 |
+| `duty_gap` | 5.8, 6.5, 7.0 | 78, 90, 92 | 175, 204, 273 |
+| `count_by_port` | 2.1, 2.3, 2.9 | 6.2, 8.1, 18.3 | 9, 22, 32 |
+| all searches | 3.7, 4.1, 4.6 | 14.5, 14.7, 21.8 | 48, 50, 253 |
+
+Run 3's call counts indicate that the cached view of failed inspections was not ready for part of these 20 s, about a minute after its cold start.
+
+| searches/s | p99 | CPU |
+|--:|---|---|
+| 1,500 | 14.5, 14.7, 21.8 | 3.4, 3.7, 6.1 |
+| 3,000 | 19.9, 19.5, 20.3 | 3.2, 3.5, 3.4 |
+| 4,500 | 44, 24, 31 | 3.2, 3.2, 3.5 |
+| 5,400 | 32, 22, 28 | 3.0, 3.0, 3.2 |
+| 6,480 | 66, 39, 1.4% missed | 2.8, 2.9, 3.2 |
+| 7,776, run 2 only | 2.1% missed | 2.8 |
+| highest: 6,191, 7,098, 6,191 | 49, 49, 39 | 3.0, 2.7, 2.8 |
+
+| condition, at 1,500/s | result |
+|---|---|
+| Cold start: no page cache in the guest, no saved profile, the default warm-up | `cluster up` took 47, 50, 53 s. Then p99 exceeded 200 until second 7, 18 and beyond 33 |
+| Uniform parameters | p50 2.8, 2.8, 2.9; worst class's p99 13, 12, 14 |
+| 2,000 amendments/s | searches' p99 25, 23, 19.5; no miss |
+| `--source-delay 10`, three runs on one cluster | p50 15; p99 43, 49, 49; `duty_gap` p99 259, 270, 160; no miss |
+| `--source-delay lab=100`, one cluster, **an earlier build** | p50 104; p99 248, 209, 210; no miss |
+
+### 3 million dossiers on 16 cores
+
+```sh
+run="benchmarks/run-cluster.sh --dossiers 3000000 --seed 7 --cores 0-15 --data-dir data-3m"
+$run -- --rate 1500,4000,6000 --warm-up 25 --duration 8 --max-p99 50 --rate-step 1.2 --max-trials 3
+$run --security on -- --rate 4000 --warm-up 35 --duration 10
+benchmarks/peers.sh --dossiers 3000000 --seed 7 --cores 0-15 --duration 8 central fdw
+```
+
+The systems ran alternately on one machine, each run with new processes. Every round began with freshly loaded docfed data, and both versions ran under one driver.
+
+| system | searches/s | p99 | CPU |
+|---|---|---|---|
+| docfed | 1,500 | 13.6, 10.2, 9.9 | 3.4, 3.2, 3.1 |
+| docfed | 4,000 | 24, 15.6, 15.3 | 2.6, 2.4, 2.3 |
+| docfed | 6,000 | 52, 32, 62 | 1.9, 1.8, 1.8 |
+| docfed, highest rate of three trials | 5,477, 6,573, 5,477 | 24, 37, 24 | 1.94, 1.68, 1.94 |
+| docfed, `--security on`, on a second machine | 4,000 | no result, 48, 44 | no result, 2.9, 2.8 |
+| the tag `baseline`, without cached views | 1,500 | 22%, 6%, 15% missed | 12.5, 10.1, 11.3 |
+| `baseline`, highest rate of three trials | 1,042, 1,369, 1,042 | 36, 44, 34 | 9.5, 8.4, 9.2 |
+| central PostgreSQL, the better of 16 and 32 clients in a closed loop | 1,976, 2,006, 2,249 | 114, 211, 182 | 7.6, 7.5, 6.7 |
+| postgres_fdw, 48 clients | 369, 388, 329 | 684, 637, 797 | 43, 40, 48 |
+
+- A search makes 2.4 calls and reads 24 KB from the sources (`baseline`: 41 and 32 KB).
+- In the first 25 s at 1,500/s after `cluster up`, p99 was 573, 690 and 483, with no miss. `baseline` has no warm-up, and was still getting faster during its trials.
+- **With `--security on`, do not plan for 4,000/s soon after a start.** Runs 2 and 3 missed 31% and 21% of their first 35 s. Run 1 was stopped at a limit of 150 s, about 80 s after its driver began to connect; the cause of its delay is unknown. These runs shared one data directory, without a saved profile. The warm-up does not cover TLS.
+- PostgreSQL's files were on a tmpfs. The PostgreSQL store has the figures of Trino, and of docfed on those databases.
+
+### Roofline and bottleneck
+
+Means of run 1 at 30 million. **The last two columns are estimates.** Wake-ups are two for each call and two for the client.
+The CPU floor is 60 µs for each call and for the request, 3.8 µs for each KB read at a source, and 2.1 µs for each KB of JSON, from microbenchmarks of an earlier build. It omits index work, amendments and large fetches.
+
+| class | rows | response KB | calls | KB from sources | wake-ups | CPU floor, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `carrier_failed_unpaid` | 7 | 69 | 1.2 | 22 | 4 | 0.4 |
+| `lookup` | 1 | 4 | 3.0 | 1 | 8 | 0.3 |
+| `trader_history` | 40 | 164 | 3.0 | 47 | 8 | 0.8 |
+| `commodity_unpaid` | 28 | 191 | 4.9 | 61 | 12 | 1.0 |
+| `rare_inspection` | 34 | 202 | 3.0 | 62 | 8 | 0.9 |
+| `never_inspected` | 50 | 305 | 4.0 | 94 | 10 | 1.3 |
+| `either_risk` | 44 | 225 | 4.0 | 69 | 10 | 1.0 |
+| `top_value` | 50 | 850 | 3.0 | 280 | 8 | 3.1 |
+| `duty_gap` | 13 | 124 | 6.6 | 92 | 15 | 1.1 |
+| `count_by_port` | 9 | 0.5 | 0 | 0 | 2 | 0.1 |
+| all searches | 22 | 151 | 2.8 | 49 | 8 | 0.7 |
+
+At 6,191/s a search took 2.97 ms, four times that floor: 1.54 in the mediator, 1.24 in the sources and 0.19 in the commit log.
+
+- **At 3 million the limit is CPU:** 12 to 13 of the 16 cores are busy at the highest rate, the driver included.
+- **At 30 million the tail comes first:** p99 reaches 50 with 21 to 23 of the 32 cores busy. `duty_gap` is the slowest class at every rate from 3,000/s without misses.
+- In a profile of an earlier build at 3,500/s, the mediator spent 21% on searches in cached views, 17% on JSON and about 15% on wake-ups. The sources' share was mostly the tariff's fetch: cache misses and checksums.
+
 ## Third measurement: commit f80e69c
 
 3 million dossiers on 16 cores of one virtual machine. Each round ran `baseline`, d0b13f9, f80e69c, the peers and security, on copies of freshly loaded data. No run was repeated or dropped.
