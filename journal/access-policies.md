@@ -70,4 +70,8 @@ A read-only partition leaked existence during an outage: only an id that it retu
 The bound of 16,384 candidates left a channel that repeated searches could narrow to one document, and it made the plan depend on an estimate. It is gone: `RowFilterRewriter` puts each user predicate into the row filter's own subquery if one source accepts both, and behind a barrier node otherwise.
 The ids of `id = 1 OR (id = 2 AND ...)` lead too, so that form does not list every visible document. The rejected cost is now paid without views: in `BoundedWorkTest`, a search for a rare item binds all 150,000 visible ids. A view is one source, so there everything shares the subquery.
 
+That first held only for a row filter that the store can evaluate. With `status <> 'CLASSIFIED'` the row filter led inside each slice, and so scanned it: on 600,000 dossiers, 60 searches/s had a p99 of 7.3 s and took 156 ms of the mediator's CPU each.
+Now the store's filters lead within the view's call, unless the search has an expression of its own, which could fail or be slow on a hidden document. 300 searches/s then had a p99 of 12 ms and took 5 ms (one run each, with TLS, on a busy machine).
+A hidden match now costs one header read and one evaluation within that call. Its effect on latency was not measured.
+
 The probes for absent ids are gone as well. The id check no longer fails on an outage, so it has no outcome that could tell a hidden id from an absent one.

@@ -79,11 +79,37 @@ final class ConditionTranslator {
     };
   }
 
-  /** Returns the row filter without parameters, or TRUE if the view cannot evaluate it. */
-  Expression translateRowFilter() {
-    return options.hasRowFilter() && holds(options.rowFilter())
+  /**
+   * Returns the row filter that must precede the condition's other expressions in a slice, without
+   * parameters. It is TRUE if the view cannot evaluate the row filter, or if there are no such
+   * expressions: the store's own filters share the view's call with the row filter, so an index can
+   * lead.
+   *
+   * @param translated a result of {@link #translate}
+   */
+  Expression translateRowFilter(Condition translated) {
+    if (!options.hasRowFilter() || !holds(options.rowFilter())) {
+      return Expression.TRUE;
+    }
+    Condition rowFilter =
+        translate(
+            new FilterNormalizer(federation, options.parameters()).normalize(options.rowFilter()));
+    List<Condition> policy = rowFilter == null ? List.of() : rowFilter.conjuncts();
+    return translated.conjuncts().stream()
+            .anyMatch(conjunct -> hasResidual(conjunct) && !policy.contains(conjunct))
         ? bindParameters(options.rowFilter())
         : Expression.TRUE;
+  }
+
+  private static boolean hasResidual(Condition condition) {
+    return switch (condition) {
+      case Condition.Residual _ -> true;
+      case Condition.All(List<Condition> operands) ->
+          operands.stream().anyMatch(ConditionTranslator::hasResidual);
+      case Condition.Any(List<Condition> operands) ->
+          operands.stream().anyMatch(ConditionTranslator::hasResidual);
+      default -> false;
+    };
   }
 
   private @Nullable Condition translateAll(

@@ -196,12 +196,13 @@ final class ViewSession implements ViewAccess.Session {
         choice.countGaps() == 0
             ? needs
             : new Needs(choice.holdsOutput() ? needs.outputFields() : List.of(), true);
+    Condition translated = Condition.all(choice.translated());
     PagedSearch viewSearch =
         new ShardedSearch(
             client,
             choice.view(),
-            Condition.all(choice.translated()),
-            createTranslator(choice.view()).translateRowFilter(),
+            translated,
+            createTranslator(choice.view()).translateRowFilter(translated),
             planner.getFanOutHistory(),
             Suppliers.memoize(() -> planFallback(covered, viewNeeds, views, choice.view())));
     return choice.countGaps() == 0
