@@ -55,7 +55,7 @@ To save time these two ran at once, on cores 0-15 and 16-31, so each disturbed t
 ### Security gave no figure
 
 With TLS and the row filter, all three runs logged timeouts for searches scheduled in second 0, at 1,500/s over 4,000 connections. The driver was stopped at its limit of 70 s, during the second of two rates and before it wrote a report. The same steps without security take about 50 s.
-The limit was too tight, and only the end of the log was kept, so the number of misses is unknown. The previous release showed the same symptom. The warm-up does not cover TLS, which may be the cause; that was not tested.
+The limit was too tight, and only the end of the log was kept, so the number of misses is unknown. The cause was not TLS but [a row filter that scanned each view slice](access-policies.md), which 277cfd9c fixed.
 
 ### Omissions
 
