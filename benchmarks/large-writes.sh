@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures searches beside six concurrent creates, and then drops, of 500,000-item dossiers.
 # Uses the ./docfed of the working directory, so it also measures another checkout. Needs curl and
-# jq. See docs/amendments.md.
+# jq. See journal/large-commits.md.
 #
 #   benchmarks/large-writes.sh [DOSSIERS [RATE [PORT [BENCH_OPTION]...]]]
 set -euo pipefail

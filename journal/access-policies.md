@@ -75,3 +75,24 @@ Now the store's filters lead within the view's call, unless the search has an ex
 A hidden match now costs one header read and one evaluation within that call. Its effect on latency was not measured.
 
 The probes for absent ids are gone as well. The id check no longer fails on an outage, so it has no outcome that could tell a hidden id from an absent one.
+
+## The resulting design
+
+The row filter is applied before the user's own predicates. A document read, or a query with `id = …` or `id IN (…)` sends the same subqueries for a hidden id as for an absent one. Both get the same status, also while a source is down, and no collection of a hidden document is read. History, previews and amendments get the same status too. 
+
+In a search, each of the user's predicates shares the row filter's subquery, or receives only the ids that the row filter has passed. So without a materialized view that holds the row filter's fields and the predicate's, a search for a rare item in another source tests every visible document.
+A row filter of equalities, `IN` lists and ranges is the fastest. Any other, such as `status <> 'X'`, is tested document by document: in a view, on the matches of the user's equalities, ranges and prefixes. It is tested on all documents instead if the search has another kind of expression, or has no view.
+
+A user with a row filter gets no estimates, no counts in `stats`, `/v1/queries` or `/v1/cluster`, and 403 from `/v1/metrics`.
+While a partition is down, such a user's lookup of a hidden id fails with 503 like that of an absent one. If the sources cannot evaluate the row filter in one subquery, so does that of a visible id, unless the filter rules out that partition.
+
+| Such a user can still learn | Through |
+|---|---|
+| That an id is in use | An officer's `create` gets `ALREADY_EXISTS`. The same holds for an `amendment_id`, and an owner's unique constraint discloses a value. |
+| How many commits there were | Snapshot numbers count all of them. |
+| That a narrow id range holds a hidden document | One more round trip, if the sources cannot evaluate the row filter in one subquery. |
+| That an id is hidden, not absent | The latency of history, a preview or an amendment. A mediator that knows the document's partition asks fewer sources, and a header that is split over sources takes further round trips. |
+| Possibly a hidden document's existence or a value | A source's own time for a subquery, which holds the row filter and the user's filters on that source or view. In a view, a hidden match of those filters can cost one evaluation of the row filter. Latency is not padded. On the embedded store, up to 300 samples on a busy machine showed no consistent difference; more samples or a slower store may. |
+| That some hidden row is invalid, or that two partitions hold a hidden id | A `SOURCE_ERROR`, which names no value and no id. |
+
+If users must not learn even that, give them a separate federation.

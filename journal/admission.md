@@ -53,3 +53,19 @@ Eight readers of 500,000-item dossiers (five without pause, three at 1 MB/s) bes
 | 3 | refusals | refusals | none: other work starved both runs | 16 MB |
 
 A mediator that is overloaded only because it has just started is the subject of [cold-restarts.md](cold-restarts.md).
+
+## The resulting design
+
+| Lane | Holds | Slots |
+|---|---|---|
+| interactive | every query at first | `interactive_slots`, and up to 32 times as many while more of them raise throughput, as with a slow source. The limit halves while an eighth of its queries wait for a processor without a break |
+| bulk | a query past 8 MiB from sources, 8 MiB of output, 4 million ids or 2,000 subqueries | `bulk_slots`, shared in slices of 20 ms |
+| amendment | amendments and their status queries | 1,024, which no query can take |
+
+- **Fairness.** Each lane serves waiting users in turn, so one user's thousand queries delay another's by one turn. Clients that share a user share one turn.
+- **Slow clients.** A request holds no slot while it waits for its client to read, or between two fetches from a cursor. Its memory stays reserved.
+- **Overload.** If the queue does not shrink for half a second although queries finish, and more slots do not help (or for 1.5 s in any case), the queue is cut to one round of slots. Further queries get 429 at once, those of the users with the most waiting first. This ends a second after the last refusal.
+- **Stalls.** While nothing finishes, as during a leader election, up to 8,192 queries wait for up to 10 s instead of being refused.
+- **Memory.** Request bodies, fetched fragments, sorts and unsent output are charged to the budget. One request may hold half of it and one user eight ninths. Bulk work leaves a quarter free.
+
+Health checks, metrics, account changes and cancellation need no slot, so they work under overload.

@@ -65,3 +65,47 @@ The other constructs had no such gap. A page is 50 rows.
 An unanchored pattern stays a scan, as `LIKE '%x%'` does.
 
 The main job's statement, with a reader that returns 50 documents at no cost, took 2.5, 3.3 and 2.7 µs of CPU in the query layer before all of this and [metering](metered-evaluation.md), and 3.1, 3.9 and 3.7 µs after, alternating. A search costs milliseconds.
+
+## The resulting design
+
+### Derived tables and UNION
+
+Each reference to a `WITH` table is a derived table. One that only wraps or filters a query sends the same subqueries as the plain form, and keeps its order.
+
+| Derived table | Can be joined |
+|---|---|
+| Rows of documents or items, or groups by `dossier_id` over one collection | On the identity. |
+| One row: constants, or aggregates without `GROUP BY` | With anything. |
+| `VALUES` | One list in a `FROM` clause, by `=` on literals that are unique in it, and not on the left of `LEFT JOIN`. |
+| With `LIMIT`, a `UNION`, or groups of several documents | No. It must be the only table, or stand in `IN (SELECT ...)`. |
+
+A `UNION` whose terms select the same header columns or identities is one search. Otherwise each term is a search of its own, and receives an enclosing filter and, for `UNION ALL`, the `ORDER BY ... LIMIT`.
+
+### Predicates that reach the sources
+
+Besides comparisons of a field with a constant, these become filters that sources accept:
+
+| Predicate | Filter |
+|---|---|
+| A comparison of `date_trunc`, `::date`, the year, or `to_char` with `YYYY-MM-DD` or a prefix of it | The exact range of the field. |
+| A comparison of a time that is moved by an interval literal or a zone, or of `now() - field` | A slightly wider range. |
+| `~ '^abc[0-9]'`, `left(field, 3) = 'abc'` | The prefix. |
+| A comparison of the value of one item | `EXISTS` of such an item. |
+
+### Aggregates at the sources
+
+| Aggregate | Computed |
+|---|---|
+| `count`, `sum`, `min`, `max` and `avg` of header fields, alone or grouped by header fields | Without assembling documents. |
+| `count` and `sum` of a collection's field for each document: in any clause, or by `GROUP BY dossier_id` | By the collection's sources. |
+| `count`, `sum` and `avg` of a collection's field, alone or grouped by header fields | From those per-document results. |
+
+The last two need sources that have the `aggregates` capability and accept the items' filter. With `allow_partial`, only `count(*)` of documents is computed this way. If the query also reads other data of the same read-only source, a document's items are fetched with that data, so that both come from one transaction.
+
+### Conformance test
+
+`PostgresConformanceTest` loads the same documents into a federation and into PostgreSQL, and compares the rows of 2,000 generated statements, read whole or in pages, with or without views and a row filter, and in two time zones. It needs PostgreSQL's `initdb`, and is skipped without it. For more statements:
+
+```sh
+./docfed test -Dtest=PostgresConformanceTest -Dconformance.seed=100000 -Dconformance.count=12000
+```

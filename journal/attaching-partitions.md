@@ -64,3 +64,77 @@ A managed partition's ids are not probed: the engine checked them, so the read-o
 
 - A partial answer includes a read-only partition's rows although an unreachable partition could not be probed. It names that partition. Omitting them would empty every read-only partition whenever any other is down.
 - A read-only source with a wider condition is unreachable until the mediators have restarted. Serving the old view meanwhile needs a store that is opened twice.
+
+## The resulting design
+
+### Adopted rows
+
+The commit log continues from the rows that a managed PostgreSQL or MongoDB shard began with. The first node to pass the id check
+records a checksum of their mapped values in the log, also if there are none. So start a replica that has the rows first.
+Each database is scanned for this when it is adopted, and not again at a restart.
+
+| a later database holds | its node |
+|---|---|
+| the same rows | becomes ready |
+| no rows | copies a replica, or waits for a backup |
+| other rows | stays `recovering`. Stop it, empty its directory, and give it a copy of the right database or an empty one |
+
+To adopt other rows, because the wrong replica was first or the owner has changed a database that was given back:
+
+1. Stop the mediators and the shard's nodes.
+2. Create the file `force-adoption` at the path that the refused node reported, and start that node. It records its checksum and deletes the file.
+   It then replays the shard's amendments, which were computed from the old rows, so check the documents that they changed.
+3. Give the other replicas empty databases and directories. Start them and the mediators, and take a new backup: older ones hold the old rows.
+
+Until an added source is attached, its only replica may change its rows without this file. The checksum depends on the mapped columns and their types,
+so a copy from before the adoption needs the file after the view has gained a field.
+
+### Ids in external stores
+
+An owner's rows never passed the id check of an import. So if an external source is one of several partitions of the header, or has
+shards, its node verifies that each id belongs to its shard and to no other partition. A managed or an added source is `recovering` until that has passed once,
+and needs the other partitions to be up. `docfed config check --values` finds the conflicts between external stores beforehand, and `cluster up` fails at one. An offset or prefix resolves them.
+
+| source | checked | on a shared id |
+|---|---|---|
+| managed | when its rows are adopted. Creates and imports keep the ids distinct from then on | The node stays `recovering` and names the id and the other source. Drop the other document. Or stop the node, give the database back to its owner, correct the rows, and start it with an empty directory. An added source with several replicas also needs `force-adoption`. |
+| read-only | by every query, at the partitions that are reachable | The query gets `SOURCE_ERROR`, which names both sources. |
+| read-only | by the node at its first start, and then after pauses of at least 10 s. The partitions together spend about 5% of the time on this | The node stays `ready`, and its reason names the id and the other source. A subquery that returns or counts the id is a `SOURCE_ERROR`, also while the other partition is down, until the owner has corrected the rows. |
+
+In a new cluster with adopted documents, commit 1 is an empty import, so that every amendment raises their `_version`.
+
+A query checks the ids that enter its answer, and those that `NOT EXISTS` or an expression excludes, unless only a managed partition has returned them. That costs one more round of subqueries, and `count(*)` lists a read-only partition's matching ids.
+An unreachable partition is not compared, so the check never makes it relevant. An id that the owner reuses during that outage is noticed once both partitions answer.
+
+A read-only database's part of a document is fetched in one subquery, and so in one transaction if the store has them, up to 16 MiB. A filter that needs several subqueries to it is evaluated again on such a fetch, also for counts.
+The rest of a larger document is read in later transactions. A document that its owner changes during a search can be missed if it moves between the branches of an `OR`, or between pages.
+
+A query also gets `SOURCE_ERROR` if it fetches two items with one key from different partitions of a collection.
+Where that can happen, the mediator fetches the items to compute `count`, `sum` and the size in `_truncated`. It cannot happen
+between two managed partitions, or two that are split by a header field or by the collection's key.
+
+### Adding a source or widening a view
+
+Nodes restart one at a time after an edit of the federation file. The edit takes effect
+for all mediators at one point in the commit log.
+
+1. The new or restarted source node asks the mediators, at their `address`, whether they know its view. While one does not, the node is `ready`,
+   and its reason in `GET /v1/cluster` names that mediator. A wider view also waits until every node of the source runs with it.
+2. Once a mediator has answered and none is outdated, the node records its view in the log.
+3. From then on, an outdated mediator that did not answer refuses queries and amendments with 503, and fails its health check.
+   A source node that starts with a narrower view stays `recovering`.
+
+| edit | until it takes effect |
+|---|---|
+| an added external source | It counts as empty, and refuses writes with 503. |
+| an added embedded source | Its first write makes it take effect at once. |
+| a wider condition, field or collection at a managed source | The source refuses imports, and amendments with a value outside the old view, with 503. |
+| a wider condition at a read-only source | The source is unreachable. |
+
+Each shard of an added external source is *attached* by a commit, which counts as an import:
+
+- Its rows exist from that snapshot on. A cursor that began earlier never shows them.
+- An amendment in flight is retried on the new snapshot, and an import that has already checked its ids gets `VERSION_CONFLICT`.
+- If an earlier create or import took one of its ids, the shard stays detached and `recovering`, and names the id. The other sources keep serving.
+- Materialized views are built again.
+- Of sources that are added together, those that decide which documents exist are attached last.

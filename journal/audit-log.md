@@ -57,3 +57,13 @@ A power loss still took up to 100 ms of refusals, and of end records. Those were
 - A refusal now joins the group sync. One that the event loop decides waits on a virtual thread.
 - A rate limit on bad tokens was rejected: many clients whose tokens expire together would get 429 instead of 401. A flood is bounded in memory and in syncs, but still grows the file.
 - Syncing the end record before the answer would add a whole sync to every request. Instead, `STARTED` is written once the snapshot is known or the amendment is parsed. A read's sync no longer overlaps its planning and its snapshot read. That cost was not measured.
+
+## The resulting design
+
+A request's first record, `STARTED` or a refusal, is synced to disk before any row or error of that request leaves the mediator, and before any change takes effect. So neither a crash nor a power loss leaves an answer, a refusal or a change unaudited. If the sync fails or outlasts the request's timeout, the client gets only an error that says so.
+A read runs while its record is synced. Concurrent requests share a sync, and at most 1,000 syncs start in a second. An answer takes at least one sync, so give the mediator's data directory a disk with low sync latency.
+An end record is written after the answer, and synced within 100 ms. A crash or a power loss in that time loses the row count, the duration and the outcome, which for an amendment or an import includes the version that it committed. All else is in the `STARTED` record, including a read's snapshot and an issued token's id. Read a `STARTED` record without an end record as a request that may have succeeded in full.
+
+A connection has one refusal in progress at a time. Without a valid token, `text` is cut at 256 characters. While 16 MiB of records await a sync, a refusal is replaced by 503 and has no record.
+
+While a write or a sync fails, as on a full disk, or has taken more than 10 s, the mediator refuses these requests with 503 `AUDIT_LOG_UNAVAILABLE` (amendments with 429) and fails `/health`. It retries every 100 ms, and writes the unsynced records again. Queries can still be cancelled.

@@ -29,3 +29,20 @@ with the load.
 Where the workload leaves a value open, it follows the generator behind the first peer baselines
 (sigma 0.8 for item counts, the value scales, uniform transport modes). The mean response at 3 million
 dossiers is 81 KB over 1,000 searches, against 77 KB there.
+
+## The resulting data set
+
+A dossier is a pure function of the seed, its id and the dossier count. `cluster up --generate N` has
+every node generate its own shard, and `docfed generate` writes the same data as JSON Lines.
+
+| part | distribution |
+|---|---|
+| `dossier_id`, `lodged_at` | ids 1..N over 2017 to 2026, each time moved by up to 48 hours |
+| `mrn` | 18 characters, unique, not ordered like the id |
+| `port`, `carrier` | Zipf(1.0) over 30 ports; Zipf(1.1) over 5,000 carriers; half of a carrier's traffic goes to its three usual ports |
+| other header fields | 4 transport modes; Zipf(1.0) over 200 countries; 94% RELEASED, 3% LODGED, 2% HELD, 1% SEIZED; `declared_value` is the sum of `item_value`; 40% have no container |
+| parties | an importer, an exporter, and a broker for 60%; Zipf(0.9) over max(10,000, N/300) traders |
+| line items | log-normal with mean 20; 0.1% of dossiers have 200 to 5,000; one in a million, and at least 3, have 500,000 |
+| `hs_code` | Zipf(1.0) over 12,000 codes; a dossier's items come from 1 to 3 chapters |
+| inspections | 8% of dossiers have 1 or 2; 3% fail, and 2% of carriers fail 10 times as often; 0.01% are FAILED and RADIOLOGICAL |
+| payments | 1 to 3; the DUTY amount is the sum of `duty`; 5% exceed 10,000; 3% UNPAID, 8 times as likely after a failed inspection or in the last 90 days; 1% DISPUTED |

@@ -120,3 +120,17 @@ Every other read still verifies by itself, so only the few callers of `getUnveri
 
 In four CPU profiles of the main job (1 million dossiers, 600 searches/s), verification was 7 to 11% of the tariff node, 3 to 5% of the treasury and about 1.3% of the mediator: 1.8 to 2.4% of all nodes.
 Half of the tariff's share was the test of each dictionary string. Verifying a whole dictionary of up to 4 KiB for each row of the batch instead took that node from 2,085 ms in 45 s to 1,526 and 1,374.
+
+## The resulting design
+
+A segment has a CRC-32C for each 1 KiB block, which adds 0.4% to its size. The kernel can evict a page and read it again at any time, so every subquery, write and merge verifies each block before it first uses it.
+Only a page that is evicted and read back damaged between its verification and its use, within one read, could escape.
+
+| Other damage | Found by |
+|---|---|
+| A page that cannot be read | The read that needs it. |
+| In a spool, or in a segment that is being built | Their own checksums, before the segment is recorded. |
+| In a footer, or anywhere in a segment under 32 MiB | An open. |
+| In a block that nothing reads, or a missing file | A daily scrub. One that is overdue runs when the node starts. |
+
+Damage stops the node with the path: empty its directory, and it recovers. A damaged slice of a view is rebuilt unaided.

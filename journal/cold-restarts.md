@@ -48,3 +48,29 @@ The only mediator of a cluster does not warm up, because its clients would wait 
 ## What is left
 
 The amendment path, TLS and the PostgreSQL protocol start cold. Views that take longer than 20 s to build are still missing when the mediator listens.
+
+## The resulting design
+
+### Failover and hedging
+
+A mediator sends a subquery to the reachable replica with the fewest calls in flight.
+
+- If that replica is unreachable, recovering, overloaded or lacks the snapshot, the call moves to the
+  next one. The source is unreachable only when all have failed.
+- If nothing at all has come from it for twice the shard's median latency (at least 4 ms), it gets a ping. After
+  the same time again in silence, it has stalled, and the call also goes to another replica.
+- So does a call that has taken 10 ms, or 5 times the shard's mean latency if that is longer. The slower copy is cancelled.
+- Each of these two causes may hedge one call in 20, and none on the bulk lane.
+- A replica that failed, stalled or lost to a hedged call is avoided for half a second.
+
+### Slow start
+
+A replica that returns from an outage may have a cold JVM and page cache.
+
+- Each mediator mirrors up to 4 interactive calls at a time to it, and discards the results. This warms the
+  replica and measures it while no query waits for it.
+- Its share of real calls grows from 0 to full in 20 s. It is 0 while the replica takes more than twice
+  the shard's mean latency plus 1 ms, for at most 60 s.
+- It takes calls regardless if the other replicas are down, or have 512 more calls in flight.
+
+`docfed cluster restart` leaves 10 s between two replicas of one shard.

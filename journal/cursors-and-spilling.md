@@ -33,3 +33,18 @@ On 200,000 dossiers (5,785,556 line items), 37 processes on 16 cores of a machin
 A restored log uses snapshot numbers again, so a cursor from before the restore could have continued in another history. This was found by reading, not by a test.
 A new signing key for each restore would need every machine's `restore` to agree on it. Instead a cursor holds the log's position with its chained checksum, which the mediator already knows.
 Resuming asks the log whether it contains that position. That is one more call a page, unless no commit came in between; it was not timed.
+
+## The resulting design
+
+Every result has a total order. After the keys of `ORDER BY`, ties go by descending identity and then by item keys. Groups and `DISTINCT` rows go by descending identity if it is a key, then by their other keys, ascending.
+
+A cursor holds the statement, its snapshot and the last row's sort key, so any mediator can continue it. In place of a key of more than 65,000 characters it holds the row's number. It is signed, and valid only for its user and that user's current policy. It is not encrypted.
+
+| Order | A page with a `LIMIT` or a page size |
+|---|---|
+| By the identity, or one header field that is not text | Reads only as far as its last row. The next page starts there. |
+| By a numeric or time header field, then other keys | Also reads the ties of its last row. |
+| That of `UNION ALL`, or of a filter over a `LIMIT` | Reads from the first row to its last. |
+| Any other, or groups that span documents | Reads all matching rows, for every page. Ask for one large page instead: it is streamed. |
+
+Sorts and groupings hold 8 MiB each and spill the rest to the mediator's directory. They handle keys and selected values only: whole documents are fetched last, for the rows that are returned.

@@ -45,3 +45,22 @@ The old build ran while other processes read from disk, so it verified blocks tw
 
 A rewrite spools every document, and needs about 200 MB of heap for each segment, so only four would fit a source's heap. The reindexer copies the other sections as bytes and builds only the indexes.
 Ordinals stay, so the shadow bitmap carries over. One thread works on each segment. The treasury's two segments of 10 million dossiers took about 20 s beside a running benchmark.
+
+## The resulting design
+
+The store has no options. What it indexes follows from the source's configuration:
+
+| Declared | Stored |
+|---|---|
+| `equality` or `prefix` on a field | An index from value to rows. |
+| `range` or `top_k` on a field | A zone map: the minimum and maximum of every 64 rows, in a tree. Unless the field follows the identity, as a creation time does, or is a collection's key, also an index by quantile. |
+| Several of these in one fragment | An index for each pair, up to 8. Fields with at most 16 values count as one, up to 64 combinations. Nearly unique fields need no pair. |
+| `required_binding` | Only the indexes that include a binding field. |
+| `composite_indexes: [[a, b, c]]` | One more index. Put a range or prefix field last. |
+| `stored_sums: [a]` | The field's sum for each document. It serves sums without a filter. |
+
+An index costs about 3 bytes a row. A conjunction reads only the rows that pass its two most selective filters, so `status = 'UNPAID' AND tax_type = 'DUTY' AND amount > 10000` needs no configuration.
+Declare a composite index only when three filters on fields with many values are selective together and not in pairs.
+
+You can append a nullable field or a collection, make a field nullable, and change any index. Old segments stay readable, a new field is NULL
+in them, and segments with other indexes get the new ones in the background, on all cores, by a copy of each file. The store refuses to open after any other change, and names the field.

@@ -54,3 +54,42 @@ A cold tariff fetch of 50 takes 4.4 to 7.7 ms with page requests. The spike's pl
 
 A tariff fetch of 50 is 7,400 values and about 100 cache misses. At 4 ns a value and overlapped misses that is about 40 µs, against 139 to 216 measured on the busy machine.
 The remainder is spread over the dictionary reads and about 16 word pieces a row.
+
+## How a subquery reads the layout
+
+In each segment whose ids overlap the subquery's range:
+
+1. Filters become ranges or sets of codes. Zone maps narrow the range of documents.
+2. The cheapest of the bound ids, an index, their intersection and a scan yields candidates, in either identity direction. Index sizes are exact, so this needs no statistics.
+3. The other filters are tested on batches of 64 candidates, until the limit is reached.
+
+A top-k searches growing ranges of values in the field's index, or else visits zones best first. A fetch encodes rows straight from the mapping, and never puts a large document on the heap.
+When batches become as slow as disk reads, the store requests all pages of a batch from the kernel at once.
+
+When a segment opens, a background thread reads its file if that fits into free memory, and copies its ids and row boundaries into bitmaps. The bitmaps take about a sixth of a byte for each id of the segment's range and for each item, and at most a quarter of the heap together. Segments beyond that are slower by id.
+
+## Sizes and subquery times
+
+The customs data set on a 32-core AMD EPYC guest that was shared with other processes (load average 20 to 200), so times vary by up to 2x between runs.
+[experiments/store-layouts](../experiments/store-layouts/README.md) has the commands.
+
+| Source, 3 million dossiers | Bytes a dossier |
+|---|--:|
+| tariff | 601 |
+| 30 ports | 129 |
+| treasury | 55 |
+| lab | 3 |
+| all | 788 |
+
+| Subquery on 10 million dossiers, one thread, verification included | Median µs |
+|---|--:|
+| largest port: one `mrn` | 6 |
+| largest port: id bounds of a date window | 13 |
+| largest port: a trader's latest 50 in a window | 50 |
+| largest port: a carrier's ids (8,300 on average) | 115 |
+| largest port: a carrier among 5,000 ids | 197 |
+| largest port: fetch its 12 of 50 dossiers | 47 |
+| lab: 20,000 failed inspections | 466 |
+| treasury: 20,000 unpaid duties over 5,000 | 3,125 |
+| treasury: the same filter among 5,000 ids | 780 |
+| treasury: fetch 50 dossiers | 48 |

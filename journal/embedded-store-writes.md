@@ -39,3 +39,16 @@ Now a file is read before the store opens only if its inode, size or change time
 ## Known costs
 
 A 500,000-item document that arrives in many parts is rewritten by each flush that runs meanwhile. Creating one in 100 writes took 6 s, and so did dropping it. More than 16 large documents that are amended at once are rewritten at each flush as well.
+
+## The resulting design
+
+A write is one RocksDB batch with the changes, the position and the source node's journal records.
+
+- A changed document moves into the delta, and its old version is marked as shadowed. A collection of more than 1,024 rows is not copied: the delta holds only its changed rows.
+- At 512 documents, 8,192 rows or 4,096 changes, a background thread flushes the delta to a new segment. A writer that gets 8 times that far ahead flushes by itself.
+- A document of more than 8,192 rows is rewritten only once its patch reaches 4,096 rows or a sixteenth of its size. This holds for 16 such documents at a time.
+- A large `create` is built as a segment before its commit, and a large `drop` only shadows its document.
+- Small segments merge with a size ratio of 4. A large one is rewritten when 40% of it is shadowed, or when more than 4 overlap. A merge waits while the disk has no room for its output.
+
+A bulk load accepts documents in any order. It spools up to 1 GiB, or until half of the disk's free space is gone, then sorts, and writes a segment. Segments of unordered input are merged at the end, which needs their size again on disk.
+A smaller heap gives smaller segments: 128 MiB gives about 800,000 documents each.

@@ -104,3 +104,17 @@ Amendments alone at 300/s, alternating, each 25 s after a start, at a load avera
 **A gain in total CPU is not established.** A starved machine batches by itself, which varies more than these changes do. Wake-ups fell by about a fifth.
 
 Not built: remembering a hot document's rows in the mediator, and committing with the snapshot at which they were read. By estimate it saves the reads of half of the amendments, about 7% of their CPU.
+
+## Amendment rates and latencies
+
+On 33 sources with 200,000 dossiers and 2 mediators, all on one shared 32-core virtual machine with a load
+average of 40 to 130, so the latencies are upper bounds.
+
+| case | result |
+|---|---|
+| `docfed bench --rate 20 --amendment-rate 2000`, 32 cores, two runs | 2,000/s with no miss. p99 75 and 131 ms, and 101 and 201 ms for the hottest dossier |
+| 2,000/s beside 1,500 searches/s on 500,000 dossiers, 16 shared cores, one run | No miss. p99 49.6 ms, and 67 ms for the hottest dossier; searches 28 ms. In the 10 s after the burst began, p99 606 ms |
+| The first case on 16 shared cores, four runs | p99 232 ms and 2.5 s in two. In the other two, throughput fell below the offered rate and requests timed out |
+| CPU for one amendment, over all nodes | 5 to 7 ms |
+| One line of a 500,000-item dossier, against one of a 20-item dossier, one client, three runs | p50 15.9, 13.7 and 12.0 ms against 16.0, 14.0 and 12.1 ms |
+| Six concurrent creates, then drops, of 500,000 items (82 MB of JSON each) beside 300 searches/s on 300,000 dossiers: `benchmarks/large-writes.sh 300000 300`, one run | The creates took 18 s in all, and the drops 10 s. The searches' p99 was 24 and 55 ms, against 15 and 13 ms without them |

@@ -82,7 +82,7 @@ now has the exit code, which tells the signal.
 
 Killing a node costs almost nothing, but its return is expensive. A new JVM reports ready and gets its full
 share at once: p99 rose to 4 s after some source restarts, and a restarted mediator refused 620 searches.
-`RollingRestartTest`, at 100 requests/s, cannot see this. docs/guarantees.md has the figures.
+`RollingRestartTest`, at 100 requests/s, cannot see this. [The results](fault-test-results.md#failover-under-load) have the figures.
 
 The first load run kept the benchmark's 75 MB/s of large fetches, and had a p99 of 1.3 s with no fault at all, on a
 tunnelled network with one driver. The failover figures are therefore without those fetches.
@@ -218,7 +218,7 @@ The check on several machines was not repeated after this change or after 9d0d39
 
 ## The fourth check
 
-It checked f80e69c, and docs/guarantees.md has only its figures. The third check's totals were 1,580,845 operations and 291 faults on embedded stores,
+It checked f80e69c, and [the results](fault-test-results.md#on-several-machines) have only its figures. The third check's totals were 1,580,845 operations and 291 faults on embedded stores,
 155,573 and 116 on mixed ones, and 476,964 and 58 on several machines. Trial runs on 123e1d8, e3cabd2 and fa55fe8 came first, so that defects could still be fixed.
 
 ### The promises
@@ -227,12 +227,12 @@ It checked f80e69c, and docs/guarantees.md has only its figures. The third check
 
 | source | promise | checked by |
 |---|---|---|
-| brief | An acknowledged amendment is durable at each source and in the log, and every later query sees it | history, with power loss |
-| brief | A dossier is one committed version | history |
-| brief | An answer is complete, or partial with its sources named; nothing is missing or duplicated | history, differential tests |
-| brief | An amendment is never half applied | history, at all ten crash points |
-| brief | Overload only delays or refuses | bursts of `docfed bench`, which checks every response |
-| brief | A huge dossier stalls no other query; a selective filter is pushed down | large readers under load; for pushdown, only `ScaleFailuresTest` |
+| README | An acknowledged amendment is durable at each source and in the log, and every later query sees it | history, with power loss |
+| README | A dossier is one committed version | history |
+| README | An answer is complete, or partial with its sources named; nothing is missing or duplicated | history, differential tests |
+| README | An amendment is never half applied | history, at all ten crash points |
+| README | Overload only delays or refuses | bursts of `docfed bench`, which checks every response |
+| README | A huge dossier stalls no other query; a selective filter is pushed down | large readers under load; for pushdown, only `ScaleFailuresTest` |
 | amendments | One order, `expected_version`, an id commits once, a status is final, the history is exact | history |
 | HTTP API, PostgreSQL protocol | Pages, old snapshots and transactions read one snapshot, on any mediator; only documented errors | history, probe |
 | architecture | Cached views answer at the query's snapshot | history, differential tests |

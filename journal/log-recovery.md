@@ -50,3 +50,53 @@ average of 150, 2,000 commits/s then piled up and some timed out after 5 s.
 
 The plan was an archive trimmed at the last backup, and a separate history kept for good. Both hold the same rows, so there is one archive that is never trimmed, and
 backups need no coordination with the log. It has no write-ahead log, since the Raft log is one. The cost is that a far-behind member copies all of it.
+
+## The resulting design
+
+### Guarantees
+
+| guarantee | mechanism | test |
+|---|---|---|
+| A snapshot includes every write acknowledged before it was asked for. | The client asks the leader and one more member in parallel. The leader's answer counts only if neither has seen a later term. No clock is involved. | `ProcessFaultTest`, `SimulationTest` |
+| An acknowledged commit survives any crashes, and one old or empty disk at a time. | Entries are fsynced on two nodes. A restarted node recovers before it takes part. | `CommitLogNodeTest`, `SimulationTest` |
+| An amendment id commits at most once, and an abort is final. | Ids and abort epochs are part of the replicated state. | `CommitLogTest`, `SimulationTest` |
+| A snapshot stays readable for 10 minutes after it is superseded. | Each leader continues the log's own clock with its monotonic one. Wall clocks expire nothing. | `CommitLogTest`, `SimulationTest` |
+| A log that lost or replaced commits is refused. | Each commit has a checksum over all before it. Sources store theirs, and a mediator remembers its own while it runs. | `CommitLogNodeTest` |
+
+The leader appends in bursts, 4 ms apart, or 10 ms while proposals overlap.
+Callers on one mediator share snapshot reads, and never join one that is already in flight.
+Sources and materialized views follow the log by long polling, and a commit wakes only the followers of its shards or its id range. A snapshot carries the ids of the last 2,048 commits, so a view waits only for those in its range.
+
+### Recovery
+
+A node cannot know whether its disk is current, so after every start it asks both other members for their
+term and log end. Until both have answered, it takes no part. From then on it:
+
+- never votes or stands in a term that either had seen, and accepts no leader of an earlier one;
+- supports only a candidate whose log reaches the later of the two log ends, and so stands only once its own does;
+- reports `recovering` until its own log reaches that end and it knows a leader.
+
+None of this needs a leader, so a restart of all three nodes recovers too. **It has one cost:** while one node is down,
+a second that restarts cannot rejoin, and the log is unavailable until the first is started, with any disk or none.
+In a rolling restart, wait until each node is ready.
+
+| event | what happens | what to do |
+|---|---|---|
+| The leader is killed, paused or cut off | Another is elected in about a second, and clients retry for up to 5 s. | Nothing. |
+| Elections keep failing on a starved machine or a slow disk | The election timeout doubles from 0.4 s up to 6.4 s, and halves after every 10 stable seconds. | Give the nodes their own cores and disks. |
+| A write fails, or a checksum does not match | The node names the file and exits. Every start verifies all of `raft-log`. | Free space, or empty a corrupt directory. Then start it. |
+| A directory is old or empty | The node catches up from the leader's log or a copy of its archive. | Nothing. |
+| All three directories are lost | Sources and running mediators refuse the new log. | Restore a backup. |
+
+Members are identified by name, so their addresses can change. Their names and number cannot.
+
+### Simulation
+
+`SimulationTest` runs the real state machine, quorum read, recovery rules and encodings on virtual time, with models of the mediators and
+sources. A textbook Raft stands in for SOFAJRaft, whose threads cannot be scheduled; the other tests cover the real one. Each seed injects 40 faults and
+repairs: crashes that lose unsynced writes, full restarts, old and empty disks, pauses, one-way and two-way partitions, lost, late and duplicated messages,
+and wrong clocks. The test also removes three protections in turn, and checks that each removal is caught.
+
+```sh
+./docfed test -pl docfed-commit-log -am -Dtest=SimulationTest -Ddocfed.simulation.seeds=10000
+```

@@ -86,3 +86,39 @@ The likeliest cause is the first amendments, whose driver started about 5 s afte
 - Coverage is by id range only. A slice is not built while one of its partitions is down.
 - Numeric ids are taken as uniform within each source shard, so clustered ids give uneven view shards. Slices are cut by count, and are not affected.
 - A new layout discards the slices that move, although their old owner could serve them until the copy is done.
+
+## The resulting design
+
+### Placement
+
+Shard 0 has the newest ids, which get most searches, so give it any spare replica. Shards 0 and 1 hold one and two shares of the documents, and each other shard three.
+The nodes choose the boundaries from the sources' statistics, and record them in the commit log. They choose again when the number of shards changes, or when that would halve the largest shard's excess over its share, as after a large import.
+Numeric ids are taken as uniform within each source shard, so ids that cluster give uneven shards.
+
+A view node should have its views in the page cache. It builds on one core for each 512 MiB of heap. `docfed cluster` gives it that for its share of the machine's cores: at least 2 GiB, and at most a quarter of the memory.
+
+### How a view is kept
+
+A replica is a set of *slices*. Each holds one id range of 1 to 4 million documents in an embedded store, with its own log position and the before-images of the last 10 minutes.
+
+| subject | behaviour |
+|---|---|
+| build | Filtered views come first, and the newest ids first. Each core builds one slice, from the sources' shards, in their bulk lane. While the process serves searches, a third of its cores build. A slice whose sources take over 200 s ends where it has got to, so slow sources finish too. A restart keeps the finished slices |
+| replicas | They take turns at building slices, and copy the other slices' files, so the sources are read about once. Mediators do the same among themselves |
+| following | One follower for each process reads only the commits of its ids. A search waits up to 250 ms for the last commit in its id range, and otherwise finds that range uncovered |
+| sums | They are updated from the changed items, so the view need not hold the items |
+| a document enters the filter | Its id is uncovered until the document has been fetched, usually for milliseconds. If a source is down, it stays so, across restarts too |
+| a document leaves the filter | It is deleted 10 minutes later, unless it has returned |
+| a large amendment | The document is uncovered and fetched again, so later commits do not wait for its changes. If its stored rows exceed one for each KiB of heap, its slice is rebuilt instead |
+
+### Failures
+
+| event | effect |
+|---|---|
+| A node restarts | It opens its slices, catches up from the log, and is then `ready`. It reads no source |
+| A view node is down, paused or cut off | Its replica answers. Without one, the sources answer for its ids, once a silent node has timed out: after a second, or several on an oversubscribed machine |
+| An empty disk, or a damaged file | The slice is copied from a replica, even while sources are down, or else built again |
+| A source is down | Views keep answering. A slice is built only while all of its sources answer |
+| An import | The slices that overlap its smallest to largest id are rebuilt. Attaching a source's existing rows rebuilds all |
+| A restore | Slices beyond the restored log are rebuilt. Backups hold no views |
+| An external database is adopted anew, or its source's view is widened | The views that read it are rebuilt |

@@ -168,3 +168,57 @@ An owner raised a header's total and a line in one transaction, and `total <> su
 
 The check for ids that two partitions share used to make every other partition relevant, so an outage of `south` refused `region = 'north'`. It now skips unreachable partitions, and runs once on the ids of an answer instead of on every reply. That deleted the tracking of unverified ids in partial answers.
 The price is that an id which an owner reuses during that outage gets the other document's collections until both answer. It also costs a round of its own: 62 calls a search on 30 read-only ports, against 39 on managed ones. Sending the page's fetch to all partitions instead would save about 7.
+
+## The resulting design
+
+### The guard
+
+The triggers accept a write only from a session that logged in as `user` and has set `docfed.writer`, whatever privileges another role has. So give docfed a login role of its own. They also cover the side tables and staged imports. Each start of the node defines them for the current `user`.
+
+Each start also revokes `TRIGGER` on those tables from every role but the owner, and logs that. `GRANT ALL` includes this privilege, whose holder could replace the guard. Do not grant it again. A trigger's function runs in docfed's session, so let only the tables' owner own those functions.
+
+### The owner's triggers and constraints
+
+| The owner has | Result |
+|---|---|
+| A trigger that changes a mapped column, or skips, adds or deletes a row; a foreign key that cascades to rows outside the change | Every write is read back, and `docfed_check_row` watches the other rows. The amendment or import is refused with the field or column. Triggers may write unmapped columns and other tables, and also fire in the runs that are rolled back. |
+| A rule | The table is refused. |
+| A unique index other than the key | A prepared amendment reserves its values, also across a restart, and a staged import holds its own. Another amendment or import with one of them is `INVALID_REQUEST`. If an amendment is aborted, only its row can take the value until its intent expires, after at least 10 minutes. |
+| An exclusion constraint | Likewise, but all its values count as one: while an amendment changes its columns, no other write may. |
+| A foreign key between two documents | Likewise: a write that adds a reference and one that removes its target exclude each other. |
+
+A write that holds such a value needs a majority of the replicas, so both of two.
+
+### Changes between the check and the commit
+
+After a change has passed its check, the owner may add a constraint or trigger, delete a row that the change refers to, refer to a row that it deletes, or lock one of its rows for more than 3 s. A commit cannot be undone, so the node stays `recovering` and names the cause. Nothing is lost: release the lock, drop the constraint or make it hold, and the node continues.
+
+An owner who prefers availability can agree to `override_constraints: true`. The node then finds the objects that refuse the change, suspends only those within the change's transaction, and logs each at the level `ERROR`.
+
+| The committed change is refused by | The node |
+|---|---|
+| A trigger or rule | skips it for this change. |
+| A check or a foreign key | adds it again as `NOT VALID`, which still checks every later write. Correct the row that violates it, and run `ALTER TABLE ... VALIDATE CONSTRAINT`. |
+| `NOT NULL` | replaces it with such a check. |
+| A new unique index, exclusion constraint, column type or partition bound; a foreign key of a table that the user does not own, or of a partitioned table before PostgreSQL 18 | waits for the owner, as by default. |
+
+### Paging of an HTTP service
+
+| `paging` | Ends at |
+|---|---|
+| `{type: none}` | the first response |
+| `{type: offset, parameter: skip}` | an empty page. `first` defaults to 0. |
+| `{type: page, parameter: page, first: 1, monotonic: true}` | an empty page. `first`, 0 or 1, is required. |
+| `{type: cursor, parameter: after, next: meta.cursor}` | a missing, null or empty cursor |
+| `{type: link}` or `{type: link, next: links.next}` | no `rel="next"` in the `Link` header, or no URL in the body |
+
+| Further key | Meaning |
+|---|---|
+| `total` | Where a response holds the number of records in all pages. If all pages agree on it, that many must arrive. |
+| `monotonic` | Required for `page`, and for `offset` if a page other than the last has only one record. Asserts that the service adds records only at the end of its order, or never removes one. Any other service needs another type, since pages that do not overlap cannot reveal an insertion that undoes a deletion. |
+| `page_size` | For `none`, `cursor` and `link`: the number of records in a full page. The `Link` header needs this or `total`. |
+
+A scan returns every row that exists throughout it, or fails:
+
+- **`offset` and `page`.** Deleting a record moves the later ones to earlier pages. So each offset overlaps the last page by one record, and after each page number the previous page is read again, which doubles the requests. If the records have moved or a row comes twice, the scan starts again, up to four times.
+- **`cursor` and `link`.** A misspelled `next` would look like the last page. So a first page with records and no successor must prove that it is complete: `next` is present but null or empty, the page has fewer than `page_size` records, or `total` matches.

@@ -40,3 +40,27 @@ A new connection proved only that the server was alive. The probe now looks up t
 Counting every ObjectId as unmapped data would have made each backup need `--mapped-fields-only`. The engine instead derives the `_id` of its own inserts from identity and key, so only the owner's are reported.
 
 The guard's validator refuses all writes, so a trial write cannot test the owner's. An aggregation matches the new documents against it instead.
+
+## The resulting design
+
+### The owner's DDL and locks
+
+Every statement fails after DDL on its tables, and the node then compares their definitions.
+
+| The owner | The node |
+|---|---|
+| Adds an index, an unmapped column, a constraint or an empty partition; runs `VACUUM FULL` | continues. Until it has guarded a new partition, within about a second, any role with the privilege can truncate that. |
+| Changes a mapped column's type, rewrites or replaces it; drops or detaches a partition; attaches one with rows; renames an enum's label | is `recovering` while it scans the table. It continues if the mapped values are those that it has written, as after `integer` to `bigint`. Otherwise it names the table: undo the change, restore the database, or give the tables back and adopt them again. |
+| Drops or disables `docfed_guard` | goes to `recovering`, and names the table. |
+| Locks a row, as with `SELECT ... FOR SHARE`, or a table against writes | refuses the amendments that need the lock with `OVERLOADED`, after 20 ms. Others continue. |
+
+### Failures of the server
+
+| Event | Result |
+|---|---|
+| The server is down, or does not respond for about 6 s | The source is unreachable. The node stays up and retries. |
+| One connection becomes silent, as behind a firewall that has dropped it | The node finds its session waiting or gone in `pg_stat_activity`, and closes both ends after about 5 s, or 20 s within a transfer. |
+| The server restarts, fails over, or is restored from files or with `pg_restore --clean` | The node answers nothing until it has replayed the commit log from the database's position. A copy without side tables is adopted only if it holds exactly the rows of the first adoption, by a checksum in the node's directory and in the commit log. With `create_tables`, stop the node during `pg_restore`, or the two conflict. |
+| The copy lacks an imported file | The node stays `recovering`. Restore a newer copy. Or drop the side schema, empty the tables and the node's directory, and use a replica or a backup; both refuse by default if unmapped columns hold data. |
+| The guard is dropped or disabled | The node goes to `recovering` at its next check of the connection, and names the table. Restore a copy, or enable the trigger if nothing was written. The same holds for a renamed table. |
+| A second node is pointed at the database | It stays `recovering`. |

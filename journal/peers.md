@@ -8,7 +8,7 @@ would precompute those, or use a search engine. The target: twice a tuned OpenSe
 
 ## OpenSearch 3.5.0
 
-[The benchmark's manual](../docs/benchmark.md#peers) lists the tuning. Its settings were not timed one by one. The decisions:
+[The last section](#plans-and-steps-of-every-peer) lists the tuning. Its settings were not timed one by one. The decisions:
 
 | decision | why |
 |---|---|
@@ -65,3 +65,45 @@ No trigger maintains the columns, because this peer gets no amendments.
 | with them | 3,007, 3,580, 3,403 | 12.0, 10.3, 11.2 | 1.13, 0.95, 1.01 |
 
 The gain is 30 to 36%. It was not measured at 3 million, so the older figures of that size understate this peer.
+
+## Plans and steps of every peer
+
+`benchmarks/peers.sh` installs OpenSearch 3.5, PostgreSQL 18 and Trino 434 with `micromamba`, and PgBouncer from
+Debian, into a work directory, where it also keeps the loaded databases and the results. PostgreSQL
+and PgBouncer require a password that each invocation generates. Trino listens on loopback without a login,
+so its database role can only read the generated data. OpenSearch also listens on loopback without a login.
+
+| peer | plan |
+|---|---|
+| central OpenSearch | a copy of each dossier with its first 500 items, in one shard that is sorted by id and merged into one segment after the load. Precomputed flags, sums and commodity prefixes make each search one filter. No replica, query cache or concurrent segment search |
+| central PostgreSQL | all data in one database, with stored sums and flags in the header table and partial indexes on them. For each class, the fastest of one statement on those columns, one with subqueries, and a staged plan, each with generic and custom plans, timed on the loaded data |
+| postgres_fdw | 33 databases. The client stages each search: ids from the most selective source, a filter at the next, the top 50 of each port, then the collections |
+| Trino | the same databases and stages, through PgBouncer |
+
+The steps `opensearch` and `docfed` get the same Poisson rates and one amendment for ten searches, and no large fetches.
+For OpenSearch, the driver applies each amendment and indexes the whole dossier again; that work is not server CPU.
+A write is on disk when it is acknowledged, and searchable up to 1 s later. Its answers therefore have no
+snapshot, so 30 searches of each class are compared after each run, when all amendments are searchable.
+
+The step `docfed-postgresql` runs docfed on those 33 databases, with their tables and indexes as they
+are, through the PostgreSQL store in managed mode. Its CPU time includes the
+database server's, which runs without fsync here too; the commit log syncs as always. It gets amendments but, like the peers, no large fetches. Its headline is the
+highest Poisson rate at p99 <= 200 ms, because neither federated peer reaches 50 ms. The amendments
+change the databases, so the next step that needs them loads them again.
+
+The steps `docfed-managed` and `docfed-read-only` compare the federated path with postgres_fdw: they have no
+views and, like the peers, no amendments. Their headline is the highest Poisson rate at p99 <= 700 ms, which is about
+postgres_fdw's own. `docfed-read-only` maps each port's code as a constant, as the partition bounds of
+postgres_fdw do. In all peers' tables, the required fields are `NOT NULL`. The step `adopt` loads and adopts the databases beforehand.
+
+The steps `central`, `fdw` and `trino`, unless docfed has adopted their tables, and `docfed-postgresql` end by counting torn reads. For 8 s, one client reads a dossier by id while
+another raises its `declared_value` and one `item_value` about ten times a second: in one amendment
+for docfed, and in two commits back to back for the federated peers. A read is torn if the declared
+value is not the sum of the item values.
+
+All systems get the same data, search generator and cores, clients included, and a sample of each
+one's answers is compared with the same independent evaluation. The SQL peers run closed loops at several
+client counts, without amendments; central PostgreSQL, OpenSearch and docfed get a search for the highest Poisson rate at
+p99 <= 50 ms. The comparison favours the peers: they have no
+authentication, audit log or capability limits, PostgreSQL runs without fsync, and their plans know each date
+window's id range. A staged plan's joins run in the client, so part of its cost is driver CPU.

@@ -59,3 +59,9 @@ A DataRow starts with its length, and a 500,000-item collection is 82 MB of JSON
 | a 500,000-item dossier | 423 ms | 717 ms | 1.69 |
 
 The last row is the price of the second pass. It stays, because the alternatives give up a bound.
+
+## What the catalog answers
+
+The catalog has the tables and columns of PostgreSQL 15. `pg_class`, `pg_attribute`, `pg_namespace`, `pg_type`, `pg_database`, `pg_tablespace`, `pg_tables`, `pg_settings`, and `information_schema`'s `tables`, `columns`, `schemata` and `character_sets` have rows, for the fields that the user may read. The others are empty, so no keys, indexes or functions are listed.
+
+A catalog query may use inner, left and right joins, subqueries, `WITH [RECURSIVE]`, `VALUES`, `UNION`, aggregates, `row_number()`, `ORDER BY` and `LIMIT`, and cannot read document tables. It computes booleans, integers, text and arrays. Any other type or function is refused when a row needs it.

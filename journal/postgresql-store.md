@@ -53,7 +53,7 @@ The goal was three times postgres_fdw on the same databases. Tuning used seed 1 
 | the same | 800 | 1,153 | 9.8 | 4.9 | 2.9 | 2.2 |
 | grouped sums, sum cache, id span, pool of 8 instead of 16 | 900 | 52 | 7.6 | 2.5 | 2.9 | 2.1 |
 
-In the last run the advisor also built a view of the unpaid dossiers' items, so that row does not isolate the store's changes. The final comparison, with seed 7 on a quiet machine, is in docs/postgresql-store.md. It measured commit 010a4cb.
+In the last run the advisor also built a view of the unpaid dossiers' items, so that row does not isolate the store's changes. The final comparison, with seed 7 on a quiet machine, is [below](#comparison-with-postgres_fdw-and-trino). It measured commit 010a4cb.
 
 ### The cost of a call
 
@@ -105,7 +105,7 @@ Another job used some of the cores, which may explain the two collapses. The CPU
 
 The highest rate at p99 <= 700 ms, one run each, was 78/s at the start and 463/s at the end in managed mode, at 16 ms of CPU. Read-only mode reached 425/s at 18 ms. These include that period's changes to the mediator's planner. At 240/s, read-only mode took 31 ms while each batch read the catalog, and about 25 ms at 280/s once it no longer did. The CPU of a search falls as the rate rises, because batches grow.
 
-The goal of twice postgres_fdw at 3 million dossiers was missed: 1.3 to 1.9 times in managed mode, and 0.6 to 1.2 times in read-only mode before it stopped reading the catalog for each batch (docs/postgresql-store.md). At that size PostgreSQL takes two thirds of the CPU, so fewer and smaller calls are what is left: every bound id goes to all 30 ports, and read-only ports have no zone maps.
+The goal of twice postgres_fdw at 3 million dossiers was missed: 1.3 to 1.9 times in managed mode, and 0.6 to 1.2 times in read-only mode before it stopped reading the catalog for each batch ([the runs](#the-comparison-without-views)). At that size PostgreSQL takes two thirds of the CPU, so fewer and smaller calls are what is left: every bound id goes to all 30 ports, and read-only ports have no zone maps.
 
 **Plans.** Planning took 29 s beside 36 s of execution, and ten times the execution for the commonest finds. The server's automatic choice cannot fix that: it had picked the generic plan that misses a partial index. The node now reads the server's clock around one execution in eight, and gives the slower mode about 2% of the time. Planning fell to a fifth of the execution time. Timing at the client was rejected, because on a busy machine it measures the run queue.
 
@@ -122,3 +122,79 @@ JDBC has no way to send different prepared queries in one round trip: a joined t
 - A scan for view builds. They find ids and then probe two indexes for each. The search view over all dossiers took 17 to 20 s on a cold cluster with 16 cores, and the row view 8 to 9 s. On 10 shared cores, 100 searches/s timed out during the first 20 s.
 - Fewer transactions for an amendment. It takes about 12 over its sources, each with a second round trip for the commit.
 - A faster adoption. It took 30 s before it had a checksum of each row's text, and takes 85 to 100 s with it, in one backend for the 66 million line items.
+
+## The resulting design
+
+### Pushdown and indexes
+
+A subquery is one statement, and every value in it is a parameter. Comparisons are exact whatever the column's collation and the session's time zone: under a collation that ignores case, the column's own index finds the candidates and `COLLATE "C"` decides.
+
+| To serve | Index |
+|---|---|
+| every fetch | `(identity)` on the header, `(identity, key)` on a collection |
+| `=` and `IN`, newest first | `(column, identity)` |
+| a range or top-k | `(column)` |
+| an equality together with a range | `(equality column, range column)` |
+| a prefix | `(column text_pattern_ops)`, or a plain one if the collation is `C` |
+| identity or key order on text | one with `COLLATE "C"`, unless that is the column's collation |
+
+`docfed config check` names those that the declared capabilities lack. It counts no partial index. For a view, or a table that others inherit from, it asks the planner about each single column.
+
+Counts and sums over the items of given ids take one index scan if the source holds only that collection. For a managed source with a numeric identity, `stored_sums` keeps each document's sum in the node once a query has read it, until the document changes. A sum holds up to 4 million documents, in 64 MiB.
+
+Such a source also turns a window on a date or time field of the header into an id range. The first query that needs this starts a scan of the header table, which records the field's extremes for about 1,000 blocks of ids. No query waits for it. It is repeated after a restart or an import.
+
+#### Batches and plans
+
+Quick subqueries that arrive together share one round trip. From 100 subqueries a second on, a node also collects them for a while, which grows to 10 ms at 400 a second. A statement that takes over 4 ms on average runs on a connection of its own. If one fails or takes over 250 ms in a batch, all of that batch run again singly. So does a read-only subquery that needs the further checks.
+
+Fetches, writes and lookups by id reuse a prepared plan. For every other statement the node measures a generic plan against planning for the values, at the server, and takes the faster. So partial indexes work, and a lookup by an indexed column is not planned each time. A fetch of more than 4,096 rows reads through a cursor. A cancelled or expired subquery is cancelled at the server within about 100 ms, or ends with its batch.
+
+### Read-only mode
+
+A subquery reads one snapshot of the database, so it sees all of an owner's transaction or none of it. Rows outside the view are ignored.
+
+A bad row fails only the subqueries that read its value, or whose answer may depend on it: a NULL in a required field or an unknown code, in a field that is filtered or ordered by. A number or date out of its field's range compares as in PostgreSQL, and fails only where it is read.
+
+Looking for such rows, and for duplicate keys, takes further statements. `NOT NULL` and a unique index spare them, unless the constraint is `NOT VALID` or other tables inherit from the table.
+
+## Comparison with postgres_fdw and Trino
+
+The customs searches on 3 million dossiers in 33 databases of one PostgreSQL 18 server. Servers and clients share 16 cores of an otherwise idle AMD EPYC virtual machine.
+
+```sh
+benchmarks/peers.sh --dossiers 3000000 --seed 7 --cores 0-15 --duration 10 fdw trino docfed-postgresql
+```
+
+| Three runs | Searches/s | p99 ms | Server CPU ms/search | Torn reads of a hot dossier |
+|---|---|---|---|---|
+| docfed, managed mode, commit 010a4cb | 2,363, 2,363, 2,167 | 60, 79, 34 | 5.3, 5.3, 5.5 | 0 of 14,295 |
+| postgres_fdw, staged by hand | 369, 388, 329 | 684, 637, 797 | 43, 40, 48 | 54 of 1,177 (5%) |
+| Trino 434, staged by hand | 9.1, 9.6, 9.9 | 1,839, 1,767, 1,448 | 1,017, 946, 906 | 21 of 29 (72%) |
+
+docfed's worst run is 5.6 times the best of postgres_fdw, and about 200 times Trino. No compared answer was wrong. All of docfed's figures in this section are from that commit.
+
+- docfed's figure is the highest Poisson rate with p99 <= 200 ms, held for 10 s beside one amendment for every ten searches. The next higher trials, at 2,468, 2,468 and 2,263/s, had a p99 of 479, 313 and 312 ms. Offered 3,200/s, it answered 1,800 to 1,950/s.
+- A peer's figure is its throughput in a closed loop without amendments: the best of 16, 32 and 48 clients for postgres_fdw, and 8 clients for Trino.
+- Each row is from a separate virtual machine of the same size. Every run of docfed and postgres_fdw had new processes.
+- Trino's runs followed one another after 100 s of warm-up. A docfed cluster without traffic may have shared its cores, so the ratio uses 10.7/s, the best of an earlier measurement.
+- The databases were on a tmpfs, without fsync, and had been adopted before the runs. Adoption takes 85 to 100 s at this size. docfed's commit log was on disk.
+- Of docfed's CPU, PostgreSQL takes 2.1 ms, the source nodes 1.9, the mediator 1.0 and the commit log 0.3.
+
+Those figures depend on materialized views, which answer most filters. Read-only sources are never copied into one.
+
+### The comparison without views
+
+3 million dossiers on 16 cores, three alternating runs without amendments, while another benchmark used the machine's other 16 cores. A search makes 39 calls to managed databases, and 62 to read-only ones. No compared answer was wrong.
+
+```sh
+benchmarks/peers.sh --dossiers 3000000 --seed 4123 --cores 0-15 --duration 5 adopt fdw docfed-managed docfed-read-only
+```
+
+| Three runs | Searches/s | Times postgres_fdw | PostgreSQL's CPU ms/search | Source nodes' |
+|---|---|---|---|---|
+| docfed, managed | 484, 622, 622 | 1.3, 1.5, 1.9 | 20, 14, 15 | 7.5, 4.8, 4.8 |
+| docfed, read-only, an earlier build | 346, 262, 410 | 0.9, 0.6, 1.2 | 30, 36, 26 | 8.1, 12.4, 6.9 |
+| postgres_fdw, staged by hand | 370, 415, 329 | | 43, 38, 49 | |
+
+docfed's figure is the highest rate at p99 <= 700 ms, held for 5 s; postgres_fdw's p99 was 650 to 810 ms. That build's read-only mode read the catalog for every batch. Without that, one run at 600,000 dossiers on 8 cores of a busy machine gave 425 searches/s read-only, 463 managed, and 246 for postgres_fdw.

@@ -42,3 +42,22 @@ may apply a commit first, and lookups ignore a commit that is in the store but n
 - The stale-read test failed once on a loaded machine: a read finished while two members were meant to be paused. The
   test had not waited for SIGSTOP to take effect, which is the probable cause; the value read was not recorded. It now waits until every thread is stopped, and prints the value.
 - JRaft installs a handler for SIGUSR2, which HotSpot uses to suspend threads. That may matter to sampling profilers on a log node.
+
+## The commit log alone
+
+Three log processes and one client on 16 cores of a shared virtual machine (load average about 40), over loopback.
+Loads are open loop, after a warm-up. Run `io.docfed.commitlog.raft.CommitLogBenchmark reads writes failover` on the test class path of `docfed-commit-log`.
+
+| load | p50 ms | p99 ms | cores in the 3 nodes |
+|---|--:|--:|--:|
+| idle | | | 0.06 |
+| 1,500 snapshot reads/s | 0.7 | 2.4 | 0.22 |
+| 10,000 snapshot reads/s | 1.1 | 2.7 | 0.29 |
+| 200 reads and commits/s | 6.8 | 22 | 0.69 |
+| 2,000 reads and commits/s, three runs | 5.5, 6.1, 10.6 | 10, 30, 77 | 1.6, 1.3, 1.3 |
+
+| event | time until the log serves again |
+|---|---|
+| The leader is killed, 10 times | 0.46 to 1.24 s |
+| The leader is paused, 10 times | 0.39 to 0.64 s |
+| All three nodes start with empty directories | 2.9 s |

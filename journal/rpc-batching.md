@@ -107,3 +107,37 @@ A search without views makes 39 calls, 35 of them to ports. For 5 ms a search, a
 
 So at 1,500 searches/s the transport alone is near the budget, and the profile of the rest is flat: no method above 3%, and 10% in checksums and copies. Each of 30 processes runs its own copy of the code through caches that the others have emptied.
 What remains is fewer calls, or several partitions in one process.
+
+## The resulting design
+
+### Connections between nodes
+
+Nodes exchange length-prefixed frames over TCP, with one connection for interactive calls and one for
+bulk data.
+
+| property | value |
+|---|---|
+| authentication | Both sides prove that they know the cluster secret (HMAC-SHA-256 over fresh nonces and the server's name), also on loopback. |
+| encryption | Mutual TLS 1.3 when the cluster file has a `tls` section, which it must off loopback unless it says `tls: false`. A server's certificate must name its host. |
+| failure detection | A ping after 200 to 400 ms of silence, only while calls are in flight. The peer is unreachable after 1 to 1.2 s (3.6 s on the bulk lane), or up to four times that when the load average exceeds the core count. |
+| largest message | 32 MiB, and 64 bytes before authentication |
+| waiting for one peer | 16,384 calls or 64 MiB on each connection, then `OVERLOADED` |
+| batching | Above 10,000 calls/s and 300 for each node, a mediator writes interactive calls to sources at fixed ticks, which grow to 2 ms at 30,000 and 1,200. |
+| compression | Between machines, responses of 8 KiB or more are compressed with Zstandard. `-Ddocfed.rpc.compression=off` or `on` in the caller's JVM options overrides that. |
+| bulk window | Toward another machine within 8 ms, a bulk connection has at most 200 to 400 KiB in flight, so that small messages never wait behind more. Linux only. |
+| streams | at most 2 MiB ahead of the reader |
+
+Every call carries the id of its query. A node logs that id with any internal error, and with any
+subquery that takes more than a second.
+
+### Threads of a source node
+
+| subquery | runs on |
+|---|---|
+| embedded store, and recent subqueries of its shape took under 0.5 ms | the event loop that read it, for at most 2 ms and half of that loop's time |
+| PostgreSQL, and its statement takes under 4 ms | one thread, in a batch with those that arrive meanwhile |
+| any other interactive subquery | one of 24 workers |
+| bulk lane, or a shape that takes over 50 ms | separate workers, at least two: three for every four cores, or one for an external database |
+
+Each pool queues at most 4,096 subqueries, and then answers `OVERLOADED`. Cancellation, a passed
+deadline and a closed connection all end the deadline that the store checks while it works.

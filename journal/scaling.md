@@ -99,7 +99,7 @@ Wider stripes were not built. By my estimate they save about 15 of the calls: a 
 
 ## What I lost
 
-- **The full comparison at 3 billion.** `--verify-time` only stopped new comparisons from starting, and one can scan 3 billion ids. I also gave it half of its machine, to run other rates meanwhile. It overran, the budget ended, and the driver writes its report only afterwards. A comparison now stops at the deadline.
+- **The full comparison at 3 billion.** `--verify-time` only stopped new comparisons from starting, and one can scan 3 billion ids. I also gave it half of its machine, to run other rates meanwhile. It overran, the machines were released, and the driver writes its report only afterwards. A comparison now stops at the deadline.
 - **The second scale-out pair.** The amending driver opened its 4,400 connections one at a time, and fell behind the others at each step. That build also refused 0.1 to 6% of searches with the mediators 65 to 82% busy, which the first pair did not. It had the admission limit that halves when the scheduler's queue grows, and a smaller cache. I did not isolate the cause.
 
 ## Next, in order

@@ -41,3 +41,28 @@ have to live in the wrapper. Without them, federated readers of a hot document s
 
 `VersionedStoreTest` checks 18,000 random subqueries against a copy of the store at their snapshot,
 with commits and imports landing inside the store's reads.
+
+## The resulting design
+
+### How a subquery is answered
+
+1. The node refuses it with `SOURCE_ERROR` if it is outside the source's view, capabilities or
+   required bindings.
+2. The subquery names its snapshot and the last commit in that snapshot that touched the shard. The
+   node waits until it has applied that commit. If no commit arrives for 3 seconds, it answers
+   `SOURCE_UNREACHABLE`.
+3. The store answers for the documents that have not changed since the snapshot. The node evaluates
+   the others from their before-images, refills limits and top-k, and hides later imports.
+
+A read-only source has no versions, skips steps 2 and 3, and does not follow the log.
+
+### What a node keeps besides documents
+
+| record | written | deleted |
+|---|---|---|
+| intent | fsynced before an amendment commits | by the next commit to its document, or once the log's horizon passes it. Above 200,000, amendments get `OVERLOADED` |
+| before-images | with each applied change | at the log's horizon, at least 10 minutes later, unless a running copy or backup needs them |
+| staged import | fsynced before the import commits | when it is discarded. An unfinished one also after a restart or an idle hour |
+
+Before-images beyond about a tenth of the heap are read from disk. A read at an old snapshot takes
+time in proportion to the shard's changes since that snapshot.

@@ -54,3 +54,25 @@ long before the heartbeat notices it.
 ## The quorum of an import
 
 Imports shared the amendments' quorum, one of two replicas. That is safe only for data that the log can reproduce: a file import on one disk was lost with that disk. Putting the documents in the log would send every bulk load through its three nodes. A file import instead needs a majority, and fails while one of two replicas is down. Generated imports keep the smaller quorum.
+
+## The resulting design
+
+The commit log holds every amendment, but no imported documents.
+
+| disk at start | what the node does, unaided |
+|---|---|
+| current or old | replays the later commits from the log |
+| lacks a generated import | copies an embedded replica, or else generates it again from the recipe in the log. It discards a result that lacks the checksum that the log recorded, and waits for a replica |
+| lacks an imported file, or is empty although the shard has adopted documents | copies a replica, then replays the log. An embedded store is copied as files, which are verified, and any other row by row at one snapshot |
+| the same, and no replica has the data | stays `recovering`, names what it lacks, and retries every second. Restore a backup |
+| a database that began with other rows than the shard | stays `recovering`. See Adopted rows |
+| newer than the log, or from another history | stays `recovering` and names the commit that differs |
+| corrupt | fails. Empty its directory and start it again |
+
+A copy goes through subqueries and bulk load, so it works for every type of store. It is refused if the
+peer's database has unmapped data. The old files stay
+in `store.previous` until the node is ready. A node that was filled from a copy cannot read
+snapshots older than that copy; its replica serves those.
+
+With less than 64 MiB of free disk, a node refuses amendments and imports as `SOURCE_UNREACHABLE`,
+and still answers reads and applies commits.

@@ -16,7 +16,7 @@ But the engine was tuned for pages of 50 documents. Query 1 made 17,526 subqueri
 | `count` and `sum` over one inner join, grouped by header fields, use the sources' aggregates for each document | `count(*)`: 6.5-14.6 s to 0.6-0.8 s. It was not timed with large batches alone |
 | Constant calls in a filter are folded, and arithmetic allocates no argument array | Not timed alone. The interval had been added for every row, in 4% of the profile's samples |
 
-Those are single sessions under changing load. Below, the old and the new mediator ran alternately on the same sources, three times each, at a load average of 45 to 110. Each figure is the last of two or three executions.
+Those are single runs under changing load. Below, the old and the new mediator ran alternately on the same sources, three times each, at a load average of 45 to 110. Each figure is the last of two or three executions.
 
 | Statement | Old, ms | New, ms | Old subqueries | New subqueries |
 |---|---|---|---|---|
@@ -38,3 +38,7 @@ Query 1 is bound by one mediator core, at 0.5 to 0.6 microseconds a row. Its pro
 - Id ranges could be aggregated in parallel. But admission gives a query one slot, so that one report cannot slow the searches, and it would have to grant several.
 
 Sources return one count or sum for each document, which gains little with four items each. A subquery that returns one total would make `count(*)` independent of the number of documents, but every store and the versioning would need it.
+
+## Times at scale factor 1
+
+Scale factor 1, with all nine nodes on 16 cores of a shared AMD EPYC machine with a load average of 45 to 110. Each figure is the last of two or three executions, in each of three starts of the mediator. `docfed tpch run` prints the first four rows' figures. Generating and loading took 69 s. The column "New" above has the times. Query 1 reads 104 MB from the sources, and queries 4, 6 and 12 read 2.7, 2.0 and 6.8 MB.

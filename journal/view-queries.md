@@ -74,3 +74,21 @@ The mix makes 2.0 calls a search there. View evaluation is about a third of the 
 ## Suggestions
 
 `docfed view suggest` sees statements but no data, so it cannot tell a selective constant from a common one. It takes the most frequent equality, removes the searches that have it, and repeats. On 82,770 searches of the benchmark it proposed the same two filters and the same expression as the example declares. `tax_type = 'DUTY'` is frequent too, but only in searches that the first filter has already taken.
+
+## The resulting design
+
+| the query | what answers it |
+|---|---|
+| implies a view's `where`, and reads only what the view holds | That view alone, also while its sources are down: any filter, the order by a header field, and aggregates by header fields: `count`, `sum`, `min` and `max` of header fields, `count` and `sum` of items. Among several, a filtered one is preferred, then the smallest |
+| compares a view's expression with a constant | A range of that stored value. The terms may stand in any order and on either side, but need the same `coalesce` |
+| also tests something that no view holds | The view with the most conjuncts, as one operand beside the sources' |
+| fetches documents, or one by its id | A view without `where` supplies each source's part that it holds whole. If it holds less of the partitions, it tells which one to ask |
+| meets ids that a view does not cover | The next best view, then the sources, for those ids only. A mediator runs at most 64 such searches at the sources, and answers 429 once 256 wait |
+| has `"use_views": false` | The sources alone |
+
+A filter implies `where` if one of its conjuncts does, or every branch of an `OR`: `result = 'FAILED' AND lab_code = 'L07'` on one item implies `result = 'FAILED'`.
+Row filters and hidden fields apply as they do to sources.
+
+On view nodes, a search in identity order asks the first shard and then the rest, or all at once for a shape of filter that the first seldom satisfies. A range of a header field skips each shard whose values lie outside it, unless an amendment has just changed that shard. A call that runs for over 3 ms spreads its slices over the idle cores.
+
+`EXPLAIN` names the view, and gives the plan for each id range that it does not cover. `EXPLAIN ANALYZE` lists every call to a view.

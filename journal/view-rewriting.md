@@ -33,3 +33,12 @@ Global-as-view is right one level down, where a wrapper maps a store's own table
 - **`(SELECT count(*) ...) > 2` implies an `EXISTS`.** Evaluating the predicate on the aggregate's empty value shows that without a rule for each operator.
 - **`date_trunc('month', lodged_at) = ...`** is monotonic in the field, so a binary search with the interpreter finds the exact range. There is no second implementation of the date functions.
 - **An item can exist without a header** only in a database that the engine did not load. Plans over embedded sources therefore skip the existence check, and with it the 30 ports.
+
+## The resulting design
+
+1. `FilterNormalizer` pushes negations to the leaves. A comparison of a field with a constant becomes an exact filter on stored values, so `amount > 10000.005` is never rounded.
+   An *atom* is a set of filters that one row must satisfy. Whatever is not an atom stays a *residual* expression.
+2. `ViewRewriter` answers each atom by the union of the views that cover it and whose selection does not contradict the query. Atoms with the same views share a subquery.
+   Unions stay under the intersection, so 30 partitions never multiply out.
+3. Each source gets the filters that its capabilities accept. The mediator checks the others on the same rows.
+   A source with a required binding only filters ids, unless the query binds it.

@@ -75,3 +75,34 @@ Next: send a machine's partitions one copy of a bound id set; start the next win
 - **Bounds looked cheap.** Priced at one round of calls, they raised `commodity_unpaid` from 43 to 61 calls at 3 million. They must now save three times their cost.
 - **The first window trusted independence.** Unpaid duty is eight times as likely after a failed inspection, so a page of 50 found 431 matches in 39,000 ids. It now starts at an eighth of the estimate, if that still exceeds 2F.
 - **Checking only the ids of an answer** missed a shared id that `NOT EXISTS` had excluded on the other document's rows. Checking all excluded ids then reached those that a row filter hides.
+
+## The resulting design
+
+### Search
+
+The federated search walks the identity in windows. In each, one operand lists candidate ids and the others filter them. `planner.cost` makes every choice as a pure function of the estimates:
+
+| choice | rule |
+|---|---|
+| driver | The operand with the least total work until the page is full |
+| filter order | The lowest cost for each eliminated id first. A *barrier* runs last, whatever it costs |
+| bind or list | A filter sends the candidates to its sources, or lists its own ids in their range. An id goes to every partition unless one has returned it. Listings that are clearly cheaper share the driver's round trip |
+| window size | The first is as small as the estimates allow. After one that falls short, the work on ids is at least twice the cost of the calls, and grows up to eightfold. A window has at most 524,288 ids, which bounds memory |
+| id bounds | A range filter on a header field that grows with the identity, such as a date, becomes an id range if that saves three times the cost of asking. The bounds come from the sources at the query's snapshot; statistics never exclude an id |
+| order by a header field | The search walks that order at the sources and filters each slice, for at most half the cost of finding and ranking all matches. Then it does that instead |
+
+- Samples from the sources give the first estimates, and the counts of each window replace them. Each source's cost for a call, a bound id and a returned id is learned from its responses.
+- A shard's ids beyond the window stay buffered, and a shard without further matches is not asked again.
+- Counts, and sums over a document's items, stay in the sources that have the capability. For `sum(a) - sum(b) > T`, `sum(b)` is computed only where `sum(a)` reaches T or some `b` is negative.
+- The mediator remembers which partition returned an id, and asks only that one for the document.
+- A filter that no source accepts reads every candidate. Without another filter, that is a scan of all documents.
+- Read-only sources have no snapshots. A filter that needs several subqueries to one is evaluated again on a single fetch, and ids of read-only partitions are checked against the other partitions.
+
+Every operator yields only ids that certainly match. An unreachable source is therefore unknown, never empty: it cannot make `NOT EXISTS` or a sum true.
+A source fails a query only if it leaves some candidate undecided. A row filter leads the search: the user's predicates share its subquery or follow a barrier.
+
+`EXPLAIN` shows the starting plan, and `EXPLAIN ANALYZE` every subquery that ran. After 10,000, it sums the rest for each source.
+
+### Fetch
+
+A batch starts at 256 documents and grows to 4,096 while they are small, or to 32,768 for header fields alone. It holds at most 2,048 items of each collection and 4 MiB from each group of sources. Larger collections continue in chunks of 512 KiB, each requested when the client has taken the last.

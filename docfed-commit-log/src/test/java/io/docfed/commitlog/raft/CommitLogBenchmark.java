@@ -19,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** Measures three log processes alone. docs/commit-log.md has the command and the figures. */
+/** Measures three log processes alone. journal/quorum-reads.md has the command and the figures. */
 final class CommitLogBenchmark {
   private static final int SECONDS_PER_LOAD = 8;
   private static final int FAILOVER_COUNT = 10;

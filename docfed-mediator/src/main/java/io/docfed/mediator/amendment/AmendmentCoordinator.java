@@ -31,7 +31,7 @@ import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a request from its bytes to a final outcome. docs/amendments.md describes the protocol. */
+/** Takes a request from its bytes to a final outcome. The package comment has the steps. */
 public final class AmendmentCoordinator implements AmendmentService {
   /** A larger request needs a permit, is never batched and is never forwarded. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
