@@ -72,7 +72,7 @@ public final class Mediator implements AutoCloseable {
             federation, reader, sources.writer(), commitLog, peers, sources.views()::guessLocation);
   }
 
-  public Federation federation() {
+  public Federation getFederation() {
     return federation;
   }
 
@@ -80,11 +80,11 @@ public final class Mediator implements AutoCloseable {
     return commitLog;
   }
 
-  public QueryService queries() {
+  public QueryService getQueries() {
     return engine;
   }
 
-  public AmendmentService amendments() {
+  public AmendmentService getAmendments() {
     return amendments;
   }
 

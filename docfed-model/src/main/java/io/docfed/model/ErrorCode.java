@@ -27,7 +27,7 @@ public enum ErrorCode {
     this.httpStatus = httpStatus;
   }
 
-  public int httpStatus() {
+  public int getHttpStatus() {
     return httpStatus;
   }
 }

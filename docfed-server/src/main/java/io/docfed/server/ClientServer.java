@@ -101,7 +101,7 @@ public final class ClientServer implements AutoCloseable {
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(mediator, views, tracker, metrics);
-    Federation federation = mediator.federation();
+    Federation federation = mediator.getFederation();
     Schema schema = federation.schema();
     ClusterMonitor cluster = new ClusterMonitor(federation, mediator.commitLog(), sourcePeers);
     cluster.registerGauges(metrics);
@@ -116,8 +116,8 @@ public final class ClientServer implements AutoCloseable {
                     mediator, new Authenticator(tokenHash, accounts, null, clock)));
     routes =
         Stream.of(
-                new QueryEndpoints(schema, mediator.queries()).listRoutes(),
-                new AmendmentEndpoints(schema, mediator.amendments()).listRoutes(),
+                new QueryEndpoints(schema, mediator.getQueries()).listRoutes(),
+                new AmendmentEndpoints(schema, mediator.getAmendments()).listRoutes(),
                 new AccountEndpoints(accounts, schema).listRoutes(),
                 new CatalogEndpoints(federation, cluster).listRoutes(),
                 new ImportEndpoint(mediator).listRoutes(),
@@ -134,7 +134,7 @@ public final class ClientServer implements AutoCloseable {
               ? 0
               : listeners.listen(
                   postgresAddress,
-                  new PostgresProtocol(schema, mediator.queries(), authenticator, tracker, tls)
+                  new PostgresProtocol(schema, mediator.getQueries(), authenticator, tracker, tls)
                       ::configurePipeline);
       httpPort =
           listeners.listen(
@@ -156,7 +156,7 @@ public final class ClientServer implements AutoCloseable {
   private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
     AdmissionController admission = new AdmissionController(options.limits());
     return new HttpProtocol(
-        new QueryEndpoints(mediator.federation().schema(), mediator.queries()).listRoutes(),
+        new QueryEndpoints(mediator.getFederation().schema(), mediator.getQueries()).listRoutes(),
         authenticator,
         new RequestTracker(
             admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),

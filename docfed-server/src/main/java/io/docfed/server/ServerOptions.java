@@ -52,7 +52,7 @@ public record ServerOptions(
         // Release 0.1.0 had these keys. They have no effect.
         "cache_mib",
         "cache_min_query_count");
-    AdmissionLimits defaults = AdmissionLimits.forThisProcess();
+    AdmissionLimits defaults = AdmissionLimits.createForThisProcess();
     int defaultMemoryMib = (int) (defaults.memoryBytes() >> 20);
     return new ServerOptions(
         section.find("tls").map(node -> parseTls(node, baseDirectory)).orElse(null),

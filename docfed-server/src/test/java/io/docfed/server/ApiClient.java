@@ -37,7 +37,7 @@ final class ApiClient {
     }
 
     void assertError(ErrorCode code, String messagePart) {
-      assertThat(status).as(() -> text).isEqualTo(code.httpStatus());
+      assertThat(status).as(() -> text).isEqualTo(code.getHttpStatus());
       assertThat(parse().at("/error/code").asText()).isEqualTo(code.name());
       assertThat(parse().at("/error/message").asText()).contains(messagePart);
     }

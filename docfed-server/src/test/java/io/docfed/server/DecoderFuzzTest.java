@@ -144,7 +144,7 @@ class DecoderFuzzTest extends ClusterTestBase {
     }
   }
 
-  private static String frame(String type, String body) {
+  private static String createFrame(String type, String body) {
     return type
         + new String(Ints.toByteArray(body.length() + 4), StandardCharsets.ISO_8859_1)
         + body;
@@ -153,8 +153,8 @@ class DecoderFuzzTest extends ClusterTestBase {
   @Test
   void postgresMessages() throws IOException {
     String login =
-        frame("", "\0\3\0\0user\0x\0database\0docfed\0options\0-c allow_partial=on\0\0")
-            + frame("p", TestCluster.ADMIN_TOKEN + "\0");
+        createFrame("", "\0\3\0\0user\0x\0database\0docfed\0options\0-c allow_partial=on\0\0")
+            + createFrame("p", TestCluster.ADMIN_TOKEN + "\0");
     List<String> searchScript =
         List.of(
             "QBEGIN; SET LOCAL statement_timeout = '30s'; DECLARE c CURSOR FOR SELECT total FROM orders; FETCH 2 FROM c; CLOSE c; COMMIT\0",
@@ -181,9 +181,9 @@ class DecoderFuzzTest extends ClusterTestBase {
       StringBuilder input = new StringBuilder(login);
       for (int i = 0; i < script.size(); i++) {
         String body = script.get(i).substring(1);
-        input.append(frame(script.get(i).substring(0, 1), i == target ? mutate(body) : body));
+        input.append(createFrame(script.get(i).substring(0, 1), i == target ? mutate(body) : body));
       }
-      input.append(frame("X", ""));
+      input.append(createFrame("X", ""));
       boolean wellFramed = round % 3 != 2;
       String output =
           exchangeBytes(

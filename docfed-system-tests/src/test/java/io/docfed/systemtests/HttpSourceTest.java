@@ -38,7 +38,7 @@ class HttpSourceTest {
   void joinsTheServiceAndReportsItsChangesAndOutage() throws Exception {
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::setReply);
     server.start();
     try (LocalFederation federation =
         LocalFederation.start(
@@ -103,7 +103,7 @@ class HttpSourceTest {
     return config;
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
+  private void setReply(HttpExchange exchange) throws IOException {
     String body = bodiesByPath.get(exchange.getRequestURI().getPath());
     try (exchange) {
       exchange.sendResponseHeaders(body == null ? 404 : 200, 0);

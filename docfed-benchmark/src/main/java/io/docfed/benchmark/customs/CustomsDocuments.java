@@ -95,7 +95,7 @@ public final class CustomsDocuments {
   /** Returns one bit for each port index that the source's selection allows. */
   private static long computePortMask(Source source) {
     List<FieldFilter> portFilters =
-        source.headerSelection().stream()
+        source.getHeaderSelection().stream()
             .filter(filter -> filter.field().index() == PORT_FIELD)
             .toList();
     long mask = 0;

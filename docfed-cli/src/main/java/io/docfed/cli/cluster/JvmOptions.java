@@ -101,7 +101,7 @@ final class JvmOptions {
             .anyMatch(
                 source ->
                     source.name().equals(node.node().source())
-                        && !source.headerSelection().isEmpty())) {
+                        && !source.getHeaderSelection().isEmpty())) {
       // Dozens of partitions optimize the same code at once. Less inlining halves that work, and
       // their calls then take 8% longer. journal/many-jvms.md has the measurements.
       options.addAll(

@@ -49,7 +49,7 @@ final class StatusCommand implements Callable<Integer> {
           .put("role", node.roleName())
           .put("source", node.node().source())
           .put("pid", status.pid())
-          .put("address", Objects.requireNonNullElse(node.http(), node.address()).toString())
+          .put("address", Objects.requireNonNullElse(node.http(), node.getAddress()).toString())
           .put("data_dir", directory.getNodeDirectory(node.name()).toString())
           .put("state", status.state())
           .put("detail", status.detail());
@@ -65,7 +65,7 @@ final class StatusCommand implements Callable<Integer> {
                 format.formatted(
                     status.node().name(),
                     status.node().roleName(),
-                    Objects.requireNonNullElse(status.node().http(), status.node().address()),
+                    Objects.requireNonNullElse(status.node().http(), status.node().getAddress()),
                     Objects.toString(status.pid(), "-"),
                     status.state() + (status.isReady() ? "" : " (" + status.detail() + ")")))
         .collect(

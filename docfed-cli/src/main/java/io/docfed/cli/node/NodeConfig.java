@@ -43,13 +43,13 @@ public record NodeConfig(
     return formatRole(role());
   }
 
-  public HostAndPort address() {
+  public HostAndPort getAddress() {
     return HostAndPort.fromParts(node.host(), node.port());
   }
 
   /** Returns every address on which the node listens. */
   public List<HostAndPort> listAddresses() {
-    return Stream.of(Stream.of(address()), Stream.ofNullable(http), Stream.ofNullable(postgres))
+    return Stream.of(Stream.of(getAddress()), Stream.ofNullable(http), Stream.ofNullable(postgres))
         .flatMap(Function.identity())
         .toList();
   }
@@ -70,7 +70,7 @@ public record NodeConfig(
     if (role() == Topology.Role.VIEW) {
       text.append(", shard: ").append(node.shardIndex());
     }
-    text.append(", address: \"").append(address()).append('"');
+    text.append(", address: \"").append(getAddress()).append('"');
     return text
         + (http == null ? "" : ", http: \"" + http + '"')
         + (postgres == null ? "" : ", postgres: \"" + postgres + '"')

@@ -66,7 +66,7 @@ public final class ConfigCommand {
       }
     }
     federation
-        .viewCatalog()
+        .getViewCatalog()
         .warnings()
         .forEach(warning -> System.out.println("warning: " + warning));
     if (failureCount > 0) {

@@ -12,7 +12,7 @@ package io.docfed.mediator.admission;
 public record AdmissionLimits(
     int interactiveSlots, int bulkSlots, int amendmentSlots, long memoryBytes) {
   /** Returns limits that suit this process's processors and heap. */
-  public static AdmissionLimits forThisProcess() {
+  public static AdmissionLimits createForThisProcess() {
     Runtime runtime = Runtime.getRuntime();
     int processorCount = runtime.availableProcessors();
     return new AdmissionLimits(

@@ -79,7 +79,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     if (!isBulk()) {
       return false;
     }
-    resume(context.deadline());
+    resume(context.getDeadline());
     // Virtual threads are not preempted, so bulk work gives its carrier to others between slices.
     yieldCarrier();
     return true;

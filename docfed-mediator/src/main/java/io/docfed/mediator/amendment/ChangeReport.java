@@ -255,7 +255,7 @@ final class ChangeReport {
   }
 
   private List<Field> listShownFields(ChangeList.Entry entry) {
-    return entry.fragment.declaredFields().stream()
+    return entry.fragment.getDeclaredFields().stream()
         .filter(field -> entry.knownFields.contains(field) && guard.isVisible(field))
         .toList();
   }

@@ -34,7 +34,7 @@ final class ChangeRouter {
     this.federation = federation;
     validator = new DocumentValidator(federation);
     headerGroups =
-        federation.groups().stream()
+        federation.getGroups().stream()
             .filter(group -> group.fragment().isHeader() && isWritable(group))
             .toList();
     headerSources =
@@ -148,6 +148,6 @@ final class ChangeRouter {
   }
 
   static boolean holdsDocument(Source source, Row header) {
-    return FieldFilter.matchesAll(source.headerSelection(), header);
+    return FieldFilter.matchesAll(source.getHeaderSelection(), header);
   }
 }

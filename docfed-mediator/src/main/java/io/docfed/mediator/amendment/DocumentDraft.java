@@ -71,7 +71,7 @@ final class DocumentDraft {
       return false;
     }
     Row after = update.header().applyTo(header);
-    for (Fragment collection : schema.collections()) {
+    for (Fragment collection : schema.getCollections()) {
       if (!router.listHolders(collection, header).equals(router.listHolders(collection, after))) {
         return false;
       }
@@ -125,7 +125,7 @@ final class DocumentDraft {
     if (request.operation() instanceof AmendmentRequest.Create create) {
       guard.checkResult(id, createHeader(create.header()));
       if (isVisible(guard)) {
-        throw Refusals.alreadyExists(schema, id);
+        throw Refusals.createAlreadyExists(schema, id);
       }
       return;
     }
@@ -150,7 +150,7 @@ final class DocumentDraft {
       computeChanges(request, guard, (_, _) -> {});
       // Read-only rows without a header are hidden, and the new header would expose them.
       if (reader.hasReadOnlyRows(id, snapshot) || stored != null) {
-        throw Refusals.alreadyExists(schema, id);
+        throw Refusals.createAlreadyExists(schema, id);
       }
     }
     stored = computeChanges(request, guard, sink);
@@ -238,14 +238,14 @@ final class DocumentDraft {
       try {
         DocumentValidator.checkRequiredFields(collection, after);
       } catch (DocfedException e) {
-        throw Refusals.invalid(
+        throw Refusals.createInvalid(
             "the item with %s is new: %s"
                 .formatted(Refusals.describeKey(collection, key), e.getMessage()));
       }
       return new RowChange(collection.index(), before, after);
     }
     if (before == null) {
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           "delete: " + collection + " has no item with " + Refusals.describeKey(collection, key));
     }
     return new RowChange(collection.index(), before, null);
@@ -260,7 +260,7 @@ final class DocumentDraft {
       Map<Fragment, NavigableMap<Object, AmendmentRequest.ItemEdit>> edits,
       ChangeRouter.Sink sink) {
     Row after = headerChange.after();
-    for (Fragment collection : schema.collections()) {
+    for (Fragment collection : schema.getCollections()) {
       Map<Object, AmendmentRequest.ItemEdit> edited =
           Objects.requireNonNullElse(edits.get(collection), Map.of());
       for (Source source : router.listHolders(collection, requireNonNull(headerChange.before()))) {

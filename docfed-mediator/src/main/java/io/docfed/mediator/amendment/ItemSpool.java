@@ -58,7 +58,7 @@ final class ItemSpool implements AutoCloseable {
             ? number
             : Hashing.sipHash24().hashUnencodedChars((String) item.key()).asLong();
     if (!keys.computeIfAbsent(collection, _ -> new LongOpenHashSet()).add(key)) {
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           collection + " has two items with " + Refusals.describeKey(collection, item.key()));
     }
     encoded.setSize(0);

@@ -24,7 +24,7 @@ final class PolicyGuard {
     this.schema = schema;
     this.policy = policy;
     access = policy.compile(schema);
-    filterFields = Projection.readBy(schema, List.of(access.rowFilter())).headerFields();
+    filterFields = Projection.readBy(schema, List.of(access.getRowFilter())).headerFields();
   }
 
   /** Returns the header fields that the row filter reads. */

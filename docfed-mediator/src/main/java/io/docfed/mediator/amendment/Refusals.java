@@ -12,7 +12,7 @@ import io.docfed.model.subquery.FieldFilter;
 final class Refusals {
   private Refusals() {}
 
-  static DocfedException invalid(String message) {
+  static DocfedException createInvalid(String message) {
     return new DocfedException(ErrorCode.INVALID_REQUEST, message);
   }
 
@@ -21,13 +21,13 @@ final class Refusals {
         ErrorCode.NOT_FOUND, describeDocument(schema, id) + " does not exist");
   }
 
-  static DocfedException alreadyExists(Schema schema, DocumentId id) {
+  static DocfedException createAlreadyExists(Schema schema, DocumentId id) {
     return new DocfedException(
         ErrorCode.ALREADY_EXISTS, describeDocument(schema, id) + " already exists");
   }
 
   static DocfedException readOnly(Source source) {
-    return invalid("source " + source + " is read-only, and its data cannot be amended");
+    return createInvalid("source " + source + " is read-only, and its data cannot be amended");
   }
 
   static String describeDocument(Schema schema, DocumentId id) {

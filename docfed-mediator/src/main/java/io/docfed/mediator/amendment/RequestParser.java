@@ -103,7 +103,7 @@ final class RequestParser {
         readField(name, parser);
       }
       if (parser.nextToken() != null) {
-        throw Refusals.invalid("the request has content after its closing brace");
+        throw Refusals.createInvalid("the request has content after its closing brace");
       }
       request = buildRequest(user);
       return request;
@@ -111,11 +111,11 @@ final class RequestParser {
       throw new DocfedException(ErrorCode.LIMIT_EXCEEDED, e.getOriginalMessage());
     } catch (JsonProcessingException e) {
       JsonLocation location = Objects.requireNonNullElse(e.getLocation(), JsonLocation.NA);
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           "malformed JSON at line %d, column %d: %s"
               .formatted(location.getLineNr(), location.getColumnNr(), e.getOriginalMessage()));
     } catch (CharConversionException e) {
-      throw Refusals.invalid("the request is not UTF-8: " + e.getMessage());
+      throw Refusals.createInvalid("the request is not UTF-8: " + e.getMessage());
     } finally {
       if (request == null && createdItems != null) {
         createdItems.close();
@@ -125,7 +125,7 @@ final class RequestParser {
 
   private void readField(String name, JsonParser parser) throws IOException {
     if (!FIELD_NAMES.contains(name)) {
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           "unknown field \"" + name + "\"" + Suggestions.forName(name, FIELD_NAMES));
     }
     if (parser.hasToken(JsonToken.VALUE_NULL)) {
@@ -149,7 +149,7 @@ final class RequestParser {
       }
       default -> {
         if (!parser.currentToken().isBoolean()) {
-          throw Refusals.invalid("drop must be true or false");
+          throw Refusals.createInvalid("drop must be true or false");
         }
         drop = parser.getBooleanValue();
       }
@@ -159,14 +159,15 @@ final class RequestParser {
   /** Ids are stored as UTF-8, which cannot tell unpaired surrogates apart. */
   static String checkAmendmentId(String text) {
     if (text.isEmpty() || text.length() > MAX_ID_LENGTH || !UTF_8.newEncoder().canEncode(text)) {
-      throw Refusals.invalid("amendment_id must be 1 to " + MAX_ID_LENGTH + " Unicode characters");
+      throw Refusals.createInvalid(
+          "amendment_id must be 1 to " + MAX_ID_LENGTH + " Unicode characters");
     }
     return text;
   }
 
   private void checkType(String type) {
     if (!type.equals(schema.name())) {
-      throw Refusals.invalid("type is \"" + type + "\", expected \"" + schema.name() + "\"");
+      throw Refusals.createInvalid("type is \"" + type + "\", expected \"" + schema.name() + "\"");
     }
     hasType = true;
   }
@@ -174,7 +175,7 @@ final class RequestParser {
   private static String readText(JsonParser parser, String name, int maxLength) throws IOException {
     DocumentParser.checkToken(parser, JsonToken.VALUE_STRING, name);
     if (parser.getTextLength() > maxLength) {
-      throw Refusals.invalid(name + " is longer than " + maxLength + " characters");
+      throw Refusals.createInvalid(name + " is longer than " + maxLength + " characters");
     }
     return parser.getText();
   }
@@ -182,7 +183,7 @@ final class RequestParser {
   private static long readVersion(JsonParser parser) throws IOException {
     Long version = Longs.tryParse(parser.getText());
     if (version == null || version < 0) {
-      throw Refusals.invalid("expected_version must be an integer of at least 0");
+      throw Refusals.createInvalid("expected_version must be an integer of at least 0");
     }
     return version;
   }
@@ -194,11 +195,11 @@ final class RequestParser {
     @Nullable Object[] values = new Object[fragment.fields().size()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (fragment.isHeader() && schema.findCollection(name) != null) {
-        throw Refusals.invalid(
+        throw Refusals.createInvalid(
             "set cannot change collection " + name + ": use insert, upsert or delete");
       }
       if (fragment.isHeader() && name.equals(schema.identityName())) {
-        throw Refusals.invalid("set cannot change " + name + ", the document's identity");
+        throw Refusals.createInvalid("set cannot change " + name + ", the document's identity");
       }
       Field field = documents.getDeclaredField(fragment, name);
       parser.nextToken();
@@ -215,8 +216,8 @@ final class RequestParser {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       Fragment collection = schema.findCollection(name);
       if (collection == null) {
-        List<String> names = Lists.transform(schema.collections(), Fragment::name);
-        throw Refusals.invalid(
+        List<String> names = Lists.transform(schema.getCollections(), Fragment::name);
+        throw Refusals.createInvalid(
             section
                 + ": there is no collection \""
                 + name
@@ -231,7 +232,7 @@ final class RequestParser {
         try {
           readEdit(parser, collection, kind);
         } catch (DocfedException e) {
-          throw Refusals.invalid(path + "[" + index + "]: " + e.getMessage());
+          throw Refusals.createInvalid(path + "[" + index + "]: " + e.getMessage());
         }
       }
     }
@@ -257,7 +258,7 @@ final class RequestParser {
     Object key =
         patch == null ? documents.readValue(keyField, parser) : patch.values().get(keyField);
     if (key == null) {
-      throw Refusals.invalid("the key " + keyField + " is required");
+      throw Refusals.createInvalid("the key " + keyField + " is required");
     }
     AmendmentRequest.ItemEdit earlier =
         edits
@@ -265,7 +266,7 @@ final class RequestParser {
             .put(key, new AmendmentRequest.ItemEdit(kind, patch));
     if (earlier != null) {
 
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           Refusals.describeKey(collection, key)
               + (earlier.kind() == kind
                   ? " is listed twice"
@@ -278,10 +279,10 @@ final class RequestParser {
     DocumentId documentId = id == null ? createdId : id;
     if (amendmentId == null || !hasType || documentId == null) {
       String missing = amendmentId == null ? "amendment_id" : hasType ? "id" : "type";
-      throw Refusals.invalid(missing + " is required");
+      throw Refusals.createInvalid(missing + " is required");
     }
     if (createdId != null && !createdId.equals(documentId)) {
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           "id is %s, but create.%s is %s".formatted(id, schema.identityName(), createdId));
     }
     AmendmentRequest.Operation operation = buildOperation();
@@ -303,7 +304,7 @@ final class RequestParser {
     boolean update = editCount > 0 || !headerPatch.fields().isEmpty();
     long operationCount = Stream.of(update, drop, createdHeader != null).filter(is -> is).count();
     if (operationCount != 1) {
-      throw Refusals.invalid(
+      throw Refusals.createInvalid(
           operationCount == 0
               ? "the request changes nothing: it needs set, insert, upsert, delete, create or drop"
               : "create and drop cannot be combined with each other or with set, insert, upsert or delete");
@@ -312,7 +313,7 @@ final class RequestParser {
       return drop ? new AmendmentRequest.Drop() : new AmendmentRequest.Update(headerPatch, edits);
     }
     if (expectedVersion != null) {
-      throw Refusals.invalid("create cannot have an expected_version");
+      throw Refusals.createInvalid("create cannot have an expected_version");
     }
     return new AmendmentRequest.Create(createdHeader.row(), requireNonNull(createdItems));
   }

@@ -132,7 +132,9 @@ final class SourceReader {
 
   /** Returns whether any read-only source holds a row with the id, with or without a header. */
   boolean hasReadOnlyRows(DocumentId id, Snapshot snapshot) {
-    return fetchFirstRows(federation.groups(), Source::readOnly, id, snapshot).awaitAll().stream()
+    return fetchFirstRows(federation.getGroups(), Source::readOnly, id, snapshot)
+        .awaitAll()
+        .stream()
         .anyMatch(page -> !page.isEmpty());
   }
 

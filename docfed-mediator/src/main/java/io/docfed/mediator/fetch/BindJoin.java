@@ -82,15 +82,15 @@ public final class BindJoin {
     return new BindJoin(runner, locator, allowed);
   }
 
-  public SubqueryRunner runner() {
+  public SubqueryRunner getRunner() {
     return runner;
   }
 
-  public LocationEvidence evidence() {
+  public LocationEvidence getEvidence() {
     return evidence;
   }
 
-  public DocumentLocator locator() {
+  public DocumentLocator getLocator() {
     return locator;
   }
 
@@ -217,7 +217,7 @@ public final class BindJoin {
                   ? locator.getIds(source).intersect(request.ids()).union(unlocated)
                   : unlocated;
       if (!ids.isEmpty()) {
-        assignments.addAll(assignToShards(runner.federation(), source, ids));
+        assignments.addAll(assignToShards(runner.getFederation(), source, ids));
       }
     }
     return assignments;

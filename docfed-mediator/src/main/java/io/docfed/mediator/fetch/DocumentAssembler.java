@@ -75,12 +75,12 @@ public final class DocumentAssembler {
     this.bindJoin = bindJoin;
     plan =
         FetchPlan.create(
-            projection, views, headerFilters, bindJoin.runner().options().parameters());
+            projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters());
     targets = new ArrayList<>(plan.targets().size());
     plan.targets().forEach(target -> targets.add(new TargetFetch(target, bindJoin, copies)));
     initialBatchSize = projection.collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
-    writer = DocumentJsonWriter.forSchema(views.federation().schema());
+    writer = DocumentJsonWriter.getForSchema(views.getFederation().schema());
   }
 
   /** Returns whether the header's root is fetched, so that ids without a document are dropped. */
@@ -123,7 +123,11 @@ public final class DocumentAssembler {
   /** Returns the last batch's memory to the query's budget. */
   public void release() {
     if (reservedBytes + singleDocumentBytes > 0) {
-      bindJoin.runner().context().governor().releaseMemory(reservedBytes + singleDocumentBytes);
+      bindJoin
+          .getRunner()
+          .getContext()
+          .getGovernor()
+          .releaseMemory(reservedBytes + singleDocumentBytes);
       reservedBytes = 0;
       singleDocumentBytes = 0;
     }
@@ -131,12 +135,12 @@ public final class DocumentAssembler {
 
   /** Streaming the rest of a document from a read-only source would read a later transaction. */
   private FetchedParts fetchSingleDocument(DocumentId id) {
-    FetchedParts parts = new FetchedParts(bindJoin.runner(), plan);
+    FetchedParts parts = new FetchedParts(bindJoin.getRunner(), plan);
     IdList ids = IdList.of(id);
     TargetFetch.Batch batch =
         new TargetFetch.Batch(ids, List.of(parts), SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
     fetchFromSources(Maps.toMap(targets, _ -> ids), batch);
-    ResourceGovernor governor = bindJoin.runner().context().governor();
+    ResourceGovernor governor = bindJoin.getRunner().getContext().getGovernor();
     governor.releaseMemory(singleDocumentBytes);
     singleDocumentBytes = 0;
     governor.reserveMemory(batch.getByteCount());
@@ -147,7 +151,7 @@ public final class DocumentAssembler {
   private List<FetchedParts> fetchParts(IdList ids) {
     List<FetchedParts> partsByDocument = new ArrayList<>(ids.size());
     for (int i = 0; i < ids.size(); i++) {
-      partsByDocument.add(new FetchedParts(bindJoin.runner(), plan));
+      partsByDocument.add(new FetchedParts(bindJoin.getRunner(), plan));
     }
     TargetFetch.Batch batch =
         new TargetFetch.Batch(
@@ -173,7 +177,7 @@ public final class DocumentAssembler {
     fetchFromSources(idsByTarget, batch);
     long byteCount = batch.getByteCount();
     long heapBytes = byteCount + (long) BYTES_PER_DOCUMENT * ids.size();
-    bindJoin.runner().context().governor().reserveMemory(heapBytes);
+    bindJoin.getRunner().getContext().getGovernor().reserveMemory(heapBytes);
     reservedBytes = heapBytes;
     if (ids.size() >= WIDE_BATCH_SIZE) {
       long fittingCount = (long) TARGET_BYTES / GROWTH_MARGIN * ids.size() / Math.max(1, byteCount);

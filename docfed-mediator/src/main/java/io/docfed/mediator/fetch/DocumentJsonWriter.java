@@ -55,7 +55,7 @@ final class DocumentJsonWriter {
             .toArray(byte[][][]::new);
   }
 
-  static DocumentJsonWriter forSchema(Schema schema) {
+  static DocumentJsonWriter getForSchema(Schema schema) {
     return WRITERS.get(schema);
   }
 
@@ -73,19 +73,21 @@ final class DocumentJsonWriter {
   }
 
   void writeDocument(DocumentId id, FetchedParts parts, JsonSink sink, boolean numbersAsStrings) {
-    ByteWriter output = sink.buffer();
+    ByteWriter output = sink.getBuffer();
     writeKey(output, '{', identityKey);
     JsonValues.writeStoredValue(output, identityType, id.storedValue(), numbersAsStrings);
     Object version = null;
     for (FetchPlan.Part part : parts.plan().parts()) {
-      if (!part.fragment().isHeader()) {
-        writeKey(output, ',', fragmentKeys[part.fragment().index()]);
+      if (!part.getFragment().isHeader()) {
+        writeKey(output, ',', fragmentKeys[part.getFragment().index()]);
         writeCollection(parts, part, sink, numbersAsStrings);
         continue;
       }
       List<RowBlock> blocks = parts.getBlocks(part);
       ByteReader input =
-          blocks.isEmpty() ? null : new RowStream(parts.runner(), blocks.getFirst(), 1).nextRow();
+          blocks.isEmpty()
+              ? null
+              : new RowStream(parts.getRunner(), blocks.getFirst(), 1).nextRow();
       if (input == null) {
         for (Field field : part.fields()) {
           writeKey(output, ',', getKey(field));
@@ -112,7 +114,7 @@ final class DocumentJsonWriter {
 
   void writeCollection(
       FetchedParts parts, FetchPlan.Part part, JsonSink sink, boolean numbersAsStrings) {
-    ByteWriter output = sink.buffer();
+    ByteWriter output = sink.getBuffer();
     if (!parts.getMissingSources(part).isEmpty()) {
       JsonValues.writeNull(output);
       return;
@@ -120,7 +122,7 @@ final class DocumentJsonWriter {
     output.writeByte('[');
     List<RowBlock> blocks = parts.getBlocks(part);
     if (blocks.size() == 1) {
-      RowStream stream = new RowStream(parts.runner(), blocks.getFirst(), part.maxItems());
+      RowStream stream = new RowStream(parts.getRunner(), blocks.getFirst(), part.maxItems());
       boolean isFirst = true;
       for (ByteReader input = stream.nextRow(); input != null; input = stream.nextRow()) {
         writeItem(input, part.transcoder(), isFirst, sink, numbersAsStrings);
@@ -149,7 +151,7 @@ final class DocumentJsonWriter {
       boolean isFirst,
       JsonSink sink,
       boolean numbersAsStrings) {
-    ByteWriter output = sink.buffer();
+    ByteWriter output = sink.getBuffer();
     if (!isFirst) {
       output.writeByte(',');
     }
@@ -163,12 +165,12 @@ final class DocumentJsonWriter {
     for (FetchPlan.Part part : parts.plan().parts()) {
       long count = parts.countRows(part);
       if (count > part.maxItems()
-          && !part.fragment().isHeader()
+          && !part.getFragment().isHeader()
           && parts.getMissingSources(part).isEmpty()) {
         if (!isOpen) {
           writeKey(output, ',', TRUNCATED_KEY);
         }
-        writeKey(output, isOpen ? ',' : '{', fragmentKeys[part.fragment().index()]);
+        writeKey(output, isOpen ? ',' : '{', fragmentKeys[part.getFragment().index()]);
         JsonValues.writeStoredLong(output, DataType.BIGINT, count, numbersAsStrings);
         isOpen = true;
       }
@@ -189,9 +191,9 @@ final class DocumentJsonWriter {
         continue;
       }
       for (byte[] key :
-          part.fragment().isHeader()
+          part.getFragment().isHeader()
               ? part.fields().stream().map(this::getKey).toList()
-              : List.of(fragmentKeys[part.fragment().index()])) {
+              : List.of(fragmentKeys[part.getFragment().index()])) {
         writeKey(output, separator, key);
         separator = ',';
         for (int i = 0; i < names.size(); i++) {

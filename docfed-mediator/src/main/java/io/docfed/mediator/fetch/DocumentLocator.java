@@ -20,7 +20,7 @@ public final class DocumentLocator {
 
   /** Records that the source returned the ids. */
   public void record(Source source, IdList ids) {
-    if (!ids.isEmpty() && !source.headerSelection().isEmpty()) {
+    if (!ids.isEmpty() && !source.getHeaderSelection().isEmpty()) {
       idsBySource.merge(source, ids, IdList::union);
     }
   }

@@ -32,7 +32,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
       List<Field> fields,
       int maxItems,
       RowTranscoder transcoder) {
-    Fragment fragment() {
+    Fragment getFragment() {
       return group.fragment();
     }
   }
@@ -62,9 +62,9 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
       ViewSelector views,
       List<FieldFilter> headerFilters,
       @Nullable Object[] parameters) {
-    DocumentJsonWriter writer = DocumentJsonWriter.forSchema(views.federation().schema());
+    DocumentJsonWriter writer = DocumentJsonWriter.getForSchema(views.getFederation().schema());
     List<Part> parts = new ArrayList<>();
-    for (ViewGroup group : views.federation().groups()) {
+    for (ViewGroup group : views.getFederation().getGroups()) {
       List<Field> fields =
           group.fragment().isHeader()
               ? group.fields().stream().filter(projection.headerFields()::contains).toList()
@@ -98,7 +98,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
       parts.add(
           new Part(
               parts.size(),
-              views.federation().getGroup(collection),
+              views.getFederation().getGroup(collection),
               atom,
               fields,
               items.maxItems(),
@@ -107,7 +107,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
     List<Target> targets = new ArrayList<>();
     for (Part part : parts) {
       List<Source> sources = views.select(part.group(), part.atom(), headerFilters);
-      boolean exclusive = ViewSelector.isExclusive(sources, part.fragment());
+      boolean exclusive = ViewSelector.isExclusive(sources, part.getFragment());
       Target target = null;
       for (Target existing : targets) {
         target =

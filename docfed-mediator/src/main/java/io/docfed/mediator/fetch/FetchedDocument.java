@@ -62,7 +62,7 @@ public final class FetchedDocument implements AssembledDocument {
   /** Returns a header row in which only the given projected fields are set. */
   public Row getHeaderRow(List<Field> fields) {
     @Nullable Object[] values =
-        new Object[parts.runner().federation().schema().header().fields().size()];
+        new Object[parts.getRunner().getFederation().schema().header().fields().size()];
     fields.forEach(field -> values[field.index()] = getHeaderValue(field));
     return new Row(values);
   }
@@ -113,7 +113,7 @@ public final class FetchedDocument implements AssembledDocument {
     return parts.isComplete()
         ? List.of()
         : parts.plan().parts().stream()
-            .filter(part -> part.fragment().equals(fragment))
+            .filter(part -> part.getFragment().equals(fragment))
             .flatMap(part -> parts.getMissingSources(part).stream())
             .map(Source::name)
             .distinct()
@@ -139,7 +139,7 @@ public final class FetchedDocument implements AssembledDocument {
   }
 
   private FetchPlan.Part getPart(Field field) {
-    return parts.plan().getPart(parts.runner().federation().getGroup(field));
+    return parts.plan().getPart(parts.getRunner().getFederation().getGroup(field));
   }
 
   private void checkKnown(FetchPlan.Part part) {

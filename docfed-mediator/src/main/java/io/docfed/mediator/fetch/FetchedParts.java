@@ -33,7 +33,7 @@ final class FetchedParts {
     blocksByPart = new ArrayList<>(Collections.nCopies(plan.parts().size(), List.of()));
   }
 
-  SubqueryRunner runner() {
+  SubqueryRunner getRunner() {
     return runner;
   }
 
@@ -43,7 +43,7 @@ final class FetchedParts {
 
   void addBlock(FetchPlan.Part part, RowBlock block) {
     List<RowBlock> blocks = getBlocks(part);
-    if (!blocks.isEmpty() && part.fragment().isHeader()) {
+    if (!blocks.isEmpty() && part.getFragment().isHeader()) {
       throw createOverlapError(part, List.of(blocks.getFirst(), block), "document");
     }
     blocksByPart.set(
@@ -95,7 +95,7 @@ final class FetchedParts {
     if (count > part.maxItems()
         && ViewSelector.mayShareKeys(
             getBlocks(part).stream().map(block -> block.shard().source()).toList(),
-            part.fragment())) {
+            part.getFragment())) {
       // A duplicate key may lie beyond maxItems, where no other reader compares keys.
       return Iterators.size(iterateRows(part, Integer.MAX_VALUE));
     }
@@ -119,7 +119,7 @@ final class FetchedParts {
             merged,
             row -> {
               if (merged.hasNext() && KEY_ORDER.compare(row, merged.peek()) == 0) {
-                throw createOverlapError(part, blocks, part.fragment().keyField().name());
+                throw createOverlapError(part, blocks, part.getFragment().keyField().name());
               }
               return row;
             });
@@ -134,7 +134,7 @@ final class FetchedParts {
         "two of the sources %s hold a row of %s for the same %s"
             .formatted(
                 blocks.stream().map(block -> block.shard().source().name()).toList(),
-                part.fragment(),
+                part.getFragment(),
                 sharedName));
   }
 }

@@ -28,7 +28,8 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
   /** Returns whether the source's ids are verified, so that its counts cannot be used. */
   public boolean isNeeded(Source source) {
     return source.readOnly()
-        && (source.shardCount() > 1 || !runner.federation().listOtherPartitions(source).isEmpty());
+        && (source.shardCount() > 1
+            || !runner.getFederation().listOtherPartitions(source).isEmpty());
   }
 
   /**
@@ -36,7 +37,7 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
    * answer, and those that rows of the other document could have excluded from it.
    */
   public void verify(IdList ids) {
-    for (ViewGroup group : runner.federation().groups()) {
+    for (ViewGroup group : runner.getFederation().getGroups()) {
       if (group.fragment().isHeader()
           && group.sources().size() > 1
           && group.sources().stream().anyMatch(Source::readOnly)) {
@@ -61,7 +62,7 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
     List<Call<FindResult>> calls = new ArrayList<>();
     for (Source source : group.sources()) {
       for (BindJoin.Assignment assignment :
-          BindJoin.assignToShards(runner.federation(), source, ids)) {
+          BindJoin.assignToShards(runner.getFederation(), source, ids)) {
         if (runner.isReachable(assignment.shard())) {
           calls.add(
               new Call<>(
@@ -104,7 +105,8 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
     return new DocfedException(
         ErrorCode.SOURCE_ERROR,
         "the sources %s hold rows with the same %s"
-            .formatted(String.join(" and ", names), runner.federation().schema().identityName()));
+            .formatted(
+                String.join(" and ", names), runner.getFederation().schema().identityName()));
   }
 
   /** Throws SOURCE_ERROR if a read-only shard has returned a document of another shard. */

@@ -80,11 +80,11 @@ public final class SubqueryRunner {
     this.options = options;
   }
 
-  public Federation federation() {
+  public Federation getFederation() {
     return federation;
   }
 
-  public Snapshot snapshot() {
+  public Snapshot getSnapshot() {
     return snapshot;
   }
 
@@ -97,11 +97,11 @@ public final class SubqueryRunner {
     return client.getCosts(source);
   }
 
-  public QueryContext context() {
+  public QueryContext getContext() {
     return context;
   }
 
-  public ReaderOptions options() {
+  public ReaderOptions getOptions() {
     return options;
   }
 
@@ -184,11 +184,11 @@ public final class SubqueryRunner {
   }
 
   private List<@Nullable Object> runRound(List<? extends Call<?>> calls) {
-    Deadline deadline = context.deadline();
+    Deadline deadline = context.getDeadline();
     deadline.check();
     SourceClient.CallOptions callOptions =
         new SourceClient.CallOptions(
-            snapshot, deadline, context.governor().beforeWork(context), context.queryId());
+            snapshot, deadline, context.getGovernor().beforeWork(context), context.queryId());
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
     List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());

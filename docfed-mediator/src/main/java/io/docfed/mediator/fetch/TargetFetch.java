@@ -116,7 +116,7 @@ final class TargetFetch {
         || target.sources().size() < MIN_LOCATED_PARTITION_COUNT) {
       return;
     }
-    RowProjection projection = createLocationProjection(bindJoin.runner().federation());
+    RowProjection projection = createLocationProjection(bindJoin.getRunner().getFederation());
     RowCopies.Copy directory =
         projection.fields().isEmpty() ? null : copies.findCopy(List.of(projection));
     if (directory == null) {
@@ -131,13 +131,13 @@ final class TargetFetch {
         }
       }
     }
-    bindJoin.locator().retain(ids);
+    bindJoin.getLocator().retain(ids);
     idsByLocation.forEach(
         (location, builder) -> {
           IdList locatedIds = builder.build();
           target.sources().stream()
-              .filter(source -> FieldFilter.matchesAll(source.headerSelection(), location))
-              .forEach(source -> bindJoin.locator().record(source, locatedIds));
+              .filter(source -> FieldFilter.matchesAll(source.getHeaderSelection(), location))
+              .forEach(source -> bindJoin.getLocator().record(source, locatedIds));
         });
   }
 
@@ -145,7 +145,7 @@ final class TargetFetch {
     return RowProjection.of(
         federation.schema().header(),
         target.sources().stream()
-            .flatMap(source -> source.headerSelection().stream())
+            .flatMap(source -> source.getHeaderSelection().stream())
             .map(FieldFilter::field)
             .distinct()
             .sorted(Comparator.comparingInt(Field::index))

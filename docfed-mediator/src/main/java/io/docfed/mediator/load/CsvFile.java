@@ -244,13 +244,13 @@ final class CsvFile {
                 + name
                 + "\""
                 + Suggestions.forName(
-                    name, Lists.transform(fragment.declaredFields(), Field::name)));
+                    name, Lists.transform(fragment.getDeclaredFields(), Field::name)));
       }
       if (!name.isEmpty() && Collections.frequency(columnNames, name) > 1) {
         throw headerLocation.createError("two columns are named " + name);
       }
     }
-    for (Field field : fragment.declaredFields()) {
+    for (Field field : fragment.getDeclaredFields()) {
       if (!field.nullable() && !columnNames.contains(field.name())) {
         throw headerLocation.createError(fragment + " needs the column " + field);
       }

@@ -68,7 +68,10 @@ final class CsvInput implements DocumentInput {
     if (!fileNames.containsKey(Schema.HEADER_INDEX)) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
-          "no file has the columns of " + schema.name() + ": " + schema.header().declaredFields());
+          "no file has the columns of "
+              + schema.name()
+              + ": "
+              + schema.header().getDeclaredFields());
     }
     AtomicLong rowCount = new AtomicLong();
     AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
@@ -101,7 +104,7 @@ final class CsvInput implements DocumentInput {
   }
 
   @Override
-  public String fileName() {
+  public String getFileName() {
     return fileNames.getOrDefault(Schema.HEADER_INDEX, "");
   }
 
@@ -128,7 +131,7 @@ final class CsvInput implements DocumentInput {
         ? null
         : new Batch() {
           @Override
-          public int byteCount() {
+          public int getByteCount() {
             return batchBytes;
           }
 
@@ -148,7 +151,7 @@ final class CsvInput implements DocumentInput {
     IdSorter.Entry first = rows.getFirst();
     String identity = schema.identityName() + " " + first.id();
     if (first.fragmentIndex() != Schema.HEADER_INDEX) {
-      throw locate(first).createError(fileName() + " has no row with " + identity);
+      throw locate(first).createError(getFileName() + " has no row with " + identity);
     }
     Row header = Row.read(new ByteReader(first.value()));
     List<TreeMap<Object, Row>> rowsByKey =

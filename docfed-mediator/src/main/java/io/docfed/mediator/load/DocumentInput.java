@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 interface DocumentInput extends AutoCloseable {
   /** Input that is held in memory and not parsed yet. */
   interface Batch {
-    int byteCount();
+    int getByteCount();
 
     /**
      * Passes each valid document with its line to {@code sink}, and throws at the first invalid
@@ -19,7 +19,7 @@ interface DocumentInput extends AutoCloseable {
   }
 
   /** Returns the name of the file that the documents' lines refer to. */
-  String fileName();
+  String getFileName();
 
   /** Returns null at the end of the input. */
   @Nullable Batch readBatch() throws IOException;

@@ -190,7 +190,7 @@ public final class Importer {
       if (documentCount == 0) {
         return new Result(0, checkedSnapshot, List.of());
       }
-      IdRange idBounds = checkIdsAreNew(ids, input.fileName());
+      IdRange idBounds = checkIdsAreNew(ids, input.getFileName());
       progress.accept(
           String.format(Locale.ROOT, "%,d documents read, building indexes", documentCount));
       runForEach(staged.listShards(), staged::finishShard);
@@ -220,14 +220,14 @@ public final class Importer {
               () ->
                   batch.parseDocuments(
                       (document, line) -> {
-                        staged.addDocument(document, new Location(input.fileName(), line));
+                        staged.addDocument(document, new Location(input.getFileName(), line));
                         ids.add(
                             new IdSorter.Entry(
                                 document.id(), Schema.HEADER_INDEX, line, new byte[0]));
                         documentCount.incrementAndGet();
                       });
-          pending.add(new Pending(parsers.submit(task), batch.byteCount()));
-          for (pendingBytes += batch.byteCount();
+          pending.add(new Pending(parsers.submit(task), batch.getByteCount()));
+          for (pendingBytes += batch.getByteCount();
               pendingBytes > MAX_PENDING_BYTES;
               pendingBytes -= pending.remove().byteCount()) {
             awaitTask(pending.element().task());

@@ -38,7 +38,7 @@ final class JsonLinesInput implements DocumentInput {
   }
 
   @Override
-  public String fileName() {
+  public String getFileName() {
     return fileName;
   }
 
@@ -106,7 +106,7 @@ final class JsonLinesInput implements DocumentInput {
     }
 
     @Override
-    public int byteCount() {
+    public int getByteCount() {
       return bytes.length;
     }
 

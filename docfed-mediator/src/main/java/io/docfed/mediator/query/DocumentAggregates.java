@@ -42,7 +42,7 @@ final class DocumentAggregates {
     this.firstSlot = firstSlot;
     Expression planFilter = query.plan().filter();
     filter = planFilter == null ? Expression.TRUE : planFilter;
-    for (ItemAggregate aggregate : query.rowAggregates()) {
+    for (ItemAggregate aggregate : query.getRowAggregates()) {
       // The filter's own use of the aggregate is a separate read of its items.
       Expression filterReads =
           Expressions.replace(
@@ -58,7 +58,7 @@ final class DocumentAggregates {
     }
   }
 
-  List<ItemAggregate> aggregates() {
+  List<ItemAggregate> getAggregates() {
     return aggregates;
   }
 

@@ -46,7 +46,7 @@ final class ExplainResult implements QueryResult {
     JsonSink discarding =
         new JsonSink() {
           @Override
-          public ByteWriter buffer() {
+          public ByteWriter getBuffer() {
             return buffer;
           }
 
@@ -77,7 +77,7 @@ final class ExplainResult implements QueryResult {
 
   @Override
   public void writeRow(JsonSink sink) {
-    ByteWriter output = sink.buffer();
+    ByteWriter output = sink.getBuffer();
     output.writeByte('{');
     output.writeBytes(KEY);
     JsonValues.writeString(output, lines.get(lineIndex));

@@ -42,7 +42,8 @@ final class GroupTable {
     this.context = context;
     this.keyCount = keyCount;
     this.aggregates = aggregates;
-    this.overflow = new ExternalSorter(context, TupleOrder.ascending(keyCount + 2), Long.MAX_VALUE);
+    this.overflow =
+        new ExternalSorter(context, TupleOrder.createAscending(keyCount + 2), Long.MAX_VALUE);
     if (keyCount == 0) {
       groups.put(List.of(), new Group(new Object[0]));
     }
@@ -74,7 +75,7 @@ final class GroupTable {
   /** Returns each group's keys and results, in no particular order. */
   Iterator<@Nullable Object[]> finish() {
     Iterator<@Nullable Object[]> overflowed =
-        TupleOrder.ascending(keyCount).mapRuns(overflow.finish(), this::aggregateOverflow);
+        TupleOrder.createAscending(keyCount).mapRuns(overflow.finish(), this::aggregateOverflow);
     return new AbstractIterator<>() {
       private @Nullable Iterator<Group> remaining;
 
@@ -99,7 +100,7 @@ final class GroupTable {
     @Nullable Object[] entry = entries.next();
     Group stored = groups.remove(getHashKey(entry));
     Group group = stored == null ? new Group(entry) : stored;
-    Comparator<@Nullable Object[]> order = TupleOrder.ascending(keyCount + 2);
+    Comparator<@Nullable Object[]> order = TupleOrder.createAscending(keyCount + 2);
     boolean isDuplicate = false;
     long initialBytes = tableBytes;
     while (true) {

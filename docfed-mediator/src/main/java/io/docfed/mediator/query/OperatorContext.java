@@ -32,10 +32,10 @@ final class OperatorContext implements AutoCloseable {
     this.allowPartial = allowPartial;
     this.meter =
         new WorkMeter(
-            query.deadline(),
+            query.getDeadline(),
             () -> {
               query.recordComputedSlice();
-              query.governor().beforeWork(query);
+              query.getGovernor().beforeWork(query);
             },
             this::changeMemory);
   }
@@ -45,7 +45,7 @@ final class OperatorContext implements AutoCloseable {
     return new OperatorContext(query, settings, false);
   }
 
-  WorkMeter meter() {
+  WorkMeter getMeter() {
     return meter;
   }
 
@@ -83,10 +83,10 @@ final class OperatorContext implements AutoCloseable {
     usedBytes += byteCount;
     long difference = usedBytes - reservedBytes;
     if (difference > RESERVATION_BYTES) {
-      query.governor().reserveMemory(difference);
+      query.getGovernor().reserveMemory(difference);
       reservedBytes = usedBytes;
     } else if (difference < -RESERVATION_BYTES) {
-      query.governor().releaseMemory(-difference);
+      query.getGovernor().releaseMemory(-difference);
       reservedBytes = usedBytes;
     }
   }
@@ -121,7 +121,7 @@ final class OperatorContext implements AutoCloseable {
   @Override
   public void close() {
     if (reservedBytes > 0) {
-      query.governor().releaseMemory(reservedBytes);
+      query.getGovernor().releaseMemory(reservedBytes);
       reservedBytes = 0;
     }
     openFiles.forEach(SpillFile::close);

@@ -42,12 +42,12 @@ final class PageResult implements QueryResult {
 
   @Override
   public List<ResultColumn> getColumns() {
-    return query.columns();
+    return query.getColumns();
   }
 
   @Override
   public boolean next() {
-    return context.meter().runMetered(this::advance);
+    return context.getMeter().runMetered(this::advance);
   }
 
   private boolean advance() {
@@ -71,13 +71,13 @@ final class PageResult implements QueryResult {
 
   @Override
   public void writeRow(JsonSink sink) {
-    query.rowFormat().writeRow(getCurrent(), request, sink);
+    query.getRowFormat().writeRow(getCurrent(), request, sink);
   }
 
   @Override
   public @Nullable Object getValue(int columnIndex) {
     Object value =
-        query.rowFormat().getValue(getCurrent(), columnIndex, request.numbersAsStrings());
+        query.getRowFormat().getValue(getCurrent(), columnIndex, request.numbersAsStrings());
     return value instanceof UnknownValue ? null : value;
   }
 

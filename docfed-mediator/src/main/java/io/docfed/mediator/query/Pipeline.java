@@ -75,11 +75,11 @@ final class Pipeline {
     this.reader = environment.reader();
     this.context = environment.context();
     @Nullable Object[] slots =
-        Arrays.copyOf(environment.slots(), slotCount + aggregates.aggregates().size());
+        Arrays.copyOf(environment.slots(), slotCount + aggregates.getAggregates().size());
     EvaluationContext values = new EvaluationContext(slots);
     this.evaluator = new RowEvaluator(slots, values, context);
     this.resumeKey = position == null ? null : position.lastSortKey();
-    query.fallibleConstants().forEach(constant -> Interpreter.evaluate(constant, values));
+    query.getFallibleConstants().forEach(constant -> Interpreter.evaluate(constant, values));
     long limit = evaluateRowCount("LIMIT", plan.limit(), Long.MAX_VALUE);
     offset =
         resumeKey != null
@@ -99,13 +99,13 @@ final class Pipeline {
     return query;
   }
 
-  Environment environment() {
+  Environment getEnvironment() {
     return environment;
   }
 
   /** Returns the aggregates that the sources compute, which follow the environment's slots. */
   List<ItemAggregate> getPushedAggregates() {
-    return aggregates.aggregates();
+    return aggregates.getAggregates();
   }
 
   /** Returns whether the limit allows rows beyond this page. */
@@ -136,13 +136,13 @@ final class Pipeline {
             || plan.input() != null
             || offset > 0
             || !plan.groupings().isEmpty()
-            || !query.rowProjection().collections().isEmpty());
+            || !query.getRowProjection().collections().isEmpty());
   }
 
   /** Returns how the sources compute the first grouping, or null if it reads its rows. */
   @Nullable SourceGrouping findSourceGrouping() {
     // A per-document aggregate is a slot that changes with each row, which the reader cannot bind.
-    return aggregates.aggregates().isEmpty()
+    return aggregates.getAggregates().isEmpty()
         ? SourceGrouping.tryCreate(plan, reader, request.allowPartial())
         : null;
   }
@@ -175,7 +175,7 @@ final class Pipeline {
             tuples,
             reader,
             projection,
-            Objects.requireNonNullElse(plan.filter(), query.access().rowFilter()),
+            Objects.requireNonNullElse(plan.filter(), query.getAccess().getRowFilter()),
             outputCount);
     return refillsPage()
         ? slice(
@@ -251,7 +251,7 @@ final class Pipeline {
   private Projection getScanProjection() {
     return showsScannedDocuments()
         ? query.getOutputProjection(request.maxCollectionSize(), true)
-        : query.rowProjection();
+        : query.getRowProjection();
   }
 
   private JoinedRows joinDocuments() {
@@ -306,14 +306,15 @@ final class Pipeline {
 
   private Iterator<@Nullable Object[]> projectDocuments() {
     if (!showsScannedDocuments()) {
-      return evaluator.project(openJoinedRows(), query.tupleExpressions(), plan.sortKeys().size());
+      return evaluator.project(
+          openJoinedRows(), query.getTupleExpressions(), plan.sortKeys().size());
     }
     JoinedRows rows = joinDocuments();
     // The common search: one page of whole documents in scan order needs no value of its own.
     boolean needsValues = !plan.wholeDocuments() || isPaged() || resumeKey != null;
     Iterator<@Nullable Object[]> tuples =
         needsValues
-            ? evaluator.project(rows::advance, query.tupleExpressions(), plan.sortKeys().size())
+            ? evaluator.project(rows::advance, query.getTupleExpressions(), plan.sortKeys().size())
             : evaluator.project(rows::advance, List.of(Expression.TRUE), 0);
     return Iterators.transform(
         tuples,
@@ -333,7 +334,7 @@ final class Pipeline {
             Iterators.transform(input.rows().iterator(), row -> evaluator.evaluateAll(row)),
             Iterators.concat(
                 Iterators.transform(
-                    query.branches().iterator(), branch -> createBranch(branch).openColumns())));
+                    query.getBranches().iterator(), branch -> createBranch(branch).openColumns())));
     AtomicLong ordinal = new AtomicLong();
     List<Parameter> targets = new ArrayList<>(input.slots());
     targets.add(input.ordinal());
@@ -360,7 +361,7 @@ final class Pipeline {
       rows = evaluator.bind(groups, grouping.getSlots(), grouping.having());
     }
     return evaluator.project(
-        Objects.requireNonNull(rows), query.tupleExpressions(), plan.sortKeys().size());
+        Objects.requireNonNull(rows), query.getTupleExpressions(), plan.sortKeys().size());
   }
 
   private Iterator<@Nullable Object[]> group(BooleanSupplier rows, Grouping grouping) {
@@ -373,7 +374,7 @@ final class Pipeline {
         };
     Iterator<@Nullable Object[]> input = evaluator.project(rows, grouping.getInputs(), keyCount);
     return ScanOrder.isPerDocument(grouping, plan)
-        ? TupleOrder.ascending(1).mapRuns(input, aggregation)
+        ? TupleOrder.createAscending(1).mapRuns(input, aggregation)
         : aggregation.apply(input);
   }
 

@@ -34,10 +34,10 @@ final class PlanDescriber {
   PlanDescriber(Pipeline pipeline) {
     this.query = pipeline.query();
     this.pipeline = pipeline;
-    @Nullable Object[] slots = pipeline.environment().slots();
+    @Nullable Object[] slots = pipeline.getEnvironment().slots();
     this.formatter =
         new ExpressionFormatter(
-            query.access().schema(),
+            query.getAccess().getSchema(),
             index ->
                 computedSlots.containsKey(index)
                     ? computedSlots.get(index)
@@ -63,7 +63,7 @@ final class PlanDescriber {
     SelectPlan plan = query.plan();
     DerivedInput input = plan.input();
     PlanStep step =
-        input == null ? describeScan(pipeline.environment().reader()) : describeInput(input);
+        input == null ? describeScan(pipeline.getEnvironment().reader()) : describeInput(input);
     if (!pipeline.getPushedAggregates().isEmpty()) {
       step =
           stack(step, "aggregate at sources", formatter.formatList(pipeline.getPushedAggregates()));
@@ -118,7 +118,7 @@ final class PlanDescriber {
     return createStep(
         "append",
         condition,
-        query.branches().stream()
+        query.getBranches().stream()
             .map(branch -> new PlanDescriber(pipeline.createBranch(branch)).describe())
             .toList());
   }
@@ -128,8 +128,8 @@ final class PlanDescriber {
     String filter = formatClause(" where ", scan.filter());
     // Estimates and the order of steps come from statistics over documents that the policy hides.
     List<PlanStep> search =
-        query.access().restrictsRows() ? List.of() : List.of(reader.explain(scan));
-    String name = query.access().schema().name();
+        query.getAccess().restrictsRows() ? List.of() : List.of(reader.explain(scan));
+    String name = query.getAccess().getSchema().name();
     SourceGrouping sourceGrouping = pipeline.findSourceGrouping();
     return sourceGrouping != null
         ? createStep(sourceGrouping.getOperationName(), name + filter, search)
@@ -145,7 +145,7 @@ final class PlanDescriber {
   }
 
   private String describeProjection(Projection projection) {
-    List<String> parts = new ArrayList<>(List.of(query.access().schema().identityName()));
+    List<String> parts = new ArrayList<>(List.of(query.getAccess().getSchema().identityName()));
     projection.headerFields().forEach(field -> parts.add(field.name()));
     projection
         .collections()

@@ -95,7 +95,7 @@ final class PreparedQuery {
 
   static Projection projectWholeDocument(DocumentAccess access) {
     return new Projection(
-        access.getVisibleFields(access.schema().header()),
+        access.getVisibleFields(access.getSchema().header()),
         projectItems(access.getVisibleCollections(), access));
   }
 
@@ -110,24 +110,24 @@ final class PreparedQuery {
   }
 
   /** Returns the queries of the derived input's branches. */
-  List<PreparedQuery> branches() {
+  List<PreparedQuery> getBranches() {
     return branches;
   }
 
   /** Returns the aggregates over a document's items that are evaluated on joined rows. */
-  List<ItemAggregate> rowAggregates() {
+  List<ItemAggregate> getRowAggregates() {
     return rowAggregates;
   }
 
-  DocumentAccess access() {
+  DocumentAccess getAccess() {
     return access;
   }
 
-  List<Expression> tupleExpressions() {
+  List<Expression> getTupleExpressions() {
     return tupleExpressions;
   }
 
-  List<ResultColumn> columns() {
+  List<ResultColumn> getColumns() {
     return columns;
   }
 
@@ -135,12 +135,12 @@ final class PreparedQuery {
     return scanOrder;
   }
 
-  RowFormat rowFormat() {
+  RowFormat getRowFormat() {
     return rowFormat;
   }
 
   /** Returns the expressions to evaluate before any document is read. */
-  List<Expression> fallibleConstants() {
+  List<Expression> getFallibleConstants() {
     return fallibleConstants;
   }
 
@@ -151,7 +151,7 @@ final class PreparedQuery {
     Expression filter = plan.filter();
     if (filter != null) {
       projections.addAll(
-          List.of(Projection.readBy(access.schema(), List.of(filter)), rowProjection));
+          List.of(Projection.readBy(access.getSchema(), List.of(filter)), rowProjection));
     }
     if (plan.documentId() != null) {
       projections.add(outputProjection);
@@ -160,7 +160,7 @@ final class PreparedQuery {
   }
 
   /** Returns what the joins, keys and scalar columns read. */
-  Projection rowProjection() {
+  Projection getRowProjection() {
     return rowProjection;
   }
 
@@ -241,7 +241,7 @@ final class PreparedQuery {
   }
 
   private Projection createRowProjection() {
-    Projection projection = Projection.readBy(access.schema(), listRowExpressions());
+    Projection projection = Projection.readBy(access.getSchema(), listRowExpressions());
     return new Projection(
         projection.headerFields(),
         projection.collections().stream()

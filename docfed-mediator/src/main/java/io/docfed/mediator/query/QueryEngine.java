@@ -60,7 +60,7 @@ public final class QueryEngine implements QueryService {
       SnapshotProvider snapshots,
       byte[] secret,
       Path spillDirectory) {
-    this(schema, readers, snapshots, secret, SpillSettings.defaults(spillDirectory));
+    this(schema, readers, snapshots, secret, SpillSettings.createDefault(spillDirectory));
   }
 
   @Override
@@ -70,7 +70,7 @@ public final class QueryEngine implements QueryService {
     boolean isExplain = entry.statement().analysis().mode() != AnalyzedStatement.Mode.EXECUTE;
     return new StatementDescription(
         entry.getParameterTypes(),
-        isExplain ? ExplainResult.COLUMNS : entry.statement().query().columns());
+        isExplain ? ExplainResult.COLUMNS : entry.statement().query().getColumns());
   }
 
   @Override
@@ -85,7 +85,7 @@ public final class QueryEngine implements QueryService {
   @Override
   public QueryResult resume(String cursorText, Principal user, QueryContext context) {
     Cursor cursor = cursors.decode(cursorText, user);
-    if (!snapshots.containsPosition(cursor.logPosition(), context.deadline())) {
+    if (!snapshots.containsPosition(cursor.logPosition(), context.getDeadline())) {
       throw new DocfedException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "the cluster was restored from a backup after the cursor was issued; run the query again");
@@ -98,13 +98,13 @@ public final class QueryEngine implements QueryService {
   public AssembledDocument getDocument(
       DocumentId id, @Nullable Long snapshot, Principal user, QueryContext context) {
     DocumentAccess access = plans.getAccess(user.policy());
-    Schema schema = access.schema();
+    Schema schema = access.getSchema();
     DocumentReader reader =
         readers.open(
             context,
             readSnapshot(snapshot, context),
             new ReaderOptions(
-                new Object[] {id.storedValue()}, false, true, false, access.rowFilter()));
+                new Object[] {id.storedValue()}, false, true, false, access.getRowFilter()));
     Projection projection = PreparedQuery.projectWholeDocument(access);
     Iterator<AssembledDocument> documents;
     if (access.restrictsRows()) {
@@ -116,7 +116,7 @@ public final class QueryEngine implements QueryService {
       documents =
           reader.scan(
               new Scan(
-                  Expressions.and(access.rowFilter(), hasId),
+                  Expressions.and(access.getRowFilter(), hasId),
                   Order.IDENTITY_DESCENDING,
                   null,
                   1,
@@ -140,7 +140,7 @@ public final class QueryEngine implements QueryService {
     OperatorContext operators =
         new OperatorContext(context, spillSettings, original.allowPartial());
     return operators
-        .meter()
+        .getMeter()
         .runMetered(() -> openPage(original, position, user, context, operators));
   }
 
@@ -165,7 +165,7 @@ public final class QueryEngine implements QueryService {
     @Nullable Object[] slots = entry.bind(original.parameters(), original.time());
     AnalyzedStatement.Mode mode = statement.analysis().mode();
     boolean isAnalyze = mode == AnalyzedStatement.Mode.EXPLAIN_ANALYZE;
-    boolean isTraced = isAnalyze && !statement.query().access().restrictsRows();
+    boolean isTraced = isAnalyze && !statement.query().getAccess().restrictsRows();
     QueryRequest request =
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
@@ -194,7 +194,7 @@ public final class QueryEngine implements QueryService {
                         snapshots.getKnownPosition()),
                     user);
           }
-          return summarize(snapshot, nextCursor, query.access(), context);
+          return summarize(snapshot, nextCursor, query.getAccess(), context);
         };
     PageResult page = new PageResult(query, request, pipeline, operators, summarizer);
     if (mode == AnalyzedStatement.Mode.EXECUTE) {
@@ -214,7 +214,7 @@ public final class QueryEngine implements QueryService {
   }
 
   private Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
-    Snapshot snapshot = snapshots.readSnapshot(number, context.deadline());
+    Snapshot snapshot = snapshots.readSnapshot(number, context.getDeadline());
     context.recordSnapshot(snapshot.number());
     return snapshot;
   }

@@ -39,8 +39,8 @@ final class QueryReaders {
             context,
             snapshot,
             new ReaderOptions(
-                slots.clone(), allowPartial, useViews, isTraced, query.access().rowFilter()));
-    if (query.access().restrictsRows()) {
+                slots.clone(), allowPartial, useViews, isTraced, query.getAccess().getRowFilter()));
+    if (query.getAccess().restrictsRows()) {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);
     }

@@ -75,7 +75,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
         textBytes += byteCount;
         checkRowSize(textBytes);
         context.changeMemory(byteCount);
-        context.meter().addWork(byteCount);
+        context.getMeter().addWork(byteCount);
       }
     };
   }

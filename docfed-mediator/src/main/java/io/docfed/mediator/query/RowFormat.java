@@ -70,7 +70,7 @@ final class RowFormat {
       getDocument(tuple).writeDocument(sink, numbersAsStrings);
       return;
     }
-    ByteWriter output = sink.buffer();
+    ByteWriter output = sink.getBuffer();
     ByteWriter truncated = null;
     ByteWriter missing = null;
     for (int i = 0; i < keys.length; i++) {

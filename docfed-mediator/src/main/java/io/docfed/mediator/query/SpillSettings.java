@@ -10,7 +10,7 @@ import java.nio.file.Path;
  * @param maxSpillBytes the disk space that one query may hold
  */
 public record SpillSettings(Path directory, long operatorMemoryBytes, long maxSpillBytes) {
-  public static SpillSettings defaults(Path directory) {
+  public static SpillSettings createDefault(Path directory) {
     return new SpillSettings(directory, 8L << 20, 16L << 30);
   }
 }

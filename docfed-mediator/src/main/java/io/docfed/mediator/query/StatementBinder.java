@@ -166,7 +166,7 @@ final class StatementBinder {
               return Simplifier.simplifyFilter(
                   toleratesUnknown ? assumeUnknown(expanded, false) : expanded);
             });
-    return new PreparedQuery(bound, statement.query().access(), slot -> !isUnknown(slot));
+    return new PreparedQuery(bound, statement.query().getAccess(), slot -> !isUnknown(slot));
   }
 
   private Expression expandSets(Expression expression) {
@@ -192,7 +192,7 @@ final class StatementBinder {
           "the statement tests against more than %d rows of arrays and subqueries in total"
               .formatted(MAX_EXPANDED_ROW_COUNT));
     }
-    context.meter().addWork((long) BYTES_PER_ROW * rows.size());
+    context.getMeter().addWork((long) BYTES_PER_ROW * rows.size());
     context.changeMemory((long) BYTES_PER_ROW * rows.size());
     return Predicates.expandPlaceholder(placeholder, rows);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders tuples by their leading values. */
 record TupleOrder(List<SortKey> keys) implements Comparator<@Nullable Object[]> {
   /** Returns the ascending order of the first keyCount values. */
-  static TupleOrder ascending(int keyCount) {
+  static TupleOrder createAscending(int keyCount) {
     return new TupleOrder(Collections.nCopies(keyCount, SortKey.of(Expression.TRUE, false)));
   }
 

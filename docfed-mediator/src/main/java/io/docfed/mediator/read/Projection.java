@@ -27,7 +27,7 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
   public static Projection of(Schema schema, Set<Field> fields) {
     return new Projection(
         schema.header().fields().stream().filter(fields::contains).toList(),
-        schema.collections().stream()
+        schema.getCollections().stream()
             .map(
                 collection ->
                     new Items(

@@ -36,7 +36,7 @@ public final class QueryContext {
   }
 
   /** Returns a context without admission control, for internal reads and tests. */
-  public static QueryContext ungoverned(Deadline deadline) {
+  public static QueryContext createUnlimited(Deadline deadline) {
     return new QueryContext(0, deadline, ResourceGovernor.UNLIMITED);
   }
 
@@ -45,11 +45,11 @@ public final class QueryContext {
   }
 
   /** Cancelling the deadline cancels the query and its subqueries. */
-  public Deadline deadline() {
+  public Deadline getDeadline() {
     return deadline;
   }
 
-  public ResourceGovernor governor() {
+  public ResourceGovernor getGovernor() {
     return governor;
   }
 

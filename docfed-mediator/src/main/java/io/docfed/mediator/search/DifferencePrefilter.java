@@ -86,7 +86,7 @@ final class DifferencePrefilter {
     PushedAggregate minuend = aggregates.get(bound.minuend());
     if (minuend == null
         || !ViewSelector.isExclusive(minuend.sources(), minuend.atom().fragment())
-        || context.runner().options().allowPartial()) {
+        || context.getRunner().getOptions().allowPartial()) {
       return null;
     }
     List<NegativeItems> negativeItems = new ArrayList<>();

@@ -39,7 +39,7 @@ final class DocumentFilter {
   IdList filter(IdList ids, Predicate<FetchedDocument> predicate) {
     // A batch from few partitions needs few calls.
     Iterator<DocumentId> pending =
-        Iterables.concat(context.bindJoin().locator().groupBySource(ids)).iterator();
+        Iterables.concat(context.bindJoin().getLocator().groupBySource(ids)).iterator();
     IdList.Builder matches = new IdList.Builder(64);
     while (pending.hasNext()) {
       List<Scan.Position> batch = new ArrayList<>();
@@ -58,17 +58,17 @@ final class DocumentFilter {
   double estimateDocumentCost() {
     double rowCount = projection.headerFields().isEmpty() ? 1 : 2;
     for (Projection.Items items : projection.collections()) {
-      for (Source source : context.federation().getGroup(items.collection()).sources()) {
+      for (Source source : context.getFederation().getGroup(items.collection()).sources()) {
         rowCount +=
             context.statistics().get(source).getRowCount(items.collection())
-                / context.statistics().documentCount();
+                / context.statistics().getDocumentCount();
       }
     }
     return Costs.ROW * rowCount;
   }
 
   List<Estimate.Shards> describeInputs() {
-    Federation federation = context.federation();
+    Federation federation = context.getFederation();
     return Stream.concat(
             projection.headerFields().stream().map(federation::getGroup),
             projection.collections().stream().map(items -> federation.getGroup(items.collection())))

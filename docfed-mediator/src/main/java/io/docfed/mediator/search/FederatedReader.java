@@ -48,7 +48,7 @@ final class FederatedReader implements DocumentReader {
     this.sources = sources;
     this.views = views;
     search = views == null ? sources : views;
-    runner = bindJoin.runner();
+    runner = bindJoin.getRunner();
   }
 
   @Override
@@ -73,7 +73,7 @@ final class FederatedReader implements DocumentReader {
    * that reads only fetched fields is applied again.
    */
   private Predicate<FetchedDocument> createRecheck(Expression filter, Projection projection) {
-    if (runner.federation().sources().stream().noneMatch(Source::readOnly)) {
+    if (runner.getFederation().sources().stream().noneMatch(Source::readOnly)) {
       return _ -> true;
     }
     Expression fetchedConjuncts =
@@ -83,9 +83,9 @@ final class FederatedReader implements DocumentReader {
                     conjunct ->
                         covers(
                             projection,
-                            Projection.readBy(runner.federation().schema(), List.of(conjunct))))
+                            Projection.readBy(runner.getFederation().schema(), List.of(conjunct))))
                 .toList());
-    EvaluationContext evaluation = new EvaluationContext(runner.options().parameters());
+    EvaluationContext evaluation = new EvaluationContext(runner.getOptions().parameters());
     return document -> {
       evaluation.setDocument(document.withAllItems());
       return runner
@@ -115,7 +115,7 @@ final class FederatedReader implements DocumentReader {
         Iterators.transform(
             Lists.partition(ids, assembler.getMaxBatchSize()).iterator(),
             batch -> {
-              bindJoin.locator().retain(IdList.EMPTY);
+              bindJoin.getLocator().retain(IdList.EMPTY);
               IdList existingIds =
                   assembler.provesExistence()
                       ? IdList.copyOf(batch)
@@ -159,7 +159,7 @@ final class FederatedReader implements DocumentReader {
   public boolean canAggregateDocuments(
       Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
     return canAggregateItems(new ItemAggregation(filter, List.of(), List.of(aggregate)))
-        && !ReadOnlyReads.sharesSource(aggregate, reads, runner.federation());
+        && !ReadOnlyReads.sharesSource(aggregate, reads, runner.getFederation());
   }
 
   @Override
@@ -184,11 +184,11 @@ final class FederatedReader implements DocumentReader {
 
   @Override
   public void recordUnversionedSources(Projection projection) {
-    Federation federation = runner.federation();
+    Federation federation = runner.getFederation();
     List<ViewGroup> groups = new ArrayList<>(List.of(federation.rootGroup()));
     projection.headerFields().forEach(field -> groups.add(federation.getGroup(field)));
     projection.collections().forEach(items -> groups.add(federation.getGroup(items.collection())));
-    groups.forEach(group -> group.sources().forEach(runner.context()::recordIfUnversioned));
+    groups.forEach(group -> group.sources().forEach(runner.getContext()::recordIfUnversioned));
   }
 
   @Override
@@ -197,7 +197,7 @@ final class FederatedReader implements DocumentReader {
   }
 
   private Condition normalize(Expression filter) {
-    return new FilterNormalizer(runner.federation(), runner.options().parameters())
+    return new FilterNormalizer(runner.getFederation(), runner.getOptions().parameters())
         .normalize(filter);
   }
 
@@ -205,7 +205,7 @@ final class FederatedReader implements DocumentReader {
       Projection projection, List<FieldFilter> headerFilters) {
     return new DocumentAssembler(
         bindJoin,
-        new ViewSelector(runner.federation()),
+        new ViewSelector(runner.getFederation()),
         projection,
         headerFilters,
         views == null ? RowCopies.NONE : views);

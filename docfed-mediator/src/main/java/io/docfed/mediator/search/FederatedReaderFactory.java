@@ -36,7 +36,7 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
     BindJoin bindJoin =
         new BindJoin(new SubqueryRunner(federation, client, context, snapshot, options));
     FederatedSearch sources =
-        new FederatedSearch(bindJoin, statistics.get(snapshot, context.deadline()), narrower);
+        new FederatedSearch(bindJoin, statistics.get(snapshot, context.getDeadline()), narrower);
     return new FederatedReader(
         bindJoin, sources, options.useViews() ? views.open(bindJoin, sources, snapshot) : null);
   }

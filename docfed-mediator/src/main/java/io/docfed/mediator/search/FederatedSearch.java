@@ -28,7 +28,7 @@ public final class FederatedSearch implements DocumentSearch {
     this(
         new SearchContext(
             bindJoin,
-            new ViewSelector(bindJoin.runner().federation()),
+            new ViewSelector(bindJoin.getRunner().getFederation()),
             statistics,
             narrower,
             false,
@@ -69,7 +69,7 @@ public final class FederatedSearch implements DocumentSearch {
             : new FieldOrderStream(search, order, after);
     return (count, expectedCount) -> {
       List<Scan.Position> positions = matches.next(count, expectedCount);
-      context.idCheck().verify(IdList.copyOf(Lists.transform(positions, Scan.Position::id)));
+      context.getIdCheck().verify(IdList.copyOf(Lists.transform(positions, Scan.Position::id)));
       return positions;
     };
   }
@@ -77,7 +77,7 @@ public final class FederatedSearch implements DocumentSearch {
   @Override
   public IdList filter(Condition condition, IdList ids) {
     List<IdList> matches = new ArrayList<>();
-    Search.create(Condition.all(List.of(condition, new Condition.IdIn(ids))), true, context)
+    Search.create(Condition.allOf(List.of(condition, new Condition.IdIn(ids))), true, context)
         .forEachWindow(window -> matches.add(window.ids()));
     return IdList.unionAll(matches);
   }
@@ -87,7 +87,7 @@ public final class FederatedSearch implements DocumentSearch {
     IdList existingIds =
         new LookupOperator(new ViewRewriter(context.views()).createRootLookup(List.of()), context)
             .filter(ids);
-    context.idCheck().verify(existingIds);
+    context.getIdCheck().verify(existingIds);
     return existingIds;
   }
 
@@ -104,7 +104,7 @@ public final class FederatedSearch implements DocumentSearch {
 
   /** A partial answer needs the items, to tell which of its groups and values are certain. */
   public boolean canAggregateItems(ItemAggregation aggregation, Condition condition) {
-    return !context.runner().options().allowPartial()
+    return !context.getRunner().getOptions().allowPartial()
         && ItemAggregator.pushAggregates(aggregation, condition, context) != null;
   }
 

@@ -74,7 +74,7 @@ final class FieldOrderStream implements MatchStream {
   }
 
   private @Nullable LookupOperator chooseWalker() {
-    if (!context.federation().getGroup(field).isRoot()) {
+    if (!context.getFederation().getGroup(field).isRoot()) {
       return null;
     }
     LookupOperator candidate =
@@ -90,9 +90,9 @@ final class FieldOrderStream implements MatchStream {
   }
 
   private boolean canWalk(LookupOperator operator) {
-    return operator.lookup().exclusive()
-        && operator.lookup().isBound()
-        && operator.lookup().sources().stream().allMatch(this::canRank);
+    return operator.getLookup().exclusive()
+        && operator.getLookup().isBound()
+        && operator.getLookup().getSources().stream().allMatch(this::canRank);
   }
 
   private boolean canRank(Source source) {
@@ -153,7 +153,7 @@ final class FieldOrderStream implements MatchStream {
 
   /** Takes the next slice of the order from every shard, up to the first shard's limit. */
   private void walk(LookupOperator driver, int sliceSize) {
-    context.bindJoin().locator().retain(toIds(pending));
+    context.bindJoin().getLocator().retain(toIds(pending));
     List<LookupOperator.LimitedReply<FindResult>> replies =
         driver.scatter(
             (atoms, limit) ->
@@ -219,14 +219,14 @@ final class FieldOrderStream implements MatchStream {
             : new FieldFilter.Range(field, threshold, Long.MAX_VALUE));
     result.addFirst(
         new Atom(
-            context.federation().schema().header(),
+            context.getFederation().schema().header(),
             Objects.requireNonNullElse(FieldFilters.intersect(filters), filters)));
     return result;
   }
 
   /** Finds every match, and keeps the first neededCount after the frontier. */
   private void rankAll(int neededCount) {
-    ViewGroup group = context.federation().getGroup(field);
+    ViewGroup group = context.getFederation().getGroup(field);
     List<Source> sources =
         context.views().select(group, Atom.of(group.fragment()), search.headerFilters());
     LookupOperator shared = group.isRoot() ? findSharedLookup(sources) : null;
@@ -258,7 +258,7 @@ final class FieldOrderStream implements MatchStream {
       List<Position> candidates = new ArrayList<>(best);
       IdList idsWithoutRow = group.isRoot() ? IdList.EMPTY : ids.subtract(answer.getUnknownIds());
       for (Reply<FindResult> reply : answer.replies()) {
-        context.bindJoin().locator().record(reply.shard().source(), reply.result().ids());
+        context.bindJoin().getLocator().record(reply.shard().source(), reply.result().ids());
         candidates.addAll(toPositions(reply.result()));
         idsWithoutRow = idsWithoutRow.subtract(reply.result().ids());
       }
@@ -276,15 +276,15 @@ final class FieldOrderStream implements MatchStream {
    * source. A barrier's siblings must all precede it.
    */
   private @Nullable LookupOperator findSharedLookup(List<Source> sources) {
-    if (search.root().operands().stream().anyMatch(BarrierOperator.class::isInstance)) {
+    if (search.root().getOperands().stream().anyMatch(BarrierOperator.class::isInstance)) {
       return null;
     }
     return search.getLookups().stream()
         .filter(
             operator ->
-                operator.lookup().isExact()
-                    && operator.lookup().exclusive()
-                    && operator.lookup().sources().equals(sources))
+                operator.getLookup().isExact()
+                    && operator.getLookup().exclusive()
+                    && operator.getLookup().getSources().equals(sources))
         // Without its filters, the other operands would pass more ids to one another.
         .filter(
             operator ->

@@ -16,7 +16,7 @@ record IdListOperator(IdList ids, SearchContext context) implements SearchOperat
   @Override
   public Estimate estimate() {
     return new Estimate.Identity(
-        Math.min(1, ids.size() / context.statistics().documentCount()), true);
+        Math.min(1, ids.size() / context.statistics().getDocumentCount()), true);
   }
 
   @Override

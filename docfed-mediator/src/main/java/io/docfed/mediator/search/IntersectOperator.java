@@ -34,7 +34,7 @@ final class IntersectOperator implements SearchOperator {
     this.context = context;
   }
 
-  List<SearchOperator> operands() {
+  List<SearchOperator> getOperands() {
     return operands;
   }
 
@@ -98,7 +98,7 @@ final class IntersectOperator implements SearchOperator {
     double maxIdCount = Math.min(plan.idCount(), 2 * plan.expectedIdCount());
     long reservedBytes =
         maxIdCount > MAX_UNRESERVED_IDS ? (long) (maxIdCount * BYTES_PER_CANDIDATE) : 0;
-    ResourceGovernor governor = context.runner().context().governor();
+    ResourceGovernor governor = context.getRunner().getContext().getGovernor();
     if (reservedBytes > 0) {
       governor.reserveMemory(reservedBytes);
     }
@@ -132,7 +132,7 @@ final class IntersectOperator implements SearchOperator {
         operands.get(listing.index()).prefetch(range, descending, listing.idCount(), batch);
       }
     }
-    batch.run(context.runner());
+    batch.run(context.getRunner());
   }
 
   @Override

@@ -39,16 +39,16 @@ final class LookupListing {
       double count =
           context.statistics().get(branch.source()).estimateDocumentCount(branch.pushedAtoms());
       totalCount += count;
-      for (Shard shard : context.federation().getShards(branch.source())) {
+      for (Shard shard : context.getFederation().getShards(branch.source())) {
         weights[shards.size()] = (count + 1) / branch.source().shardCount();
         shards.add(new ShardListing(shard, branch));
       }
     }
     estimatedCount = totalCount;
-    density = new PassRate(totalCount / context.statistics().documentCount());
+    density = new PassRate(totalCount / context.statistics().getDocumentCount());
   }
 
-  List<ShardListing> shards() {
+  List<ShardListing> getShards() {
     return shards;
   }
 
@@ -56,7 +56,7 @@ final class LookupListing {
     return estimatedCount;
   }
 
-  PassRate density() {
+  PassRate getDensity() {
     return density;
   }
 
@@ -93,7 +93,7 @@ final class LookupListing {
   @Nullable IdRange read(IdRange range, boolean descending, int limit) {
     CallBatch batch = new CallBatch();
     request(range, descending, limit, batch);
-    batch.run(context.runner());
+    batch.run(context.getRunner());
     IdRange rest = null;
     for (ShardListing shard : shards) {
       IdRange shardRest = shard.isUnreachable() ? null : shard.findRest(range, descending);
@@ -121,7 +121,7 @@ final class LookupListing {
   List<Source> listUnreachableSources() {
     return shards.stream()
         .filter(ShardListing::isUnreachable)
-        .map(shard -> shard.shard().source())
+        .map(shard -> shard.getShard().source())
         .toList();
   }
 

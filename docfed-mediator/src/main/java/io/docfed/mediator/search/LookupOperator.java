@@ -55,7 +55,7 @@ final class LookupOperator implements SearchOperator {
   LookupOperator(SearchPlan.Lookup lookup, SearchContext context) {
     this.lookup = lookup;
     this.context = context;
-    sources = lookup.sources();
+    sources = lookup.getSources();
     lookup.branches().forEach(branch -> branchesBySource.put(branch.source(), branch));
     listing = new LookupListing(lookup, context);
     shards = context.describeShards(sources, lookup.exclusive());
@@ -64,7 +64,7 @@ final class LookupOperator implements SearchOperator {
     recheckRate = new PassRate(lookup.isExact() ? 1 : Costs.DEFAULT_SELECTIVITY);
   }
 
-  SearchPlan.Lookup lookup() {
+  SearchPlan.Lookup getLookup() {
     return lookup;
   }
 
@@ -83,13 +83,13 @@ final class LookupOperator implements SearchOperator {
 
   /** Starts the estimates again, for a range that holds all matches. */
   void restrictTo(IdRange range) {
-    listing.density().reset(listing.getEstimatedCount() / context.estimateDocumentCount(range));
+    listing.getDensity().reset(listing.getEstimatedCount() / context.estimateDocumentCount(range));
     passRate = null;
   }
 
   @Override
   public Estimate.Lookup estimate() {
-    double density = listing.density().get();
+    double density = listing.getDensity().get();
     double selectivity = passRate == null ? density * recheckRate.get() : passRate.get();
     if (!listing.hasListed() && recheckCost == 0) {
       // What this lookup did as a filter is the only observation.
@@ -122,7 +122,8 @@ final class LookupOperator implements SearchOperator {
           listing.read(
               undecidedIds.getRange(),
               descending,
-              WindowPlanner.getListingSize(listing.density().get() * candidates.documentCount()));
+              WindowPlanner.getListingSize(
+                  listing.getDensity().get() * candidates.documentCount()));
       undecidedIds = matchListedIds(undecidedIds, found);
     }
     BindJoin.Answer<FindResult> answer =
@@ -153,10 +154,10 @@ final class LookupOperator implements SearchOperator {
     if (decidedIds.isEmpty()) {
       return ids;
     }
-    for (ShardListing shard : listing.shards()) {
+    for (ShardListing shard : listing.getShards()) {
       addIds(
           found,
-          shard.shard().source(),
+          shard.getShard().source(),
           shard.readIds(decidedIds.getRange()).intersect(decidedIds));
     }
     return decidedIds.size() == ids.size() ? IdList.EMPTY : ids.subtract(decidedIds);
@@ -172,7 +173,7 @@ final class LookupOperator implements SearchOperator {
   public Window generate(IdRange range, boolean descending, int targetCount) {
     this.descending = descending;
     IdRange rest = listing.read(range, descending, targetCount);
-    context.runner().reportUnreachable(listing.listUnreachableSources());
+    context.getRunner().reportUnreachable(listing.listUnreachableSources());
     Window window = new Window(IdList.EMPTY, rest);
     Map<Source, IdList> found = readListedIds(window.getCoveredRange(range, descending));
     if (found.values().stream().mapToLong(IdList::size).sum() > 2L * targetCount) {
@@ -186,9 +187,9 @@ final class LookupOperator implements SearchOperator {
 
   private Map<Source, IdList> readListedIds(IdRange range) {
     Map<Source, List<IdList>> idsBySource = new LinkedHashMap<>();
-    for (ShardListing shard : listing.shards()) {
+    for (ShardListing shard : listing.getShards()) {
       idsBySource
-          .computeIfAbsent(shard.shard().source(), _ -> new ArrayList<>(1))
+          .computeIfAbsent(shard.getShard().source(), _ -> new ArrayList<>(1))
           .add(shard.readIds(range));
     }
     Map<Source, IdList> found = new LinkedHashMap<>();
@@ -205,14 +206,15 @@ final class LookupOperator implements SearchOperator {
     int[] limits = listing.divideLimit(limit, range);
     Map<Shard, Integer> limitsByShard = new HashMap<>();
     List<Call<R>> calls = new ArrayList<>(limits.length);
-    for (ShardListing shard : listing.shards()) {
+    for (ShardListing shard : listing.getShards()) {
       int shardLimit = limits[calls.size()];
-      limitsByShard.put(shard.shard(), shardLimit);
+      limitsByShard.put(shard.getShard(), shardLimit);
       calls.add(
           new Call<>(
-              shard.shard(), subqueryFactory.apply(shard.branch().pushedAtoms(), shardLimit)));
+              shard.getShard(),
+              subqueryFactory.apply(shard.getBranch().pushedAtoms(), shardLimit)));
     }
-    return context.runner().run(calls).stream()
+    return context.getRunner().run(calls).stream()
         .map(reply -> new LimitedReply<>(reply, limitsByShard.getOrDefault(reply.shard(), 0)))
         .toList();
   }
@@ -246,7 +248,7 @@ final class LookupOperator implements SearchOperator {
     for (Map.Entry<Source, IdList> entry : found.entrySet()) {
       Probe probe =
           rechecked.getOrDefault(entry.getKey(), new Probe(entry.getValue(), IdList.EMPTY));
-      context.bindJoin().locator().record(entry.getKey(), probe.matchingIds());
+      context.bindJoin().getLocator().record(entry.getKey(), probe.matchingIds());
       matches.add(probe.matchingIds());
       unknown.add(probe.unknownIds());
       foundCount += entry.getValue().size();

@@ -37,7 +37,7 @@ record PushedAggregate(
    */
   static @Nullable PushedAggregate tryCreate(
       Expression.ItemAggregate aggregate, List<FieldFilter> headerFilters, SearchContext context) {
-    ItemTotal total = ItemTotal.analyze(aggregate, context.runner().options().parameters());
+    ItemTotal total = ItemTotal.analyze(aggregate, context.getRunner().getOptions().parameters());
     if (total == null) {
       return null;
     }
@@ -45,7 +45,7 @@ record PushedAggregate(
     List<Source> sources =
         context
             .views()
-            .select(context.views().federation().getGroup(atom.fragment()), atom, headerFilters);
+            .select(context.views().getFederation().getGroup(atom.fragment()), atom, headerFilters);
     boolean isAccepted =
         sources.stream()
             .allMatch(

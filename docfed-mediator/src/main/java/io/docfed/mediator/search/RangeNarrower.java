@@ -46,15 +46,15 @@ public final class RangeNarrower {
   }
 
   private static Stream<FieldFilter> listRanges(LookupOperator operator) {
-    Atom atom = operator.lookup().atoms().getFirst();
-    return atom.fragment().isHeader() && !operator.lookup().branches().isEmpty()
+    Atom atom = operator.getLookup().atoms().getFirst();
+    return atom.fragment().isHeader() && !operator.getLookup().branches().isEmpty()
         ? atom.filters().stream().filter(FieldFilter.Range.class::isInstance)
         : Stream.empty();
   }
 
   /** Returns null unless bounds are expected to save more work than they cost. */
   @Nullable Narrowing plan(Search search, IdRange range, long targetCount) {
-    if (search.root().operands().size() < 2) {
+    if (search.root().getOperands().size() < 2) {
       return null;
     }
     for (LookupOperator operator : search.getLookups()) {
@@ -67,7 +67,7 @@ public final class RangeNarrower {
       double cost =
           BOUNDS_COST_FACTOR * operator.estimate().getRoundCost()
               + planner
-                  .restrictTo(search.root().operands().indexOf(operator), fraction)
+                  .restrictTo(search.root().getOperands().indexOf(operator), fraction)
                   .estimateCost();
       if (cost < planner.estimateCost()) {
         return new Narrowing(operator, ranges, cost);
@@ -83,7 +83,7 @@ public final class RangeNarrower {
     LookupOperator operator = narrowing.operator();
     IdRange bounds =
         operator.scatter(Subquery.Bounds::new, range).stream()
-            .reduce(IdRange.empty(context.federation().schema().identityType()), IdRange::span);
+            .reduce(IdRange.empty(context.getFederation().schema().identityType()), IdRange::span);
     double fraction = statistics.estimateFraction(bounds) / statistics.estimateFraction(range);
     for (FieldFilter filter : narrowing.ranges()) {
       if (fraction < USELESS_FRACTION && narrowing.ranges().size() == 1) {
@@ -110,7 +110,7 @@ public final class RangeNarrower {
   private static double estimateFraction(
       LookupOperator operator, List<FieldFilter> ranges, FederationStatistics statistics) {
     return statistics
-        .get(operator.lookup().branches().getFirst().source())
+        .get(operator.getLookup().branches().getFirst().source())
         .estimateRowFraction(ranges);
   }
 }

@@ -34,10 +34,10 @@ final class RecheckOperator implements SearchOperator {
     this.context = context;
     documents =
         new DocumentFilter(
-            createProjection(condition, context.federation().schema()),
+            createProjection(condition, context.getFederation().schema()),
             condition.getHeaderFilters(),
             context);
-    evaluation = new EvaluationContext(context.runner().options().parameters());
+    evaluation = new EvaluationContext(context.getRunner().getOptions().parameters());
   }
 
   private static Projection createProjection(Condition condition, Schema schema) {
@@ -94,7 +94,7 @@ final class RecheckOperator implements SearchOperator {
   }
 
   private boolean isCertain(BooleanSupplier predicate) {
-    return context.runner().tryEvaluate(predicate).orElse(false);
+    return context.getRunner().tryEvaluate(predicate).orElse(false);
   }
 
   private static boolean hasRow(Atom atom, FetchedDocument document) {

@@ -54,13 +54,13 @@ final class ResidualOperator implements SearchOperator {
   ResidualOperator(SearchPlan.Residual residual, SearchContext context) {
     this.context = context;
     original = residual.expression();
-    @Nullable Object[] statementParameters = context.runner().options().parameters();
+    @Nullable Object[] statementParameters = context.getRunner().getOptions().parameters();
     Map<Expression, Expression> replacements = new HashMap<>();
     for (Expression node : Expressions.flatten(original)) {
       PushedAggregate pushed =
           node instanceof Expression.ItemAggregate aggregate
                   && !replacements.containsKey(node)
-                  && !ReadOnlyReads.sharesSource(aggregate, original, context.federation())
+                  && !ReadOnlyReads.sharesSource(aggregate, original, context.getFederation())
               ? PushedAggregate.tryCreate(aggregate, residual.headerFilters(), context)
               : null;
       if (pushed != null) {
@@ -72,7 +72,7 @@ final class ResidualOperator implements SearchOperator {
     }
     expression = replacements.isEmpty() ? original : Expressions.replace(original, replacements);
     parameters = Arrays.copyOf(statementParameters, statementParameters.length + aggregates.size());
-    evaluation = new EvaluationContext(parameters, context.runner().context().deadline());
+    evaluation = new EvaluationContext(parameters, context.getRunner().getContext().getDeadline());
     DifferenceBound bound = DifferenceBound.tryDerive(original, evaluation);
     prefilter =
         bound == null
@@ -81,7 +81,7 @@ final class ResidualOperator implements SearchOperator {
                 bound, Maps.uniqueIndex(aggregates, PushedAggregate::aggregate), context);
     Projection projection =
         createProjection(
-            context.views().federation().schema(), expression, statementParameters.length);
+            context.views().getFederation().schema(), expression, statementParameters.length);
     documents =
         Expressions.isConstant(expression)
             ? null
@@ -179,13 +179,13 @@ final class ResidualOperator implements SearchOperator {
       parameters[parameters.length - columns.size() + i] = columns.get(i)[index];
     }
     return context
-        .runner()
+        .getRunner()
         .tryEvaluate(() -> Interpreter.isTrue(expression, evaluation))
         .orElse(false);
   }
 
   private String format(Expression node) {
-    return ExpressionFormatter.format(node, context.views().federation().schema(), parameters);
+    return ExpressionFormatter.format(node, context.views().getFederation().schema(), parameters);
   }
 
   @Override

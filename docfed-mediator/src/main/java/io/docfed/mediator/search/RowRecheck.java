@@ -107,7 +107,7 @@ final class RowRecheck {
       requests.add(request);
       freeBytes -= request.ids().size() * recheck.bytesPerDocument;
     }
-    ResourceGovernor governor = context.runner().context().governor();
+    ResourceGovernor governor = context.getRunner().getContext().getGovernor();
     long reservedBytes = (long) (ROUND_BYTES - freeBytes);
     governor.reserveMemory(reservedBytes);
     List<BindJoin.Answer<FetchResult>> answers = context.bindJoin().execute(requests);
@@ -178,7 +178,7 @@ final class RowRecheck {
       List<FieldFilter> filters = branch.rechecks().get(i).filters();
       Iterator<Row> rows =
           new RowBlock(reply.shard(), projections.get(i), reply.result(), documentIndex, i)
-              .iterateRows(context.runner(), Integer.MAX_VALUE);
+              .iterateRows(context.getRunner(), Integer.MAX_VALUE);
       if (!Iterators.any(rows, row -> FieldFilter.matchesAll(filters, row))) {
         return false;
       }

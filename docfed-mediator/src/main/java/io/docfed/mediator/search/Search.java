@@ -37,7 +37,7 @@ record Search(
   /** Returns the operands that are lookups, and may run without bound ids. */
   List<LookupOperator> getLookups() {
     List<LookupOperator> lookups = new ArrayList<>();
-    for (SearchOperator operand : root.operands()) {
+    for (SearchOperator operand : root.getOperands()) {
       if (operand instanceof LookupOperator lookup && lookup.estimate().canList()) {
         lookups.add(lookup);
       }
@@ -47,7 +47,7 @@ record Search(
 
   /** Returns the operands that can drop an id, without the given one. */
   List<SearchOperator> listFilters(@Nullable SearchOperator excluded) {
-    return root.operands().stream()
+    return root.getOperands().stream()
         .filter(operand -> operand != excluded && !(operand instanceof FullScanOperator))
         .toList();
   }
@@ -57,7 +57,7 @@ record Search(
     WindowIterator windows = new WindowIterator(this, true, null);
     while (windows.hasNext()) {
       Window window = windows.next(Long.MAX_VALUE, IdList.EMPTY);
-      context.idCheck().verify(window.ids());
+      context.getIdCheck().verify(window.ids());
       consumer.accept(window);
     }
   }
@@ -68,7 +68,7 @@ record Search(
     SearchOperator only =
         filters.size() > 1 || range.isEmpty()
             ? null
-            : filters.isEmpty() ? root.operands().getFirst() : filters.getFirst();
+            : filters.isEmpty() ? root.getOperands().getFirst() : filters.getFirst();
     return ((only instanceof FullScanOperator(LookupOperator documents) ? documents : only)
                 instanceof LookupOperator operator
             && canCount(operator))
@@ -78,8 +78,8 @@ record Search(
 
   /** A source whose ids must be verified lists them instead. */
   private long countAtSources(LookupOperator operator) {
-    Predicate<Source> isVerified = context.idCheck()::isNeeded;
-    if (operator.lookup().sources().stream().noneMatch(isVerified)) {
+    Predicate<Source> isVerified = context.getIdCheck()::isNeeded;
+    if (operator.getLookup().getSources().stream().noneMatch(isVerified)) {
       return operator.scatter(Subquery.Count::new, range).stream().mapToLong(Long::longValue).sum();
     }
     IntersectOperator listed =
@@ -95,10 +95,10 @@ record Search(
   }
 
   private static boolean canCount(LookupOperator operator) {
-    SearchPlan.Lookup lookup = operator.lookup();
+    SearchPlan.Lookup lookup = operator.getLookup();
     return lookup.exclusive()
         && lookup.isExact()
         && operator.estimate().canList()
-        && lookup.sources().stream().allMatch(source -> source.capabilities().count());
+        && lookup.getSources().stream().allMatch(source -> source.capabilities().count());
   }
 }

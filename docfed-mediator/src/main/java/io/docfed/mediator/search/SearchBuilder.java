@@ -32,13 +32,13 @@ final class SearchBuilder {
   }
 
   Search build(boolean checksExistence) {
-    ReaderOptions options = context.runner().options();
+    ReaderOptions options = context.getRunner().getOptions();
     if (!options.hasRowFilter() || condition.equals(Condition.Any.FALSE)) {
       return build(
           addExistenceCheck(rewriter.rewrite(condition), List.of(), checksExistence), context);
     }
     Condition rowFilter =
-        new FilterNormalizer(context.federation(), options.parameters())
+        new FilterNormalizer(context.getFederation(), options.parameters())
             .normalize(options.rowFilter());
     RowFilterRewriter.Plan plan =
         new RowFilterRewriter(rewriter, condition, rowFilter).rewrite(options.rowFilter());
@@ -58,7 +58,7 @@ final class SearchBuilder {
       List<SearchPlan> plans, List<SearchPlan> siblings, boolean checksExistence) {
     return !checksExistence
             || new SearchPlan.Intersect(ImmutableList.copyOf(Iterables.concat(plans, siblings)))
-                .provesExistence(context.federation())
+                .provesExistence(context.getFederation())
         ? plans
         : ImmutableList.<SearchPlan>builder()
             .addAll(plans)
@@ -92,7 +92,7 @@ final class SearchBuilder {
           ErrorCode.UNSUPPORTED_QUERY,
           "no source can list the documents for this filter: add a filter on the identity, or on a field that a source requires as its binding");
     }
-    if (ReadOnlyReads.hasRepeatedRead(plans, context.federation())) {
+    if (ReadOnlyReads.hasRepeatedRead(plans, context.getFederation())) {
       operands.add(new BarrierOperator(new RecheckOperator(condition, context)));
     }
     return new Search(new IntersectOperator(operands, context), range, headerFilters, context);

@@ -27,16 +27,16 @@ record SearchContext(
     RangeNarrower narrower,
     boolean readsOnlyCandidates,
     List<SearchOperator> extraOperands) {
-  SubqueryRunner runner() {
-    return bindJoin.runner();
+  SubqueryRunner getRunner() {
+    return bindJoin.getRunner();
   }
 
-  Federation federation() {
-    return views.federation();
+  Federation getFederation() {
+    return views.getFederation();
   }
 
-  SharedIdCheck idCheck() {
-    return new SharedIdCheck(runner(), bindJoin.locator());
+  SharedIdCheck getIdCheck() {
+    return new SharedIdCheck(getRunner(), bindJoin.getLocator());
   }
 
   /**
@@ -44,8 +44,8 @@ record SearchContext(
    * operators, whose evidence is restricted, exclude hidden ids, which must cause no call or error.
    */
   void verifyExcludedIds(IdList ids) {
-    if (bindJoin.evidence() == BindJoin.LocationEvidence.ALL) {
-      idCheck().verify(ids);
+    if (bindJoin.getEvidence() == BindJoin.LocationEvidence.ALL) {
+      getIdCheck().verify(ids);
     }
   }
 
@@ -60,7 +60,7 @@ record SearchContext(
   }
 
   double estimateDocumentCount(IdRange range) {
-    return statistics.documentCount() * statistics.estimateFraction(range);
+    return statistics.getDocumentCount() * statistics.estimateFraction(range);
   }
 
   Candidates describeCandidates(IdList ids) {
@@ -69,7 +69,7 @@ record SearchContext(
         : new Candidates(
             ids.size(),
             Math.max(ids.size(), estimateDocumentCount(ids.getRange())),
-            bindJoin.locator().isLocated(ids.getLast()));
+            bindJoin.getLocator().isLocated(ids.getLast()));
   }
 
   /** Describes the sources of one subquery by their mean costs. */
@@ -81,7 +81,7 @@ record SearchContext(
     double resultIdNanos = 0;
     double documentCount = 0;
     for (Source source : sources) {
-      SourceCosts costs = runner().getCosts(source);
+      SourceCosts costs = getRunner().getCosts(source);
       double weight = statistics.get(source).documentCount() + 1;
       shardCount += source.shardCount();
       maxBoundIds = Math.min(maxBoundIds, source.capabilities().maxBoundIds());

@@ -35,11 +35,11 @@ final class ShardListing {
     this.branch = branch;
   }
 
-  Shard shard() {
+  Shard getShard() {
     return shard;
   }
 
-  Branch branch() {
+  Branch getBranch() {
     return branch;
   }
 

@@ -59,7 +59,7 @@ final class StatisticsCache {
   }
 
   FederationStatistics get(Snapshot snapshot, Deadline deadline) {
-    if (System.nanoTime() - nextCheckNanos >= 0 || current.documentCount() <= 1) {
+    if (System.nanoTime() - nextCheckNanos >= 0 || current.getDocumentCount() <= 1) {
       refreshStale(snapshot);
     }
     CompletableFuture<?> loading = firstLoad;

@@ -44,7 +44,7 @@ record UnionOperator(List<SearchOperator> operands, SearchContext context)
     double density = estimate().getMatchDensity();
     CallBatch batch = new CallBatch();
     prefetch(range, descending, targetCount, batch);
-    batch.run(context.runner());
+    batch.run(context.getRunner());
     Window union = Window.EMPTY;
     for (SearchOperator operand : sortOperands(estimate -> -estimate.getMatchDensity())) {
       IdRange covered = union.getCoveredRange(range, descending);
@@ -88,7 +88,7 @@ record UnionOperator(List<SearchOperator> operands, SearchContext context)
         "union",
         "",
         List.of(),
-        (long) (estimate().selectivity() * context.statistics().documentCount()),
+        (long) (estimate().selectivity() * context.statistics().getDocumentCount()),
         operands.stream().map(SearchOperator::describe).toList());
   }
 }

@@ -14,7 +14,8 @@ public record Window(IdList ids, @Nullable IdRange rest) {
   public static final Window EMPTY = new Window(IdList.EMPTY, null);
 
   /** Returns the window that ends with lastId. Ids beyond it are dropped. */
-  public static Window endingAt(DocumentId lastId, IdList ids, IdRange range, boolean descending) {
+  public static Window createEndingAt(
+      DocumentId lastId, IdList ids, IdRange range, boolean descending) {
     IdRange rest = range.intersect(descending ? IdRange.below(lastId) : IdRange.above(lastId));
     return new Window(ids.subtract(ids.within(rest)), rest.isEmpty() ? null : rest);
   }
@@ -23,7 +24,8 @@ public record Window(IdList ids, @Nullable IdRange rest) {
   public Window limit(int count, IdRange range, boolean descending) {
     return ids.size() <= count
         ? this
-        : endingAt(ids.get(descending ? ids.size() - count : count - 1), ids, range, descending);
+        : createEndingAt(
+            ids.get(descending ? ids.size() - count : count - 1), ids, range, descending);
   }
 
   public IdRange getCoveredRange(IdRange range, boolean descending) {

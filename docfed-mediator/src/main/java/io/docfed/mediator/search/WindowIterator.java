@@ -39,7 +39,7 @@ final class WindowIterator {
    */
   Window next(long targetCount, IdList retainedIds) {
     SearchContext context = search.context();
-    context.bindJoin().locator().retain(retainedIds);
+    context.bindJoin().getLocator().retain(retainedIds);
     IdRange range = Objects.requireNonNull(rest);
     RangeNarrower.Narrowing narrowing =
         isNarrowed ? null : context.narrower().plan(search, range, targetCount);

@@ -110,7 +110,7 @@ class CreatePolicyTest extends AmendmentFixture {
     sources.publishRow(
         FEDERATION.getShard(FEDERATION.findSource("outside"), id),
         id,
-        isHeaderRow ? schema.header() : schema.collections().getLast(),
+        isHeaderRow ? schema.header() : schema.getCollections().getLast(),
         isHeaderRow ? Row.of(null, null, null, null, 5L) : Row.of(5L));
   }
 

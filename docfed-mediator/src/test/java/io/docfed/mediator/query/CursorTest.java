@@ -66,7 +66,7 @@ class CursorTest {
 
     OrdersFixture huge =
         new OrdersFixture(
-            List.of(OrdersFixture.createOrder(1, 1000)), SpillSettings.defaults(directory));
+            List.of(OrdersFixture.createOrder(1, 1000)), SpillSettings.createDefault(directory));
     huge.resume(
         huge.execute(QueryRequest.of("SELECT * FROM lines").withPageSize(900))
             .summary()

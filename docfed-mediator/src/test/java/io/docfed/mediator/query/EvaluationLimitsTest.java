@@ -47,7 +47,7 @@ class EvaluationLimitsTest {
   void createOrders(@TempDir Path directory) {
     orders =
         new OrdersFixture(
-            List.of(OrdersFixture.createOrder(1, 10)), SpillSettings.defaults(directory));
+            List.of(OrdersFixture.createOrder(1, 10)), SpillSettings.createDefault(directory));
     orders.governor = governor;
   }
 

@@ -82,7 +82,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
     Reader(QueryContext context, ReaderOptions options) {
       this.context = context;
       this.options = options;
-      this.values = new EvaluationContext(options.parameters(), context.deadline());
+      this.values = new EvaluationContext(options.parameters(), context.getDeadline());
     }
 
     @Override
@@ -333,11 +333,11 @@ final class InMemoryReaders implements DocumentReaderFactory {
   private static void writeFields(JsonSink sink, Row row, List<Field> fields, String opening) {
     for (Field field : fields) {
       writeText(sink, (field.equals(fields.getFirst()) ? opening : ",") + "\"" + field + "\":");
-      JsonValues.writeStoredValue(sink.buffer(), field.type(), row.get(field), false);
+      JsonValues.writeStoredValue(sink.getBuffer(), field.type(), row.get(field), false);
     }
   }
 
   private static void writeText(JsonSink sink, String text) {
-    sink.buffer().writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    sink.getBuffer().writeBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 }

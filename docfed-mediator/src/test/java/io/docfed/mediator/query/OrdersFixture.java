@@ -57,7 +57,7 @@ final class OrdersFixture {
   record Page(List<String> rows, QuerySummary summary) {}
 
   OrdersFixture(int orderCount, Path directory) {
-    this(createOrders(orderCount), SpillSettings.defaults(directory));
+    this(createOrders(orderCount), SpillSettings.createDefault(directory));
   }
 
   OrdersFixture(List<Document> orders, SpillSettings settings) {
@@ -139,7 +139,7 @@ final class OrdersFixture {
     writer.accept(
         new JsonSink() {
           @Override
-          public ByteWriter buffer() {
+          public ByteWriter getBuffer() {
             return buffer;
           }
 

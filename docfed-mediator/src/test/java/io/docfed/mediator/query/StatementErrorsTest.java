@@ -97,7 +97,7 @@ class StatementErrorsTest {
         catchThrowableOfType(SqlException.class, () -> orders.query("SELECT '😀',\n  nothing"));
 
     assertThat(error.getMessage()).startsWith("line 2, column 3:");
-    assertThat(error.position()).isEqualTo(15);
+    assertThat(error.getPosition()).isEqualTo(15);
   }
 
   @Test
@@ -170,7 +170,7 @@ class StatementErrorsTest {
   void aLongEvaluationEndsAtItsDeadline(@TempDir Path directory) {
     OrdersFixture huge =
         new OrdersFixture(
-            List.of(OrdersFixture.createOrder(1, 5000)), SpillSettings.defaults(directory));
+            List.of(OrdersFixture.createOrder(1, 5000)), SpillSettings.createDefault(directory));
     huge.timeout = Duration.ofMillis(50);
 
     assertThat(huge.getError("SELECT count(*) FROM orders o, o.lines a, o.lines b, o.lines c"))

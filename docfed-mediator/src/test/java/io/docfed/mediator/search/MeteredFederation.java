@@ -173,7 +173,8 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
     idCount = 0;
     List<Object> values = new ArrayList<>();
     try (QueryResult result =
-        engine.execute(QueryRequest.of(sql), user, QueryContext.ungoverned(Deadline.unlimited()))) {
+        engine.execute(
+            QueryRequest.of(sql), user, QueryContext.createUnlimited(Deadline.unlimited()))) {
       while (result.next()) {
         values.add(result.getValue(0));
       }

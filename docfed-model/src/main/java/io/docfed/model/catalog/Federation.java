@@ -97,7 +97,7 @@ public final class Federation {
     return sources;
   }
 
-  public ViewCatalog viewCatalog() {
+  public ViewCatalog getViewCatalog() {
     return viewCatalog;
   }
 
@@ -110,12 +110,12 @@ public final class Federation {
   }
 
   /** Returns the groups in fragment order. The first is the root. */
-  public List<ViewGroup> groups() {
+  public List<ViewGroup> getGroups() {
     return groups;
   }
 
   /** Returns the fields that some view's selection tests. */
-  public Set<Field> partitioningFields() {
+  public Set<Field> getPartitioningFields() {
     return Collections.unmodifiableSet(partitioningFields);
   }
 

@@ -73,7 +73,7 @@ public record Source(
   }
 
   /** Returns the filters on the header that decide which documents this source holds. */
-  public List<FieldFilter> headerSelection() {
+  public List<FieldFilter> getHeaderSelection() {
     return views.getFirst().fragment().isHeader() ? views.getFirst().selection() : List.of();
   }
 
@@ -98,8 +98,8 @@ public record Source(
   public Document select(Document document) {
     List<List<Row>> rows =
         new ArrayList<>(Collections.nCopies(document.rowsByFragment().size(), List.of()));
-    if (headerSelection().isEmpty()
-        || FieldFilter.matchesAll(headerSelection(), document.header())) {
+    if (getHeaderSelection().isEmpty()
+        || FieldFilter.matchesAll(getHeaderSelection(), document.header())) {
       for (FragmentView view : views) {
         List<Row> all = document.getRows(view.fragment());
         boolean isWhole = view.fields().size() == view.fragment().fields().size();

@@ -88,7 +88,7 @@ public final class ConfigNode {
     return node instanceof SequenceNode;
   }
 
-  public int line() {
+  public int getLine() {
     return line;
   }
 

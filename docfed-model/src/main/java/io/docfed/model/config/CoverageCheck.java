@@ -41,7 +41,7 @@ final class CoverageCheck {
   }
 
   void checkCoverage() {
-    for (ViewGroup group : federation.groups()) {
+    for (ViewGroup group : federation.getGroups()) {
       List<Field> selectionFields =
           group.sources().stream()
               .flatMap(source -> getConditions(source, group))
@@ -66,7 +66,7 @@ final class CoverageCheck {
                 "overlap: "
                     + first
                     + " (line "
-                    + sourcesNode.get(first).line()
+                    + sourcesNode.get(first).getLine()
                     + ") also holds "
                     + describe(group, cell));
       }
@@ -90,7 +90,8 @@ final class CoverageCheck {
 
   private static Stream<FieldFilter> getConditions(Source source, ViewGroup group) {
     return Stream.concat(
-        source.headerSelection().stream(), source.getView(group.fragment()).selection().stream());
+        source.getHeaderSelection().stream(),
+        source.getView(group.fragment()).selection().stream());
   }
 
   private static Set<Object> listCellValues(Field field, List<FieldFilter> filters) {

@@ -90,7 +90,7 @@ final class ExpressionParser {
     Fragment collection = names.schema().findCollection(name);
     if (collection == null) {
       throw node.createError(
-          "count needs one of " + names.schema().collections() + ", found \"" + name + "\"");
+          "count needs one of " + names.schema().getCollections() + ", found \"" + name + "\"");
     }
     return collection;
   }

@@ -39,7 +39,7 @@ public final class FederationLoader {
     return new Federation(
         federation.schema(),
         federation.sources().stream().map(placement).toList(),
-        federation.viewCatalog(),
+        federation.getViewCatalog(),
         federation.removedSourceNames());
   }
 
@@ -70,7 +70,7 @@ public final class FederationLoader {
                 uncopiedSources.add(source);
               }
             });
-    Field rootField = schema.header().declaredFields().getFirst();
+    Field rootField = schema.header().getDeclaredFields().getFirst();
     Federation federation =
         new Federation(
             schema,

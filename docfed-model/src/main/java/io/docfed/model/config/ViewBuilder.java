@@ -49,11 +49,11 @@ final class ViewBuilder {
     headerFields = new ArrayList<>(federation.schema().header().fields());
     storedFields.add(Schema.VERSION_FIELD);
     root.fields().stream()
-        .filter(federation.partitioningFields()::contains)
+        .filter(federation.getPartitioningFields()::contains)
         .forEach(this::addField);
   }
 
-  List<Source> excludedPartitions() {
+  List<Source> getExcludedPartitions() {
     return excludedPartitions;
   }
 
@@ -143,7 +143,7 @@ final class ViewBuilder {
   /** Indexes the partitioning fields, and the stored fields as the sources do. */
   void addIndexesOfSources() {
     for (Field field : listIndexableFields()) {
-      if (federation.partitioningFields().contains(field)
+      if (federation.getPartitioningFields().contains(field)
           || isAcceptedBySources(field, FieldFilter.Operator.EQUALITY)
           || isAcceptedBySources(field, FieldFilter.Operator.PREFIX)) {
         addIndex(List.of(field));

@@ -42,7 +42,7 @@ final class ViewCatalogReader {
         new FieldNames(
             schema,
             schema.fragments().stream()
-                .flatMap(fragment -> fragment.declaredFields().stream())
+                .flatMap(fragment -> fragment.getDeclaredFields().stream())
                 .toList());
   }
 
@@ -61,10 +61,10 @@ final class ViewCatalogReader {
   private Optional<MaterializedView> createDefaultView() {
     ViewBuilder builder = new ViewBuilder(federation, uncopiedSources);
     List<Source> partitions = federation.rootGroup().sources();
-    if (partitions.size() - builder.excludedPartitions().size() < MIN_DEFAULT_PARTITION_COUNT) {
+    if (partitions.size() - builder.getExcludedPartitions().size() < MIN_DEFAULT_PARTITION_COUNT) {
       return Optional.empty();
     }
-    for (ViewGroup group : federation.groups()) {
+    for (ViewGroup group : federation.getGroups()) {
       if (group.sources().equals(partitions)) {
         group.fields().forEach(builder::addField);
       }
@@ -110,13 +110,14 @@ final class ViewCatalogReader {
       builder.setFilter(filter);
     }
     readIndexes(entry, builder, omittedNames);
-    if (builder.excludedPartitions().equals(federation.rootGroup().sources())) {
+    if (builder.getExcludedPartitions().equals(federation.rootGroup().sources())) {
       warnings.add("view " + name + " is omitted, because no source of the header allows copies");
       return Optional.empty();
     }
-    if (!builder.excludedPartitions().isEmpty()) {
+    if (!builder.getExcludedPartitions().isEmpty()) {
       warn(
-          "view " + name + " omits the documents of some partitions", builder.excludedPartitions());
+          "view " + name + " omits the documents of some partitions",
+          builder.getExcludedPartitions());
     }
     return Optional.of(builder.build(name, readPlacement(entry)));
   }
@@ -128,7 +129,7 @@ final class ViewCatalogReader {
       return collection.fields();
     }
     if (name.equals("*")) {
-      return schema.header().declaredFields().stream()
+      return schema.header().getDeclaredFields().stream()
           .filter(federation.rootGroup().fields()::contains)
           .toList();
     }
@@ -139,7 +140,7 @@ final class ViewCatalogReader {
     if (field.isHeaderField() && !federation.getGroup(field).isRoot()) {
       throw node.createError(
           "a materialized view holds only the header fields that are stored with "
-              + schema.header().declaredFields().getFirst()
+              + schema.header().getDeclaredFields().getFirst()
               + ", and "
               + field
               + " is at "

@@ -73,7 +73,7 @@ final class ViewParser {
     Fragment collection = schema.findCollection(name);
     Field field = schema.header().findField(name);
     if (name.equals("*")) {
-      fields.addAll(schema.header().declaredFields());
+      fields.addAll(schema.header().getDeclaredFields());
     } else if (collection != null) {
       fields.addAll(collection.fields());
     } else if (field != null && !field.equals(Schema.VERSION_FIELD)) {
@@ -81,8 +81,8 @@ final class ViewParser {
     } else if (!name.equals(schema.identityName())) {
       List<String> names =
           Stream.of(
-                  schema.header().declaredFields(),
-                  schema.collections(),
+                  schema.header().getDeclaredFields(),
+                  schema.getCollections(),
                   List.of(schema.identityName()))
               .flatMap(List::stream)
               .map(Object::toString)

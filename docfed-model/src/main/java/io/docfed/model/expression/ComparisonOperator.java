@@ -15,7 +15,7 @@ public enum ComparisonOperator {
     this.symbol = symbol;
   }
 
-  public String symbol() {
+  public String getSymbol() {
     return symbol;
   }
 

@@ -56,7 +56,7 @@ public final class EvaluationContext {
     items[variable.slot()] = item;
   }
 
-  WorkMeter meter() {
+  WorkMeter getMeter() {
     return meter;
   }
 

@@ -39,7 +39,7 @@ public final class ExpressionFormatter {
       case Expression.Or or -> joinOperands(or.children(), " OR ");
       case Expression.Not not -> "NOT " + formatOperand(not.operand());
       case Expression.Comparison comparison ->
-          joinOperands(comparison.children(), " " + comparison.operator().symbol() + " ");
+          joinOperands(comparison.children(), " " + comparison.operator().getSymbol() + " ");
       case Expression.InList list ->
           formatOperand(list.operand()) + " IN (" + formatList(list.values()) + ")";
       case Expression.Like like ->

@@ -51,7 +51,7 @@ public final class Interpreter {
 
   /** Returns the expression's SQL value. */
   public static @Nullable Object evaluate(Expression expression, EvaluationContext context) {
-    context.meter().addWork(WORK_PER_NODE);
+    context.getMeter().addWork(WORK_PER_NODE);
     return switch (expression) {
       case Literal literal -> literal.value();
       case Parameter parameter -> context.getParameter(parameter.index());
@@ -115,7 +115,7 @@ public final class Interpreter {
             && evaluateAfter(text, like.pattern(), context) instanceof String pattern)
         ? context
             .compile(like, pattern, source -> new LikePattern(source, like.ignoreCase()))
-            .matches(text, context.meter())
+            .matches(text, context.getMeter())
         : null;
   }
 
@@ -138,7 +138,7 @@ public final class Interpreter {
     Set<Object> literals =
         list.values().size() < MIN_LITERAL_SET_SIZE ? null : context.findLiteralSet(list);
     if (literals != null) {
-      context.meter().addWork(4 * SqlValues.estimateBytes(operand));
+      context.getMeter().addWork(4 * SqlValues.estimateBytes(operand));
       return literals.contains(operand);
     }
     boolean hasNull = false;
@@ -190,8 +190,8 @@ public final class Interpreter {
                   - previousBytes
                   + (seenValues == null ? 0 : SET_ENTRY_BYTES + valueBytes);
           heldBytes += growth;
-          context.meter().changeMemory(growth);
-          context.meter().addWork(valueBytes);
+          context.getMeter().changeMemory(growth);
+          context.getMeter().addWork(valueBytes);
         }
       }
       return accumulator.getResult();
@@ -284,9 +284,9 @@ public final class Interpreter {
   /** Counts the work that depends on the size of a computed value, and returns the value. */
   private static Object countResult(Object result, EvaluationContext context) {
     if (result instanceof String text) {
-      context.meter().addWork(4L * text.length());
+      context.getMeter().addWork(4L * text.length());
     } else if (result instanceof BigDecimal number) {
-      context.meter().addWork((long) WORK_PER_DIGIT * number.precision());
+      context.getMeter().addWork((long) WORK_PER_DIGIT * number.precision());
     }
     return result;
   }

@@ -30,7 +30,7 @@ final class StrictFunctions {
       case FLOOR -> MathFunctions.round(first, 0, RoundingMode.FLOOR);
       case CEIL -> MathFunctions.round(first, 0, RoundingMode.CEILING);
       case SQRT -> MathFunctions.computeSquareRoot(first);
-      case POWER -> MathFunctions.computePower(first, last, context.meter());
+      case POWER -> MathFunctions.computePower(first, last, context.getMeter());
       case CAST -> SqlValues.cast(first, type);
       case CAST_IN_ZONE -> TimeZones.cast(first, type, toZone(last));
       case RESOLVE_ZONE -> TimeZones.resolveId((String) first);
@@ -58,7 +58,7 @@ final class StrictFunctions {
       case MATCH_REGEX ->
           context
               .compile(call, (String) values[1], text -> new RegexPattern(text, (Boolean) last))
-              .matches((String) first, context.meter());
+              .matches((String) first, context.getMeter());
       case PREFIX_PATTERN -> LikePattern.matchPrefix((String) first);
       case REGEX_PREFIX_PATTERN ->
           LikePattern.matchPrefix(RegexTranslator.findLiteralPrefix((String) first));

@@ -110,7 +110,7 @@ final class TimeTemplate implements CompiledPattern {
     return (long) TOKEN_BYTES * tokens.size();
   }
 
-  List<Token> tokens() {
+  List<Token> getTokens() {
     return tokens;
   }
 

@@ -32,7 +32,7 @@ final class TimeTemplateParser {
 
   static LocalDateTime parse(String text, TimeTemplate template) {
     try {
-      return new TimeTemplateParser(text).readTokens(template.tokens());
+      return new TimeTemplateParser(text).readTokens(template.getTokens());
     } catch (DateTimeException e) {
       throw SqlValues.createDataError(
           SqlValues.quote(text) + " does not fit its template: " + e.getMessage());

@@ -35,7 +35,7 @@ public sealed interface DocumentId extends Comparable<DocumentId> {
   Object storedValue();
 
   /** Returns the smallest id above this one, or null if there is none. */
-  @Nullable DocumentId successor();
+  @Nullable DocumentId getSuccessor();
 
   default void write(ByteWriter output) {
     Values.write(output, storedValue());
@@ -56,7 +56,7 @@ public sealed interface DocumentId extends Comparable<DocumentId> {
     }
 
     @Override
-    public @Nullable DocumentId successor() {
+    public @Nullable DocumentId getSuccessor() {
       return value == Long.MAX_VALUE ? null : new Numeric(value + 1);
     }
 
@@ -75,7 +75,7 @@ public sealed interface DocumentId extends Comparable<DocumentId> {
 
     /** Strings never contain U+0000, so U+0001 is the smallest suffix. */
     @Override
-    public DocumentId successor() {
+    public DocumentId getSuccessor() {
       return new Text(value + (char) 1);
     }
 

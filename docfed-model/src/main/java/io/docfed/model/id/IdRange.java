@@ -12,7 +12,7 @@ public record IdRange(@Nullable DocumentId start, @Nullable DocumentId end) {
   public static final IdRange ALL = new IdRange(null, null);
 
   public static IdRange closed(DocumentId first, DocumentId last) {
-    return new IdRange(first, last.successor());
+    return new IdRange(first, last.getSuccessor());
   }
 
   public static IdRange atLeast(DocumentId id) {
@@ -24,7 +24,7 @@ public record IdRange(@Nullable DocumentId start, @Nullable DocumentId end) {
   }
 
   public static IdRange above(DocumentId id) {
-    DocumentId successor = id.successor();
+    DocumentId successor = id.getSuccessor();
     return successor == null ? new IdRange(id, id) : atLeast(successor);
   }
 

@@ -222,10 +222,11 @@ public final class DocumentParser {
       return createError(
           "field \"" + name + "\" cannot be written: names that start with _ belong to the engine");
     }
-    List<String> names = new ArrayList<>(Lists.transform(fragment.declaredFields(), Field::name));
+    List<String> names =
+        new ArrayList<>(Lists.transform(fragment.getDeclaredFields(), Field::name));
     if (fragment.isHeader()) {
       names.add(schema.identityName());
-      schema.collections().forEach(collection -> names.add(collection.name()));
+      schema.getCollections().forEach(collection -> names.add(collection.name()));
     }
     return createError(
         fragment + " has no field \"" + name + "\"" + Suggestions.forName(name, names));

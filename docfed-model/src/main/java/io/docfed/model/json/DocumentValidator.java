@@ -31,7 +31,7 @@ public final class DocumentValidator {
   /** Checks a whole header: each of its fields must have a source. */
   public void checkHeader(Row header) {
     checkRequiredFields(federation.schema().header(), header);
-    for (ViewGroup group : federation.groups()) {
+    for (ViewGroup group : federation.getGroups()) {
       if (group.fragment().isHeader()) {
         checkHolder(group, header, header);
       }
@@ -72,7 +72,7 @@ public final class DocumentValidator {
    */
   public void checkDocument(Document document) {
     checkHeader(document.header());
-    for (Fragment collection : federation.schema().collections()) {
+    for (Fragment collection : federation.schema().getCollections()) {
       Object previousKey = null;
       for (Row item : document.getRows(collection)) {
         checkItem(collection, document.header(), item);
@@ -88,7 +88,7 @@ public final class DocumentValidator {
 
   private static void checkHolder(ViewGroup group, Row header, Row row) {
     for (Source source : group.sources()) {
-      if (FieldFilter.matchesAll(source.headerSelection(), header)
+      if (FieldFilter.matchesAll(source.getHeaderSelection(), header)
           && source.getView(group.fragment()).selects(row)) {
         return;
       }
@@ -98,7 +98,7 @@ public final class DocumentValidator {
             .flatMap(
                 source ->
                     Stream.concat(
-                        source.headerSelection().stream(),
+                        source.getHeaderSelection().stream(),
                         source.getView(group.fragment()).selection().stream()))
             .map(FieldFilter::field)
             .distinct()

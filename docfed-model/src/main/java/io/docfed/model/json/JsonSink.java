@@ -5,7 +5,7 @@ import io.docfed.model.io.ByteWriter;
 /** A response body that is written as UTF-8 in bounded chunks. */
 public interface JsonSink {
   /** Returns the buffer to append to. It is the same object for the life of the sink. */
-  ByteWriter buffer();
+  ByteWriter getBuffer();
 
   /**
    * Sends and clears the buffer if it has reached the chunk size, blocking while the client is

@@ -25,7 +25,7 @@ public record Fragment(int index, String name, List<Field> fields) {
   }
 
   /** Returns the fields that the schema declares, which excludes {@code _version}. */
-  public List<Field> declaredFields() {
+  public List<Field> getDeclaredFields() {
     return isHeader() ? fields.subList(1, fields.size()) : fields;
   }
 

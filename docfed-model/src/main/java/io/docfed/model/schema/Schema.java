@@ -32,7 +32,7 @@ public record Schema(
     return fragments.getFirst();
   }
 
-  public List<Fragment> collections() {
+  public List<Fragment> getCollections() {
     return fragments.subList(1, fragments.size());
   }
 
@@ -41,7 +41,7 @@ public record Schema(
   }
 
   public @Nullable Fragment findCollection(String collectionName) {
-    for (Fragment collection : collections()) {
+    for (Fragment collection : getCollections()) {
       if (collection.name().equals(collectionName)) {
         return collection;
       }

@@ -37,7 +37,7 @@ class FederationLoaderTest {
     assertThat(federation.sources()).hasSize(33);
     assertThat(federation.rootGroup().sources()).hasSize(30);
     assertThat(federation.rootGroup().fields()).isEqualTo(federation.schema().header().fields());
-    assertThat(federation.findSource("port-07").headerSelection()).hasToString("[port = 'P07']");
+    assertThat(federation.findSource("port-07").getHeaderSelection()).hasToString("[port = 'P07']");
     Capabilities tariff = federation.findSource("tariff").capabilities();
     assertThat(tariff.scan()).isFalse();
     assertThat(tariff.bindingFields()).hasToString("[hs_code]");
@@ -47,7 +47,7 @@ class FederationLoaderTest {
   @Test
   void groupsSplitHeaderAndPartitionedCollection() {
     Federation federation = FederationLoader.parse(ORDERS);
-    assertThat(federation.groups())
+    assertThat(federation.getGroups())
         .extracting(group -> group.fields() + " at " + group.sources())
         .containsExactly(
             "[_version, region, total] at [north, south]",

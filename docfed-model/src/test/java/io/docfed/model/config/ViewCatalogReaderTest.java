@@ -116,7 +116,7 @@ class ViewCatalogReaderTest {
                         .replace("shop: {", "shop: {" + setting + ", ")
                         .replace("west: {", "west: {" + setting + ", ")
                     + VIEWS)
-            .viewCatalog();
+            .getViewCatalog();
     assertThat(catalog.views()).hasToString("[all]");
     MaterializedView view = catalog.views().getFirst();
     assertThat(view.source().views())

@@ -27,7 +27,7 @@ public final class FederationStatistics {
     documentCount = Math.max(1, roots.stream().mapToDouble(SourceStatistics::documentCount).sum());
     idRange =
         roots.stream()
-            .map(SourceStatistics::idRange)
+            .map(SourceStatistics::getIdRange)
             .filter(range -> !range.isAll())
             .reduce(IdRange::span)
             .orElse(IdRange.ALL);
@@ -43,7 +43,7 @@ public final class FederationStatistics {
     return isComplete;
   }
 
-  public double documentCount() {
+  public double getDocumentCount() {
     return documentCount;
   }
 

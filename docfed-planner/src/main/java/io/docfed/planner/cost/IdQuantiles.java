@@ -15,12 +15,12 @@ record IdQuantiles(IdList ids) {
   static IdQuantiles merge(List<SourceStatistics> sources) {
     double documentsPerId =
         sources.stream()
-            .filter(source -> !source.sampledIds().isEmpty())
-            .mapToDouble(source -> source.documentCount() / source.sampledIds().size())
+            .filter(source -> !source.getSampledIds().isEmpty())
+            .mapToDouble(source -> source.documentCount() / source.getSampledIds().size())
             .reduce(1, Math::max);
     IdList.Builder ids = new IdList.Builder(1024);
     for (SourceStatistics source : sources) {
-      IdList sample = source.sampledIds();
+      IdList sample = source.getSampledIds();
       long count = Math.min(sample.size(), Math.round(source.documentCount() / documentsPerId));
       for (long i = 0; i < count; i++) {
         ids.add(sample, (int) (i * sample.size() / count));

@@ -57,11 +57,11 @@ public final class SourceStatistics {
     return documentCount;
   }
 
-  public IdRange idRange() {
+  public IdRange getIdRange() {
     return idRange;
   }
 
-  IdList sampledIds() {
+  IdList getSampledIds() {
     return sampledIds;
   }
 

@@ -100,7 +100,7 @@ public final class DocumentGrouping {
     UnaryOperator<Expression> guard =
         expression ->
             Expressions.hasUndefinedInputs(expression)
-                ? Expressions.when(filter, expression)
+                ? Expressions.createConditional(filter, expression)
                 : expression;
     List<Grouping> remaining = block.groupings().subList(1, block.groupings().size());
     Expression having = guard.apply(inline.apply(block.groupings().getFirst().having()));

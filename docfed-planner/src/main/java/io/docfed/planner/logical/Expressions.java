@@ -85,7 +85,7 @@ public final class Expressions {
   }
 
   /** Returns {@code CASE WHEN condition THEN value END}. */
-  public static Expression when(Expression condition, Expression value) {
+  public static Expression createConditional(Expression condition, Expression value) {
     return condition.equals(Expression.TRUE)
         ? value
         : new Call(

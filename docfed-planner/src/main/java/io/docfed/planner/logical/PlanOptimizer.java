@@ -42,14 +42,15 @@ public final class PlanOptimizer {
       groupings.addFirst(countRowsInsteadOfIds(groupings.removeFirst()));
     }
     boolean showsCollections =
-        wholeDocuments || block.columns().stream().anyMatch(OutputColumn.Items.class::isInstance);
+        wholeDocuments
+            || block.getColumns().stream().anyMatch(OutputColumn.Items.class::isInstance);
     return new SelectPlan(
         input == null ? policy.apply(normalizer.buildFilter()) : null,
         input == null ? null : planInput(input, block),
         joins,
         List.copyOf(groupings),
         completeOrder(block.output().sortKeys(), listTieBreakers(block, joins)),
-        block.columns(),
+        block.getColumns(),
         wholeDocuments,
         showsCollections ? Objects.requireNonNull(block.identity()) : null,
         block.output().limit(),
@@ -124,7 +125,7 @@ public final class PlanOptimizer {
         branch.groupings(),
         branch.identity(),
         new QueryBlock.Output(
-            branch.columns(), false, List.copyOf(order), limit, QueryBlock.NO_ROW_COUNT));
+            branch.getColumns(), false, List.copyOf(order), limit, QueryBlock.NO_ROW_COUNT));
   }
 
   /** Makes a row count, or NULL, small enough to add to another. */

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Predicates {
   private static final Map<String, ComparisonOperator> COMPARISONS =
       Arrays.stream(ComparisonOperator.values())
-          .collect(Collectors.toUnmodifiableMap(ComparisonOperator::symbol, operator -> operator));
+          .collect(
+              Collectors.toUnmodifiableMap(ComparisonOperator::getSymbol, operator -> operator));
 
   /** More rows than this are tested by one look-up, after a superset filter on each column. */
   private static final int MAX_DISJOINED_ROW_COUNT = 4;
@@ -51,7 +52,7 @@ public final class Predicates {
   public static String negate(String operator) {
     ComparisonOperator comparison = COMPARISONS.get(operator);
     return comparison != null
-        ? comparison.negate().symbol()
+        ? comparison.negate().getSymbol()
         : operator.startsWith("!") ? operator.substring(1) : "!" + operator;
   }
 

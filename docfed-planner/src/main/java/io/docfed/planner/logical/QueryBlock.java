@@ -58,13 +58,13 @@ public record QueryBlock(
     }
   }
 
-  public List<OutputColumn> columns() {
+  public List<OutputColumn> getColumns() {
     return output.columns();
   }
 
   /** Returns the values of the columns that are not collections. */
   public List<Expression> listValues() {
-    return OutputColumn.listValues(columns());
+    return OutputColumn.listValues(getColumns());
   }
 
   public boolean hasLimit() {

@@ -19,14 +19,14 @@ import java.util.Map;
 public sealed interface Condition {
 
   /** Returns the operands of a conjunction, or this condition alone. */
-  default List<Condition> conjuncts() {
+  default List<Condition> getConjuncts() {
     return this instanceof All all ? all.operands() : List.of(this);
   }
 
   /** Returns the filters that the header of every matching document satisfies. */
   default List<FieldFilter> getHeaderFilters() {
     List<FieldFilter> filters = new ArrayList<>();
-    for (Condition conjunct : conjuncts()) {
+    for (Condition conjunct : getConjuncts()) {
       if (conjunct instanceof Match match && match.atom().fragment().isHeader()) {
         filters.addAll(match.atom().filters());
       }
@@ -34,12 +34,12 @@ public sealed interface Condition {
     return filters;
   }
 
-  static Condition all(List<Condition> conditions) {
+  static Condition allOf(List<Condition> conditions) {
     List<Condition> operands = new ArrayList<>();
     List<FieldFilter> headerFilters = new ArrayList<>();
     Fragment header = null;
     for (Condition condition : conditions) {
-      for (Condition conjunct : condition.conjuncts()) {
+      for (Condition conjunct : condition.getConjuncts()) {
         if (conjunct.equals(Any.FALSE)) {
           return Any.FALSE;
         }
@@ -64,7 +64,7 @@ public sealed interface Condition {
   }
 
   /** Flattens the disjunction, and joins its equalities on one field into one IN. */
-  static Condition any(List<Condition> conditions) {
+  static Condition anyOf(List<Condition> conditions) {
     List<Condition> operands = new ArrayList<>();
     Map<Fragment, Map<Field, List<Object>>> equalities = new LinkedHashMap<>();
     List<IdList> idLists = new ArrayList<>();

@@ -61,8 +61,8 @@ public final class FilterNormalizer {
         List<Condition> operands =
             expression.children().stream().map(child -> normalize(child, negated)).toList();
         yield (expression instanceof Expression.And) != negated
-            ? Condition.all(operands)
-            : Condition.any(operands);
+            ? Condition.allOf(operands)
+            : Condition.anyOf(operands);
       }
       case Expression.Exists exists ->
           negated ? normalizeNotExists(exists) : normalizeExists(exists);
@@ -82,7 +82,7 @@ public final class FilterNormalizer {
       conjuncts.add(
           new Condition.Residual(new Expression.Exists(exists.variable(), itemCondition)));
     }
-    return Condition.all(conjuncts);
+    return Condition.allOf(conjuncts);
   }
 
   /** Moves the conjuncts that do not depend on the item out of an EXISTS. */
@@ -108,10 +108,10 @@ public final class FilterNormalizer {
   private Condition normalizeNotExists(Expression.Exists exists) {
     ItemCondition items = analyzeItems(exists.variable(), exists.condition());
     Condition noCandidate =
-        Condition.all(items.atoms().stream().<Condition>map(Condition.NoMatch::new).toList());
+        Condition.allOf(items.atoms().stream().<Condition>map(Condition.NoMatch::new).toList());
     return items.exact()
         ? noCandidate
-        : Condition.any(List.of(noCandidate, new Condition.Residual(new Expression.Not(exists))));
+        : Condition.anyOf(List.of(noCandidate, new Condition.Residual(new Expression.Not(exists))));
   }
 
   private ItemCondition analyzeItems(Variable variable, Expression condition) {
@@ -119,13 +119,13 @@ public final class FilterNormalizer {
   }
 
   private static Condition matchAny(ItemCondition items) {
-    return Condition.any(items.atoms().stream().<Condition>map(Condition.Match::new).toList());
+    return Condition.anyOf(items.atoms().stream().<Condition>map(Condition.Match::new).toList());
   }
 
   private Condition normalizePredicate(Expression predicate, boolean negated) {
     List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
     if (filters != null) {
-      return Condition.any(filters.stream().map(this::toCondition).toList());
+      return Condition.anyOf(filters.stream().map(this::toCondition).toList());
     }
     if (predicate
             instanceof
@@ -190,12 +190,12 @@ public final class FilterNormalizer {
     if (operator.test(-1)) {
       parts.add(
           new Condition.IdWithin(
-              IdRange.below(operator.test(0) ? Objects.requireNonNull(id.successor()) : id)));
+              IdRange.below(operator.test(0) ? Objects.requireNonNull(id.getSuccessor()) : id)));
     }
     if (operator.test(1)) {
       parts.add(new Condition.IdWithin(operator.test(0) ? IdRange.atLeast(id) : IdRange.above(id)));
     }
-    return Condition.any(parts);
+    return Condition.anyOf(parts);
   }
 
   /** Derives what sources can still use from a predicate over a single field or aggregate. */
@@ -213,7 +213,7 @@ public final class FilterNormalizer {
                     predicate,
                     aggregate,
                     aggregate.function() == AggregateFunction.COUNT ? (Object) 0L : null) ->
-            Condition.all(
+            Condition.allOf(
                 List.of(
                     matchAny(analyzeItems(aggregate.variable(), aggregate.condition())), residual));
         case Expression.Exists exists
@@ -238,7 +238,7 @@ public final class FilterNormalizer {
     List<Object> values = new ArrayList<>();
     for (Source source : group.sources()) {
       Optional<FieldFilter> domain =
-          source.headerSelection().stream()
+          source.getHeaderSelection().stream()
               .filter(filter -> filter instanceof FieldFilter.In && filter.field().equals(field))
               .findFirst();
       if (domain.isEmpty()) {

@@ -125,7 +125,7 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
 
     private ItemCondition disjoin(List<ItemCondition> operands) {
       Condition union =
-          Condition.any(
+          Condition.anyOf(
               operands.stream()
                   .flatMap(operand -> operand.atoms().stream())
                   .<Condition>map(Condition.Match::new)

@@ -92,7 +92,7 @@ public record LinearComparison(List<Term> terms, BigDecimal constant, Comparison
         case CASE ->
             arguments.size() == 3
                 && !rowFilter.equals(Expression.TRUE)
-                && node.equals(Expressions.when(rowFilter, arguments.get(1)))
+                && node.equals(Expressions.createConditional(rowFilter, arguments.get(1)))
                 && addSummand(arguments.get(1), negated);
         default -> false;
       };

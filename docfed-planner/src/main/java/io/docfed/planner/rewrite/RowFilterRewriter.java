@@ -39,7 +39,7 @@ public final class RowFilterRewriter {
     this.condition = condition;
     headerFilters = condition.getHeaderFilters();
     policyConjuncts =
-        rowFilter.conjuncts().stream().filter(conjunct -> !testsOnlyId(conjunct)).toList();
+        rowFilter.getConjuncts().stream().filter(conjunct -> !testsOnlyId(conjunct)).toList();
   }
 
   /** The expression is the row filter's own. */
@@ -59,7 +59,7 @@ public final class RowFilterRewriter {
     if (ids != null) {
       leading.add(new Condition.IdIn(ids));
     }
-    for (Condition conjunct : condition.conjuncts()) {
+    for (Condition conjunct : condition.getConjuncts()) {
       if (conjunct instanceof Condition.IdWithin
           || (isPushed && canShareSubquery(conjunct, ids == null))) {
         leading.add(conjunct);
@@ -90,7 +90,7 @@ public final class RowFilterRewriter {
   }
 
   private List<SearchPlan> rewriteConjuncts(List<Condition> conjuncts) {
-    return rewriter.rewriteConjuncts(Condition.all(conjuncts), headerFilters);
+    return rewriter.rewriteConjuncts(Condition.allOf(conjuncts), headerFilters);
   }
 
   /** Returns constant ids that include every match, or null if the condition has none. */

@@ -26,7 +26,7 @@ public sealed interface SearchPlan {
         yield (first.fragment().isHeader()
                 && (first.filters().isEmpty()
                     || federation.getGroup(first.filters().getFirst().field()).isRoot()))
-            || (areWrittenByEngine(lookup.sources())
+            || (areWrittenByEngine(lookup.getSources())
                 && areWrittenByEngine(root.sources())
                 && federation.removedSourceNames().isEmpty());
       }
@@ -57,7 +57,7 @@ public sealed interface SearchPlan {
    * @param exclusive whether one source holds all that the atoms read of a document
    */
   record Lookup(List<Atom> atoms, List<Branch> branches, boolean exclusive) implements SearchPlan {
-    public List<Source> sources() {
+    public List<Source> getSources() {
       return branches.stream().map(Branch::source).toList();
     }
 

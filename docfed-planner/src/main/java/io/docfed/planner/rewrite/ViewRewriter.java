@@ -35,7 +35,7 @@ public final class ViewRewriter {
    * source.
    */
   public SearchPlan.Lookup createRootLookup(List<FieldFilter> headerFilters) {
-    ViewGroup root = views.federation().rootGroup();
+    ViewGroup root = views.getFederation().rootGroup();
     Atom atom = Atom.of(root.fragment());
     return createLookup(views.select(root, atom, headerFilters), List.of(atom));
   }
@@ -47,7 +47,7 @@ public final class ViewRewriter {
     headerFilters.addAll(condition.getHeaderFilters());
     List<SearchPlan> operands = new ArrayList<>();
     Map<List<Source>, List<Atom>> atomsBySources = new LinkedHashMap<>();
-    for (Condition conjunct : condition.conjuncts()) {
+    for (Condition conjunct : condition.getConjuncts()) {
       switch (conjunct) {
         case Condition.Match(Atom atom) -> {
           List<Source> sources = selectViews(atom, headerFilters);
@@ -84,7 +84,7 @@ public final class ViewRewriter {
 
   private List<Source> selectViews(Atom atom, List<FieldFilter> headerFilters) {
     List<Field> fields = atom.filters().stream().map(FieldFilter::field).toList();
-    Federation federation = views.federation();
+    Federation federation = views.getFederation();
     return views.select(
         fields.isEmpty()
             ? federation.getGroup(atom.fragment())

@@ -18,7 +18,7 @@ public final class ViewSelector {
     this.federation = federation;
   }
 
-  public Federation federation() {
+  public Federation getFederation() {
     return federation;
   }
 
@@ -33,7 +33,7 @@ public final class ViewSelector {
           sources.stream()
               .filter(
                   source ->
-                      !FieldFilters.areDisjoint(source.headerSelection(), headerFilters)
+                      !FieldFilters.areDisjoint(source.getHeaderSelection(), headerFilters)
                           && !FieldFilters.areDisjoint(
                               source.getView(atom.fragment()).selection(), atom.filters()))
               .toList();
@@ -43,7 +43,7 @@ public final class ViewSelector {
 
   private boolean testsPartitioningField(List<FieldFilter> filters) {
     for (FieldFilter filter : filters) {
-      if (federation.partitioningFields().contains(filter.field())) {
+      if (federation.getPartitioningFields().contains(filter.field())) {
         return true;
       }
     }
@@ -78,7 +78,7 @@ public final class ViewSelector {
         first.getView(collection).selection().stream()
             .filter(filter -> filter.field().equals(collection.keyField()))
             .toList();
-    return FieldFilters.areDisjoint(first.headerSelection(), second.headerSelection())
+    return FieldFilters.areDisjoint(first.getHeaderSelection(), second.getHeaderSelection())
         || FieldFilters.areDisjoint(keyFilters, second.getView(collection).selection());
   }
 

@@ -48,7 +48,7 @@ final class AggregateAnalyzer {
   AggregateAnalyzer(ExpressionAnalyzer enclosing, CallContext call) {
     this.enclosing = enclosing;
     this.call = call;
-    this.arguments = new CallArguments(new ExpressionAnalyzer(enclosing.scope(), null), call);
+    this.arguments = new CallArguments(new ExpressionAnalyzer(enclosing.getScope(), null), call);
     this.function = Objects.requireNonNull(FUNCTIONS.get(arguments.getName()));
   }
 
@@ -77,26 +77,28 @@ final class AggregateAnalyzer {
   }
 
   Expression analyze() {
-    AggregateHandler handler = enclosing.aggregates();
+    AggregateHandler handler = enclosing.getAggregates();
     if (handler == null) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           call,
           "the aggregate "
               + arguments.getName()
               + " is allowed only in the select list, HAVING and ORDER BY, and not within another aggregate");
     }
-    Scope scope = enclosing.scope();
-    int localReferenceCount = scope.localReferenceCount();
-    int outerReferenceCount = scope.outerReferenceCount();
+    Scope scope = enclosing.getScope();
+    int localReferenceCount = scope.getLocalReferenceCount();
+    int outerReferenceCount = scope.getOuterReferenceCount();
     boolean distinct = arguments.hasToken(SqlParser.DISTINCT);
     Expression argument = analyzeArgument(distinct);
     if (call.filter != null) {
-      argument = Expressions.when(arguments.analyzer().analyzeCondition(call.filter), argument);
+      argument =
+          Expressions.createConditional(
+              arguments.analyzer().analyzeCondition(call.filter), argument);
     }
     // In PostgreSQL, such a call aggregates the rows of the enclosing query.
-    if (scope.localReferenceCount() == localReferenceCount
-        && scope.outerReferenceCount() > outerReferenceCount) {
-      throw SqlException.unsupported(
+    if (scope.getLocalReferenceCount() == localReferenceCount
+        && scope.getOuterReferenceCount() > outerReferenceCount) {
+      throw SqlException.createUnsupported(
           call, "an aggregate that reads only the enclosing query's columns");
     }
     DataType type = getResultType(TypeRules.unconstrain(argument.type()));
@@ -139,12 +141,12 @@ final class AggregateAnalyzer {
       return createOrderedRow(order, values, call);
     }
     if (!order.stream().allMatch(key -> values.contains(key.expression()))) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           call, "with DISTINCT, an aggregate's ORDER BY must be an argument");
     }
     List<SortKey> completeOrder = new ArrayList<>(order);
     for (Expression value : values) {
-      enclosing.scope().context().countCopies(value, 1, call);
+      enclosing.getScope().getContext().countCopies(value, 1, call);
       completeOrder.add(SortKey.of(value, false));
     }
     return createOrderedRow(completeOrder, values, call);

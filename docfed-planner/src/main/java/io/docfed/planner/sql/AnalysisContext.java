@@ -64,12 +64,12 @@ final class AnalysisContext {
     this.declaredTypes = declaredTypes;
   }
 
-  DocumentAccess access() {
+  DocumentAccess getAccess() {
     return access;
   }
 
-  Schema schema() {
-    return access.schema();
+  Schema getSchema() {
+    return access.getSchema();
   }
 
   /** An untyped result holds the parameter's index until {@link #bindParameter} gives it a slot. */
@@ -115,7 +115,7 @@ final class AnalysisContext {
 
   /** Plans a block under the user's policy. */
   SelectPlan optimize(QueryBlock block, boolean wholeDocuments) {
-    return new PlanOptimizer(schema(), access::restrictFilter).optimize(block, wholeDocuments);
+    return new PlanOptimizer(getSchema(), access::restrictFilter).optimize(block, wholeDocuments);
   }
 
   /** Plans a block that has only scalar columns, and returns the slots of its result. */
@@ -192,7 +192,8 @@ final class AnalysisContext {
   private int countParameter(ParameterContext node) {
     Integer number = Ints.tryParse(node.getText().substring(1));
     if (number == null || number < 1 || number > MAX_PARAMETER_COUNT) {
-      throw SqlException.invalid(node, "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
+      throw SqlException.createInvalid(
+          node, "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
     }
     parameterCount = Math.max(parameterCount, number);
     return number - 1;

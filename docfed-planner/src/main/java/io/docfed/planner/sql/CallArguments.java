@@ -31,7 +31,7 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
 
   /** Returns the argument with its own type or, if it is untyped, with the given one. */
   Expression resolve(int index, DataType defaultType) {
-    return analyzer.types().resolve(analyze(index), defaultType, getNodes().get(index));
+    return analyzer.getTypes().resolve(analyze(index), defaultType, getNodes().get(index));
   }
 
   Expression convert(int index, DataType type) {
@@ -41,7 +41,7 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
   /** Converts an argument that is already analyzed. */
   Expression convert(int index, Expression value, DataType type) {
     String usage = "argument " + (index + 1) + " of " + getName();
-    return analyzer.types().convert(value, type, usage, getNodes().get(index));
+    return analyzer.getTypes().convert(value, type, usage, getNodes().get(index));
   }
 
   Expression analyzeNumber(int index) {
@@ -50,7 +50,7 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
 
   Expression checkNumber(Expression value) {
     if (!value.type().isNumeric()) {
-      throw SqlException.invalid(call, getName() + " needs a number, not " + value.type());
+      throw SqlException.createInvalid(call, getName() + " needs a number, not " + value.type());
     }
     return value;
   }
@@ -61,7 +61,7 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
           minimum == maximum
               ? "" + minimum
               : maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " or " + maximum;
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           call, getName() + " takes " + expected + " argument(s), not " + size());
     }
   }

@@ -23,15 +23,15 @@ final class CommonTables {
     Scope current = enclosing;
     if (with != null) {
       if (with.RECURSIVE() != null) {
-        throw SqlException.unsupported(with, "WITH RECURSIVE");
+        throw SqlException.createUnsupported(with, "WITH RECURSIVE");
       }
       for (CommonTableContext table : with.commonTable()) {
         String name = Syntax.getName(table.identifier());
         if (definitions.put(name, new Definition(table, current)) != null) {
-          throw SqlException.invalid(
+          throw SqlException.createInvalid(
               table, "WITH defines " + SqlValues.quote(name) + " more than once");
         }
-        enclosing.context().countTable(table);
+        enclosing.getContext().countTable(table);
         current = current.defineTable(name, () -> analyze(name));
       }
     }
@@ -39,7 +39,7 @@ final class CommonTables {
   }
 
   /** Returns the scope in which all the tables are visible. */
-  Scope scope() {
+  Scope getScope() {
     return scope;
   }
 
@@ -56,7 +56,7 @@ final class CommonTables {
     Definition definition = Objects.requireNonNull(definitions.get(name));
     CommonTableContext node = definition.node();
     if (!usedNames.add(name)) {
-      scope.context().countCopiedNodes(node.getSourceInterval().length(), node);
+      scope.getContext().countCopiedNodes(node.getSourceInterval().length(), node);
     }
     return QueryAnalyzer.renameColumns(
         QueryAnalyzer.analyzeUncorrelated(definition.scope(), QuerySyntax.of(node.query()), false),

@@ -51,13 +51,13 @@ final class CorrelatedSubquery {
     }
   }
 
-  List<OutputColumn> columns() {
+  List<OutputColumn> getColumns() {
     return output.columns();
   }
 
   Expression testExistence() {
     checkLimit(Long.MAX_VALUE, "LIMIT, except of a positive number,");
-    from.links().check(true);
+    from.getLinks().check(true);
     return testExistence(Expression.TRUE);
   }
 
@@ -69,9 +69,9 @@ final class CorrelatedSubquery {
             ? scope.findIdentityRelation(column.expression())
             : null;
     if (inner != null) {
-      from.links().linkToEnclosingQuery(inner);
+      from.getLinks().linkToEnclosingQuery(inner);
     }
-    from.links().check(true);
+    from.getLinks().check(true);
     if (grouping != null && grouping.keys().isEmpty()) {
       throw SelectAnalyzer.createUngroupedError(select.selectItem(0));
     }
@@ -81,11 +81,11 @@ final class CorrelatedSubquery {
   /** Returns the three-valued OR of a comparison over the subquery's rows. */
   Expression testAny(Expression comparison) {
     checkLimit(0, "LIMIT");
-    from.links().check(true);
+    from.getLinks().check(true);
     if (grouping != null) {
       throw createError("an aggregate in IN or ANY, except grouped by the identity,");
     }
-    scope.context().countCopies(Expressions.and(comparison, from.getCondition()), 1, select);
+    scope.getContext().countCopies(Expressions.and(comparison, from.getCondition()), 1, select);
     return Expressions.or(
         testExistence(comparison),
         Expressions.and(
@@ -95,13 +95,14 @@ final class CorrelatedSubquery {
   /** Returns the value of the only row or, after LIMIT 1, of the first. */
   Expression selectValue(Expression value) {
     checkLimit(1, "a LIMIT other than 1");
-    from.links().check(true);
+    from.getLinks().check(true);
     if (grouping != null) {
-      return Expressions.when(testExistence(Expression.TRUE), resolveAggregates(value));
+      return Expressions.createConditional(
+          testExistence(Expression.TRUE), resolveAggregates(value));
     }
     Expression condition = Simplifier.simplifyFilter(from.getCondition());
-    if (from.joins().isEmpty()) {
-      return Expressions.when(condition, value);
+    if (from.getJoins().isEmpty()) {
+      return Expressions.createConditional(condition, value);
     }
     Variable variable = getOnlyVariable("a value");
     boolean isFirst = !output.limit().equals(QueryBlock.NO_ROW_COUNT);
@@ -128,7 +129,8 @@ final class CorrelatedSubquery {
     Expression input =
         grouping != null && grouping.keys().isEmpty()
             ? Expression.TRUE
-            : new JoinNormalizer(from.joins(), Expressions.and(from.getCondition(), extraCondition))
+            : new JoinNormalizer(
+                    from.getJoins(), Expressions.and(from.getCondition(), extraCondition))
                 .buildFilter();
     Expression having = grouping == null ? Expression.TRUE : resolveAggregates(grouping.having());
     return Expressions.isTrue(Simplifier.simplifyFilter(Expressions.and(input, having)));
@@ -136,7 +138,7 @@ final class CorrelatedSubquery {
 
   /** Replaces the slots of the aggregates in an expression that follows the grouping. */
   private Expression resolveAggregates(Expression expression) {
-    if (from.joins().stream()
+    if (from.getJoins().stream()
         .anyMatch(join -> Expressions.readsVariable(expression, join.variable()))) {
       throw SelectAnalyzer.createUngroupedError(select);
     }
@@ -156,15 +158,15 @@ final class CorrelatedSubquery {
     }
     long copyCount =
         Expressions.flatten(expression).stream().filter(definitions::containsKey).count();
-    scope.context().countCopiedNodes(copyCount * Expressions.countNodes(condition), select);
+    scope.getContext().countCopiedNodes(copyCount * Expressions.countNodes(condition), select);
     return Expressions.replace(expression, definitions);
   }
 
   private Variable getOnlyVariable(String subject) {
-    if (from.joins().size() != 1 || from.joins().getFirst().outer()) {
+    if (from.getJoins().size() != 1 || from.getJoins().getFirst().outer()) {
       throw createError(subject + ", except from exactly one collection,");
     }
-    return from.joins().getFirst().variable();
+    return from.getJoins().getFirst().variable();
   }
 
   private void checkLimit(long maxLimit, String construct) {
@@ -177,6 +179,6 @@ final class CorrelatedSubquery {
   }
 
   private SqlException createError(String construct) {
-    return SqlException.unsupported(select, construct + " in a correlated subquery");
+    return SqlException.createUnsupported(select, construct + " in a correlated subquery");
   }
 }

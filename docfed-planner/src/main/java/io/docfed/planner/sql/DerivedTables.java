@@ -57,13 +57,13 @@ final class DerivedTables {
 
   /** Converts the columns of each position to their common type, and to the first block's name. */
   List<QueryBlock> unifyColumns(List<QueryBlock> blocks) {
-    List<OutputColumn> first = blocks.getFirst().columns();
-    if (blocks.stream().anyMatch(block -> block.columns().size() != first.size())) {
-      throw SqlException.invalid(node, "each query of a UNION must have as many columns");
+    List<OutputColumn> first = blocks.getFirst().getColumns();
+    if (blocks.stream().anyMatch(block -> block.getColumns().size() != first.size())) {
+      throw SqlException.createInvalid(node, "each query of a UNION must have as many columns");
     }
     List<List<OutputColumn>> positions =
         IntStream.range(0, first.size())
-            .mapToObj(i -> unify(blocks.stream().map(block -> block.columns().get(i)).toList()))
+            .mapToObj(i -> unify(blocks.stream().map(block -> block.getColumns().get(i)).toList()))
             .toList();
     boolean isDocument = blocks.stream().allMatch(block -> block.output().isDocument());
     return IntStream.range(0, blocks.size())
@@ -84,7 +84,8 @@ final class DerivedTables {
     QueryBlock first = inlined.getFirst();
     // Different blocks have different variables, so equal columns read no joined item.
     if (!inlined.stream()
-        .allMatch(block -> block.isPerDocument() && block.columns().equals(first.columns()))) {
+        .allMatch(
+            block -> block.isPerDocument() && block.getColumns().equals(first.getColumns()))) {
       return concatenate(blocks);
     }
     Expression filter = Expressions.or(inlined.stream().map(QueryBlock::buildFilter).toList());
@@ -92,7 +93,7 @@ final class DerivedTables {
         new QueryBlock.Source(null, List.of(), filter),
         List.of(),
         first.identity(),
-        QueryBlock.Output.of(first.columns(), first.output().isDocument()));
+        QueryBlock.Output.of(first.getColumns(), first.output().isDocument()));
   }
 
   /** Returns the rows of each block in turn. Their columns must have equal types. */
@@ -100,13 +101,13 @@ final class DerivedTables {
     List<Parameter> slots = new ArrayList<>();
     List<OutputColumn> columns = new ArrayList<>();
     Expression identity = null;
-    for (OutputColumn column : blocks.getFirst().columns()) {
+    for (OutputColumn column : blocks.getFirst().getColumns()) {
       int index = columns.size();
       if (column instanceof OutputColumn.Scalar(String name, Expression value)) {
         slots.add(context.allocateSlot(value.type()));
         columns.add(new OutputColumn.Scalar(name, slots.getLast()));
         if (identity == null
-            && blocks.stream().allMatch(block -> block.isIdentity(block.columns().get(index)))) {
+            && blocks.stream().allMatch(block -> block.isIdentity(block.getColumns().get(index)))) {
           identity = slots.getLast();
         }
       } else {
@@ -119,7 +120,7 @@ final class DerivedTables {
             .map(
                 block ->
                     block.withColumns(
-                        block.columns().stream()
+                        block.getColumns().stream()
                             .filter(OutputColumn.Scalar.class::isInstance)
                             .toList(),
                         false))
@@ -138,7 +139,7 @@ final class DerivedTables {
         OutputColumn.listValues(columns).stream().map(DerivedTables::untypeText).toList();
     if (values.size() < columns.size()) {
       if (!columns.stream().allMatch(first::equals)) {
-        throw SqlException.unsupported(node, "a UNION of a collection with another column");
+        throw SqlException.createUnsupported(node, "a UNION of a collection with another column");
       }
       return columns;
     }

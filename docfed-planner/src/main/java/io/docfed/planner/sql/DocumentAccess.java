@@ -41,8 +41,8 @@ public final class DocumentAccess {
   public DocumentAccess(Schema schema, @Nullable String rowFilter, Set<String> hiddenNames) {
     this.schema = schema;
     Map<String, Field> fieldsByName = new HashMap<>();
-    schema.header().declaredFields().forEach(field -> fieldsByName.put(field.name(), field));
-    for (Fragment collection : schema.collections()) {
+    schema.header().getDeclaredFields().forEach(field -> fieldsByName.put(field.name(), field));
+    for (Fragment collection : schema.getCollections()) {
       fieldsByName.put(collection.name(), collection.keyField());
       collection.fields().forEach(field -> fieldsByName.put(collection + "." + field, field));
     }
@@ -61,16 +61,16 @@ public final class DocumentAccess {
     this.rowFilter = rowFilter == null ? Expression.TRUE : analyzeRowFilter(schema, rowFilter);
   }
 
-  public static DocumentAccess unrestricted(Schema schema) {
+  public static DocumentAccess createUnrestricted(Schema schema) {
     return new DocumentAccess(schema, null, Set.of());
   }
 
-  public Schema schema() {
+  public Schema getSchema() {
     return schema;
   }
 
   /** Returns a condition without parameters that reads only the identity and header fields. */
-  public Expression rowFilter() {
+  public Expression getRowFilter() {
     return rowFilter;
   }
 
@@ -97,7 +97,7 @@ public final class DocumentAccess {
   }
 
   public List<Fragment> getVisibleCollections() {
-    return schema.collections().stream().filter(this::isVisible).toList();
+    return schema.getCollections().stream().filter(this::isVisible).toList();
   }
 
   /** Adds the row filter to a query's filter. */
@@ -108,15 +108,16 @@ public final class DocumentAccess {
   private static Expression analyzeRowFilter(Schema schema, String text) {
     ExpressionContext node =
         StatementParser.parse(text, SqlParser::standaloneExpression).expression();
-    AnalysisContext context = new AnalysisContext(unrestricted(schema), List.of(), true);
+    AnalysisContext context = new AnalysisContext(createUnrestricted(schema), List.of(), true);
     Scope scope = new Scope(context).createChild();
-    scope.add(Relation.createStored(schema.name(), null, context.access()), node);
+    scope.add(Relation.createStored(schema.name(), null, context.getAccess()), node);
     Expression filter = new ExpressionAnalyzer(scope, null).analyzeCondition(node);
     if (Expressions.contains(
         filter,
         part ->
             part instanceof Parameter || part instanceof Exists || part instanceof ItemAggregate)) {
-      throw SqlException.invalid(node, "a row filter may read only the identity and header fields");
+      throw SqlException.createInvalid(
+          node, "a row filter may read only the identity and header fields");
     }
     return Simplifier.simplifyFilter(filter);
   }

@@ -50,20 +50,20 @@ final class ExpressionAnalyzer {
   /** Without a handler, aggregates are not allowed. */
   ExpressionAnalyzer(Scope scope, @Nullable AggregateHandler aggregates) {
     this.scope = scope;
-    this.context = scope.context();
+    this.context = scope.getContext();
     this.types = new TypeRules(context);
     this.aggregates = aggregates;
   }
 
-  Scope scope() {
+  Scope getScope() {
     return scope;
   }
 
-  TypeRules types() {
+  TypeRules getTypes() {
     return types;
   }
 
-  @Nullable AggregateHandler aggregates() {
+  @Nullable AggregateHandler getAggregates() {
     return aggregates;
   }
 
@@ -119,9 +119,10 @@ final class ExpressionAnalyzer {
                   .toList(),
               DataType.INTEGER);
       case ArrayContext array ->
-          throw SqlException.unsupported(array, "an array outside ANY and ALL");
+          throw SqlException.createUnsupported(array, "an array outside ANY and ALL");
       case ParenthesizedContext row ->
-          throw SqlException.unsupported(row, "row constructors, except in comparisons and IN");
+          throw SqlException.createUnsupported(
+              row, "row constructors, except in comparisons and IN");
       case SignContext sign -> new OperatorAnalyzer(this).analyzeSign(sign);
       case BinaryContext binary -> new OperatorAnalyzer(this).analyzeBinary(binary);
       case CollateContext collate -> analyzeCollate(collate);
@@ -155,7 +156,7 @@ final class ExpressionAnalyzer {
             default -> null;
           };
     } catch (DocfedException e) {
-      throw SqlException.invalid(node, e.getMessage());
+      throw SqlException.createInvalid(node, e.getMessage());
     }
     return createLiteral(value);
   }
@@ -197,12 +198,13 @@ final class ExpressionAnalyzer {
     String text = Syntax.unquote(node.STRING().getText());
     if (node.unit != null) {
       if (!Syntax.getName(node.type().name).equals("interval")) {
-        throw SqlException.invalid(
+        throw SqlException.createInvalid(
             node.unit, "only an INTERVAL literal takes a unit; write AS before a column alias");
       }
       // PostgreSQL truncates any other text to the unit.
       if (!text.strip().matches("[+-]?\\d+")) {
-        throw SqlException.unsupported(node, "a unit after an INTERVAL that is not a whole number");
+        throw SqlException.createUnsupported(
+            node, "a unit after an INTERVAL that is not a whole number");
       }
       text += " " + node.unit.getText();
     }
@@ -211,7 +213,7 @@ final class ExpressionAnalyzer {
 
   private Expression analyzeCollate(CollateContext node) {
     if (!Set.of("C", "POSIX").contains(Syntax.getName(node.identifier()))) {
-      throw SqlException.unsupported(node.identifier(), "a collation other than \"C\"");
+      throw SqlException.createUnsupported(node.identifier(), "a collation other than \"C\"");
     }
     return types.convert(analyze(node.value()), DataType.VARCHAR, "the operand of COLLATE", node);
   }

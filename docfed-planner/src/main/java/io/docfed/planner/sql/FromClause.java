@@ -73,16 +73,16 @@ final class FromClause {
 
   private FromClause(Scope scope, ParserRuleContext node) {
     this.scope = scope;
-    this.context = scope.context();
+    this.context = scope.getContext();
     this.node = node;
-    this.links = new TableLinks(context.schema());
+    this.links = new TableLinks(context.getSchema());
   }
 
-  TableLinks links() {
+  TableLinks getLinks() {
     return links;
   }
 
-  List<ItemJoin> joins() {
+  List<ItemJoin> getJoins() {
     return joins;
   }
 
@@ -104,7 +104,7 @@ final class FromClause {
     return new QueryBlock(
         new QueryBlock.Source(null, List.copyOf(joins), getCondition()),
         List.of(),
-        new Identity(context.schema().identityType()),
+        new Identity(context.getSchema().identityType()),
         new QueryBlock.Output(
             List.of(), false, order, QueryBlock.NO_ROW_COUNT, QueryBlock.NO_ROW_COUNT));
   }
@@ -114,15 +114,16 @@ final class FromClause {
     QueryBlock block = table.block();
     boolean isOuter = join != null && join.LEFT() != null;
     if (isOuter && links.isEmpty()) {
-      throw SqlException.unsupported(table.node(), "LEFT JOIN after only constants or VALUES");
+      throw SqlException.createUnsupported(
+          table.node(), "LEFT JOIN after only constants or VALUES");
     }
     List<Relation> linked = new ArrayList<>();
     List<Expression> joinConditions = new ArrayList<>();
     Relation parent = table.pathParent();
     if (parent != null) {
       linked.add(parent);
-      joinConditions.add(parent.presence());
-      context.countCopies(parent.presence(), 1, table.node());
+      joinConditions.add(parent.getPresence());
+      context.countCopies(parent.getPresence(), 1, table.node());
     }
     List<IdentifierContext> usingNames =
         join == null || join.columnNames() == null ? List.of() : join.columnNames().identifier();
@@ -179,7 +180,7 @@ final class FromClause {
 
   private void addOuterJoin(FromTable table, List<ItemJoin> tableJoins, Expression condition) {
     if (tableJoins.size() > 1 || tableJoins.stream().anyMatch(ItemJoin::outer)) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           table.node(), "LEFT JOIN of a derived table that has a LEFT JOIN or two collections");
     }
     Variable variable = tableJoins.isEmpty() ? null : tableJoins.getFirst().variable();
@@ -196,18 +197,18 @@ final class FromClause {
 
   /** A list is a pipeline if it is all that the SELECT reads, and otherwise a look-up. */
   private void resolveValues(Relation relation, FromTable table) {
-    if (scope.relations().size() == 1 && scope.outerReferenceCount() == 0) {
+    if (scope.getRelations().size() == 1 && scope.getOuterReferenceCount() == 0) {
       pipeline = table.block();
       return;
     }
     ValuesJoin join =
         new ValuesJoin(
             Objects.requireNonNull(table.block().source().input()),
-            relation.isPadded() ? relation.presence() : getCondition(),
+            relation.isPadded() ? relation.getPresence() : getCondition(),
             table.node());
     if (valuesTables.size() > 1
         || (join.isKeyedByItem() && outerConditions.stream().anyMatch(join::isReadBy))) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           table.node(), "a join with two VALUES lists, or a LEFT JOIN on one that an item selects");
     }
     scope.addReplacements(join.getReplacements(context));

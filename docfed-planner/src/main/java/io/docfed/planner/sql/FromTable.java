@@ -59,14 +59,14 @@ record FromTable(
         return result;
       }
       if (!derived.isOneAggregatedRow()) {
-        throw SqlException.unsupported(
+        throw SqlException.createUnsupported(
             table,
             "a join with a derived table that has LIMIT, UNION or groups of several documents;"
                 + " use IN (subquery)");
       }
       Iterator<Parameter> slots =
-          scope.context().addSubquery(UncorrelatedSubquery.Kind.ROW, derived).iterator();
-      List<OutputColumn> columns = OutputColumn.mapValues(derived.columns(), _ -> slots.next());
+          scope.getContext().addSubquery(UncorrelatedSubquery.Kind.ROW, derived).iterator();
+      List<OutputColumn> columns = OutputColumn.mapValues(derived.getColumns(), _ -> slots.next());
       return create(Kind.CONSTANT, getAlias(table), derived.withColumns(columns, false), table);
     }
 
@@ -87,7 +87,7 @@ record FromTable(
       // A filter, order or grouping applies after the limit, and so needs a stage of its own.
       QueryBlock rows =
           block.hasLimit() && !isProjection
-              ? new DerivedTables(scope.context(), node).concatenate(List.of(block))
+              ? new DerivedTables(scope.getContext(), node).concatenate(List.of(block))
               : block;
       return create(Kind.PIPELINE, alias, rows, node);
     }
@@ -113,7 +113,7 @@ record FromTable(
         values.put(input.slots().get(i), input.rows().getFirst().get(i));
       }
       List<OutputColumn> columns =
-          OutputColumn.mapValues(block.columns(), value -> Expressions.replace(value, values));
+          OutputColumn.mapValues(block.getColumns(), value -> Expressions.replace(value, values));
       return create(Kind.CONSTANT, alias, block.withColumns(columns, false), node);
     }
 
@@ -121,28 +121,29 @@ record FromTable(
         Kind kind, String alias, QueryBlock block, ParserRuleContext node) {
       block.listValues().forEach(value -> AnalysisContext.checkDepth(value, node));
       Relation relation =
-          new Relation(alias, block.columns(), Set.of(), block.output().isDocument());
+          new Relation(alias, block.getColumns(), Set.of(), block.output().isDocument());
       return new FromTable(kind, relation, block, null, node);
     }
 
     /** Returns null for a stored table. */
     private @Nullable QueryBlock analyzeDerived(TableContext table) {
-      scope.context().countTable(table);
+      scope.getContext().countTable(table);
       QueryBlock block =
           table.query() != null
               ? QueryAnalyzer.analyzeUncorrelated(
-                  scope.parent(), QuerySyntax.of(table.query()), false)
+                  scope.getParent(), QuerySyntax.of(table.query()), false)
               : table.qualifier() == null
                   ? scope.findCommonTable(Syntax.getName(table.name))
                   : null;
       if (block == null && table.columnNames() != null) {
-        throw SqlException.unsupported(table.columnNames(), "column names for a stored table");
+        throw SqlException.createUnsupported(
+            table.columnNames(), "column names for a stored table");
       }
       return block == null ? null : QueryAnalyzer.renameColumns(block, table.columnNames());
     }
 
     private FromTable resolveStored(TableContext table) {
-      AnalysisContext context = scope.context();
+      AnalysisContext context = scope.getContext();
       Relation parent = findPathParent(table);
       Fragment fragment =
           parent == null ? findFragment(table.name) : findCollection(parent, table.name);
@@ -151,13 +152,13 @@ record FromTable(
           variable == null
               ? List.of()
               : List.of(new ItemJoin(variable, false, Expression.TRUE, Expression.TRUE));
-      Relation relation = Relation.createStored(getAlias(table), variable, context.access());
+      Relation relation = Relation.createStored(getAlias(table), variable, context.getAccess());
       QueryBlock block =
           new QueryBlock(
               new QueryBlock.Source(null, joins, Expression.TRUE),
               List.of(),
-              new Identity(context.schema().identityType()),
-              QueryBlock.Output.of(relation.columns(), relation.isDocument()));
+              new Identity(context.getSchema().identityType()),
+              QueryBlock.Output.of(relation.getColumns(), relation.isDocument()));
       return new FromTable(Kind.PER_DOCUMENT, relation, block, parent, table);
     }
 
@@ -187,28 +188,28 @@ record FromTable(
       if (parent.isHidden(name)) {
         throw Scope.createForbiddenError(node, name);
       }
-      if (parent.columns().stream()
+      if (parent.getColumns().stream()
           .noneMatch(column -> new Scope.Reference(parent, column).isIdentity())) {
-        throw SqlException.unsupported(
+        throw SqlException.createUnsupported(
             node, "a path from a derived table whose rows are not plain documents");
       }
       List<OutputColumn> collections =
-          parent.columns().stream().filter(OutputColumn.Items.class::isInstance).toList();
+          parent.getColumns().stream().filter(OutputColumn.Items.class::isInstance).toList();
       for (OutputColumn column : collections) {
         if (column.name().equals(name)) {
           return ((OutputColumn.Items) column).collection();
         }
       }
       throw collections.isEmpty()
-          ? SqlException.invalid(node, parent.alias() + " holds no collections")
+          ? SqlException.createInvalid(node, parent.getAlias() + " holds no collections")
           : createNameError(
               "collection", node, collections.stream().map(OutputColumn::name).toList());
     }
 
     private Fragment findFragment(IdentifierContext node) {
       String name = Syntax.getName(node);
-      DocumentAccess access = scope.context().access();
-      Schema schema = access.schema();
+      DocumentAccess access = scope.getContext().getAccess();
+      Schema schema = access.getSchema();
       for (Fragment fragment : schema.fragments()) {
         if (fragment.name().equals(name)) {
           if (!access.isVisible(fragment)) {
@@ -226,7 +227,7 @@ record FromTable(
     private static SqlException createNameError(
         String subject, IdentifierContext node, List<String> candidates) {
       String name = Syntax.getName(node);
-      return SqlException.invalid(
+      return SqlException.createInvalid(
           node,
           "the %s %s does not exist%s"
               .formatted(subject, SqlValues.quote(name), Suggestions.forName(name, candidates)));

@@ -78,7 +78,7 @@ final class FunctionAnalyzer {
     Syntax.checkCatalogSchema(call.qualifier());
     Function<CallArguments, Expression> function = FUNCTIONS.get(name);
     if (function == null && !AggregateAnalyzer.FUNCTIONS.containsKey(name)) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           call,
           name.equals("row")
               ? "row constructors, except in comparisons and IN"
@@ -88,7 +88,7 @@ final class FunctionAnalyzer {
             && !Set.of("substring", "extract", "trim").contains(name))
         || (arguments.hasToken(SqlParser.FOR) && !name.equals("substring"))
         || (call.arguments() != null && call.arguments().side != null && !name.equals("trim"))) {
-      throw SqlException.unsupported(call, "FROM or FOR among the arguments of " + name);
+      throw SqlException.createUnsupported(call, "FROM or FOR among the arguments of " + name);
     }
     if (function == null) {
       return new AggregateAnalyzer(analyzer, call).analyze();
@@ -97,7 +97,7 @@ final class FunctionAnalyzer {
         || arguments.hasToken(SqlParser.ORDER)
         || call.filter != null
         || call.star != null) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           call, "*, DISTINCT, ORDER BY and FILTER need an aggregate, which " + name + " is not");
     }
     return function.apply(arguments);
@@ -134,7 +134,7 @@ final class FunctionAnalyzer {
     if (arguments.getName().equals("substring")
         && Syntax.unwrap(arguments.getNodes().get(1)) instanceof LiteralContext literal
         && literal.STRING() != null) {
-      throw SqlException.unsupported(literal, "substring with a regular expression");
+      throw SqlException.createUnsupported(literal, "substring with a regular expression");
     }
     List<Expression> operands = new ArrayList<>(List.of(arguments.convert(0, VARCHAR)));
     if (arguments.hasToken(SqlParser.FOR) && !arguments.hasToken(SqlParser.FROM)) {
@@ -156,7 +156,7 @@ final class FunctionAnalyzer {
       operands.add(
           value.type().equals(BOOLEAN)
               ? value
-              : arguments.analyzer().types().cast(value, VARCHAR, arguments.call()));
+              : arguments.analyzer().getTypes().cast(value, VARCHAR, arguments.call()));
     }
     return new Call(ScalarFunction.CONCAT_WS, List.copyOf(operands), VARCHAR);
   }
@@ -164,7 +164,7 @@ final class FunctionAnalyzer {
   private static Expression analyzeRegexMatch(CallArguments arguments) {
     arguments.checkCount(2, 3);
     if (arguments.size() == 3 && !arguments.convert(2, VARCHAR).equals(new Literal("i", VARCHAR))) {
-      throw SqlException.unsupported(arguments.call(), "flags of regexp_like other than 'i'");
+      throw SqlException.createUnsupported(arguments.call(), "flags of regexp_like other than 'i'");
     }
     return new PredicateAnalyzer(arguments.analyzer())
         .compare(
@@ -217,7 +217,7 @@ final class FunctionAnalyzer {
         arguments.getNodes().stream().map(arguments.analyzer()::analyze).toList();
     String name = arguments.getName();
     DataType type = TypeRules.getCommonType(operands, name, arguments.call());
-    TypeRules types = arguments.analyzer().types();
+    TypeRules types = arguments.analyzer().getTypes();
     return new Call(
         function,
         operands.stream()
@@ -228,7 +228,7 @@ final class FunctionAnalyzer {
 
   private static Expression analyzeNullIf(CallArguments arguments) {
     arguments.checkCount(2, 2);
-    TypeRules types = arguments.analyzer().types();
+    TypeRules types = arguments.analyzer().getTypes();
     List<Expression> operands = List.of(arguments.analyze(0), arguments.analyze(1));
     DataType common = TypeRules.getCommonType(operands, "nullif", arguments.call());
     Expression value = types.resolve(operands.getFirst(), common, arguments.call());
@@ -239,7 +239,7 @@ final class FunctionAnalyzer {
     if (common.equals(NUMERIC) || (common.isFloatingPoint() && !value.type().isFloatingPoint())) {
       value = arguments.convert(0, value, common.equals(NUMERIC) ? NUMERIC : DataType.DOUBLE);
     }
-    arguments.analyzer().scope().context().countCopies(value, 1, arguments.call());
+    arguments.analyzer().getScope().getContext().countCopies(value, 1, arguments.call());
     return new Call(
         ScalarFunction.CASE,
         List.of(equality, Expressions.createNull(value.type()), value),

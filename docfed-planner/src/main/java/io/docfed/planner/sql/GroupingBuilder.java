@@ -61,7 +61,7 @@ final class GroupingBuilder {
       return expression.mapChildren(child -> rewrite(child, joins, node));
     }
     boolean isDetermined =
-        keys.containsKey(new Identity(context.schema().identityType()))
+        keys.containsKey(new Identity(context.getSchema().identityType()))
             && joins.stream()
                 .map(ItemJoin::variable)
                 .filter(variable -> Expressions.readsVariable(expression, variable))

@@ -20,13 +20,13 @@ final class OperatorAnalyzer {
 
   OperatorAnalyzer(ExpressionAnalyzer analyzer) {
     this.analyzer = analyzer;
-    this.types = analyzer.types();
+    this.types = analyzer.getTypes();
   }
 
   Expression analyzeSign(SignContext node) {
     Expression operand = types.resolve(analyzer.analyze(node.value()), DataType.NUMERIC, node);
     if (!operand.type().isNumeric() && !operand.type().equals(DataType.INTERVAL)) {
-      throw SqlException.invalid(node, "a sign needs a number, not " + operand.type());
+      throw SqlException.createInvalid(node, "a sign needs a number, not " + operand.type());
     }
     if (node.operator.getText().equals("+")) {
       return operand;
@@ -149,7 +149,7 @@ final class OperatorAnalyzer {
       return left.type().equals(DataType.TIMESTAMPTZ)
           ? new Call(
               ScalarFunction.ADD_INTERVAL,
-              List.of(left, interval, analyzer.scope().context().getTimeZone()),
+              List.of(left, interval, analyzer.getScope().getContext().getTimeZone()),
               DataType.TIMESTAMPTZ)
           : new Call(
               ScalarFunction.ADD_INTERVAL,

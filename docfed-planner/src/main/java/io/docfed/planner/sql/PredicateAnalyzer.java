@@ -40,8 +40,8 @@ final class PredicateAnalyzer {
 
   PredicateAnalyzer(ExpressionAnalyzer analyzer) {
     this.analyzer = analyzer;
-    this.context = analyzer.scope().context();
-    this.types = analyzer.types();
+    this.context = analyzer.getScope().getContext();
+    this.types = analyzer.getTypes();
   }
 
   /** Converts operands to types to which an operator of {@link Predicates} applies. */
@@ -133,7 +133,7 @@ final class PredicateAnalyzer {
           QueryAnalyzer.analyzeRows(analyzer, node.values()),
           node);
     }
-    Scope scope = analyzer.scope();
+    Scope scope = analyzer.getScope();
     return scope.memoizeSubquery(
         test,
         () ->
@@ -147,7 +147,7 @@ final class PredicateAnalyzer {
             ? cast.type()
             : node instanceof PostfixCastContext cast ? cast.type() : null;
     if (typeNode != null && typeNode.array == null) {
-      throw SqlException.invalid(node, "ANY and ALL need an array or a subquery");
+      throw SqlException.createInvalid(node, "ANY and ALL need an array or a subquery");
     }
     ParserRuleContext array =
         typeNode == null ? node : Syntax.unwrap(node.getRuleContext(ParserRuleContext.class, 0));
@@ -172,7 +172,7 @@ final class PredicateAnalyzer {
       return list.expression().stream().map(analyzer::analyze).toList();
     }
     if (!(array instanceof LiteralContext literal) || literal.STRING() == null) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           array, "an array other than ARRAY[...], a string literal or a parameter");
     }
     try {
@@ -181,7 +181,7 @@ final class PredicateAnalyzer {
           .forEach(text -> elements.add(ExpressionAnalyzer.createLiteral(text)));
       return elements;
     } catch (DocfedException e) {
-      throw SqlException.invalid(array, e.getMessage());
+      throw SqlException.createInvalid(array, e.getMessage());
     }
   }
 
@@ -220,7 +220,7 @@ final class PredicateAnalyzer {
       String operator, List<List<Expression>> rows, ParserRuleContext node) {
     int length = rows.getFirst().size();
     if (rows.stream().anyMatch(row -> row.size() != length)) {
-      throw SqlException.invalid(node, "the compared rows must have the same length");
+      throw SqlException.createInvalid(node, "the compared rows must have the same length");
     }
     List<List<Expression>> columns =
         IntStream.range(0, length)
@@ -248,7 +248,8 @@ final class PredicateAnalyzer {
       return pattern;
     }
     if (escape.length() > 1 || !(pattern instanceof Literal(String text, DataType _))) {
-      throw SqlException.unsupported(like, "ESCAPE, except of one character in a literal pattern");
+      throw SqlException.createUnsupported(
+          like, "ESCAPE, except of one character in a literal pattern");
     }
     StringBuilder translated = new StringBuilder();
     boolean isEscaped = false;

@@ -22,7 +22,7 @@ final class QueryAnalyzer {
   static QueryBlock analyzeUncorrelated(Scope enclosing, QuerySyntax query, boolean isOutermost) {
     Scope boundary = enclosing.createChild();
     CommonTables tables = new CommonTables(boundary, query.with());
-    Scope scope = tables.scope();
+    Scope scope = tables.getScope();
     SelectContext select = query.findOnlySelect();
     SelectAnalyzer analyzer;
     if (select != null) {
@@ -32,8 +32,8 @@ final class QueryAnalyzer {
       analyzer = SelectAnalyzer.wrap(scope, terms, query.tail(), query.first());
     }
     tables.checkUnusedTables();
-    if (boundary.outerReferenceCount() > 0) {
-      throw SqlException.unsupported(
+    if (boundary.getOuterReferenceCount() > 0) {
+      throw SqlException.createUnsupported(
           query.first(), "a derived table, UNION or VALUES that reads the enclosing query");
     }
     return analyzer.toBlock(isOutermost);
@@ -44,9 +44,9 @@ final class QueryAnalyzer {
     if (names == null) {
       return block;
     }
-    List<OutputColumn> columns = new ArrayList<>(block.columns());
+    List<OutputColumn> columns = new ArrayList<>(block.getColumns());
     if (names.identifier().size() > columns.size()) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           names, "the table has " + columns.size() + " column(s), but more names are given");
     }
     for (int i = 0; i < names.identifier().size(); i++) {
@@ -67,7 +67,7 @@ final class QueryAnalyzer {
     for (RowContext row : values.row()) {
       rows.add(row.expression().stream().map(analyzer::analyze).toList());
       if (rows.getLast().size() != rows.getFirst().size()) {
-        throw SqlException.invalid(row, "the rows of VALUES must all have the same length");
+        throw SqlException.createInvalid(row, "the rows of VALUES must all have the same length");
       }
     }
     return rows;
@@ -86,7 +86,7 @@ final class QueryAnalyzer {
       return terms.getFirst();
     }
     UnionContext node = unions.getFirst();
-    DerivedTables derived = new DerivedTables(scope.context(), node);
+    DerivedTables derived = new DerivedTables(scope.getContext(), node);
     List<QueryBlock> branches = new ArrayList<>(derived.unifyColumns(terms));
     if (distinctCount > 0) {
       List<QueryBlock> leading = branches.subList(0, distinctCount);
@@ -98,11 +98,11 @@ final class QueryAnalyzer {
   }
 
   private static QueryBlock analyzeTerm(Scope scope, ParserRuleContext term) {
-    scope.context().countTable(term);
+    scope.getContext().countTable(term);
     return switch (term) {
       case QueryContext query -> analyzeUncorrelated(scope, QuerySyntax.of(query), false);
       case ValuesContext values ->
-          new DerivedTables(scope.context(), values)
+          new DerivedTables(scope.getContext(), values)
               .createValues(analyzeRows(new ExpressionAnalyzer(scope.createChild(), null), values));
       default -> SelectAnalyzer.create(scope, (SelectContext) term, null).toBlock(false);
     };

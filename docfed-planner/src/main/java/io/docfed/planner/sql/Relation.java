@@ -40,13 +40,13 @@ final class Relation {
 
   /** Returns the document type if variable is null, and else the variable's collection. */
   static Relation createStored(String alias, @Nullable Variable variable, DocumentAccess access) {
-    Schema schema = access.schema();
+    Schema schema = access.getSchema();
     List<OutputColumn> columns = new ArrayList<>();
     Set<String> hiddenNames = new HashSet<>();
     columns.add(
         new OutputColumn.Scalar(schema.identityName(), new Identity(schema.identityType())));
     for (Field field :
-        (variable == null ? schema.header() : variable.collection()).declaredFields()) {
+        (variable == null ? schema.header() : variable.collection()).getDeclaredFields()) {
       if (access.isVisible(field)) {
         columns.add(
             new OutputColumn.Scalar(
@@ -57,7 +57,7 @@ final class Relation {
       }
     }
     if (variable == null) {
-      for (Fragment collection : schema.collections()) {
+      for (Fragment collection : schema.getCollections()) {
         if (access.isVisible(collection)) {
           columns.add(new OutputColumn.Items(collection.name(), collection));
         } else {
@@ -70,12 +70,12 @@ final class Relation {
     return new Relation(alias, List.copyOf(columns), hiddenNames, variable == null);
   }
 
-  String alias() {
+  String getAlias() {
     return alias;
   }
 
   /** Returns the columns that {@code *} stands for, without those that the user may not read. */
-  List<OutputColumn> columns() {
+  List<OutputColumn> getColumns() {
     return columns;
   }
 
@@ -97,7 +97,7 @@ final class Relation {
   }
 
   /** Returns the condition that an outer join has not padded this relation. */
-  Expression presence() {
+  Expression getPresence() {
     return presence;
   }
 
@@ -120,6 +120,6 @@ final class Relation {
   Expression getValue(OutputColumn.Scalar column) {
     return column.value() instanceof ItemField field && field.variable().equals(paddedVariable)
         ? field
-        : Expressions.when(presence, column.value());
+        : Expressions.createConditional(presence, column.value());
   }
 }

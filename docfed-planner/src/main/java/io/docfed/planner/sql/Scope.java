@@ -59,32 +59,34 @@ final class Scope {
     return child;
   }
 
-  Scope parent() {
+  Scope getParent() {
     return Objects.requireNonNull(parent);
   }
 
-  AnalysisContext context() {
+  AnalysisContext getContext() {
     return context;
   }
 
-  List<Relation> relations() {
+  List<Relation> getRelations() {
     return relations;
   }
 
-  int localReferenceCount() {
+  int getLocalReferenceCount() {
     return localReferenceCount;
   }
 
   /** Returns how many names within this scope have denoted a table of an enclosing one. */
-  int outerReferenceCount() {
+  int getOuterReferenceCount() {
     return outerReferenceCount;
   }
 
   void add(Relation relation, ParserRuleContext node) {
-    if (relations.stream().anyMatch(other -> other.alias().equals(relation.alias()))) {
-      throw SqlException.invalid(
+    if (relations.stream().anyMatch(other -> other.getAlias().equals(relation.getAlias()))) {
+      throw SqlException.createInvalid(
           node,
-          "the table name " + SqlValues.quote(relation.alias()) + " is specified more than once");
+          "the table name "
+              + SqlValues.quote(relation.getAlias())
+              + " is specified more than once");
     }
     relations.add(relation);
     subqueriesByText.clear();
@@ -132,7 +134,7 @@ final class Scope {
 
   @Nullable Relation findRelation(String alias) {
     return getVisibleRelations()
-        .filter(relation -> relation.alias().equals(alias))
+        .filter(relation -> relation.getAlias().equals(alias))
         .findFirst()
         .orElse(null);
   }
@@ -144,12 +146,12 @@ final class Scope {
     String alias = Syntax.getName(names.getLast());
     Relation relation = findRelation(alias);
     if (relation == null) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           names.getLast(),
           "the table "
               + SqlValues.quote(alias)
               + " is not in the FROM clause"
-              + Suggestions.forName(alias, getVisibleRelations().map(Relation::alias).toList()));
+              + Suggestions.forName(alias, getVisibleRelations().map(Relation::getAlias).toList()));
     }
     countReference(relation);
     return relation;
@@ -175,7 +177,7 @@ final class Scope {
   SqlException createColumnError(ColumnContext node) {
     String name = Syntax.getName(node.name);
     if (node.qualifier() == null && findRelation(name) != null) {
-      return SqlException.unsupported(node, "a table as a value");
+      return SqlException.createUnsupported(node, "a table as a value");
     }
     return createColumnError(
         node,
@@ -204,7 +206,7 @@ final class Scope {
 
   Expression toExpression(Reference reference, ParserRuleContext node) {
     if (!(reference.column() instanceof OutputColumn.Scalar column)) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           node,
           "the collection "
               + reference.column().name()
@@ -224,7 +226,7 @@ final class Scope {
 
   private static SqlException createColumnError(
       ParserRuleContext node, String name, Stream<Relation> candidates) {
-    return SqlException.invalid(
+    return SqlException.createInvalid(
         node,
         "the column "
             + SqlValues.quote(node.getText())
@@ -234,7 +236,7 @@ final class Scope {
 
   private static List<String> listColumnNames(Stream<Relation> relations) {
     return relations
-        .flatMap(relation -> relation.columns().stream())
+        .flatMap(relation -> relation.getColumns().stream())
         .map(OutputColumn::name)
         .toList();
   }
@@ -244,7 +246,7 @@ final class Scope {
       localReferenceCount++;
     } else {
       outerReferenceCount++;
-      parent().countReference(relation);
+      getParent().countReference(relation);
     }
   }
 
@@ -258,15 +260,16 @@ final class Scope {
       if (relation.isHidden(name)) {
         throw createForbiddenError(node, name);
       }
-      for (OutputColumn column : relation.columns()) {
+      for (OutputColumn column : relation.getColumns()) {
         if (!column.name().equals(name)) {
           continue;
         }
         if (result != null) {
-          throw SqlException.invalid(
+          throw SqlException.createInvalid(
               node,
               "the column %s is ambiguous: both %s and %s have it"
-                  .formatted(SqlValues.quote(name), result.relation().alias(), relation.alias()));
+                  .formatted(
+                      SqlValues.quote(name), result.relation().getAlias(), relation.getAlias()));
         }
         result = new Reference(relation, column);
       }

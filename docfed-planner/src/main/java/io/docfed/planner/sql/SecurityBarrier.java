@@ -64,7 +64,7 @@ public final class SecurityBarrier {
   private static Expression guard(Expression node, Expression rowFilter) {
     Expression operand = node instanceof Like like ? like.pattern() : node;
     return canFail(node) && !Expressions.isConstant(operand)
-        ? Expressions.when(rowFilter, node)
+        ? Expressions.createConditional(rowFilter, node)
         : node.mapChildren(child -> guard(child, rowFilter));
   }
 }

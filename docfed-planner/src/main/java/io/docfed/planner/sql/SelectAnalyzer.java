@@ -61,7 +61,7 @@ final class SelectAnalyzer {
   private @Nullable Expression identity;
 
   private SelectAnalyzer(Scope scope, FromClause from, ParserRuleContext node) {
-    this.context = scope.context();
+    this.context = scope.getContext();
     this.scope = scope;
     this.from = from;
     this.node = node;
@@ -98,7 +98,7 @@ final class SelectAnalyzer {
   }
 
   static SqlException createUngroupedError(ParserRuleContext node) {
-    return SqlException.invalid(
+    return SqlException.createInvalid(
         node,
         SqlValues.quote(Syntax.getSourceText(node))
             + " reads a column that must appear in GROUP BY or in an aggregate");
@@ -128,7 +128,7 @@ final class SelectAnalyzer {
 
   /** The outermost query's whole documents are planned as such, and not as their columns. */
   QueryBlock toBlock(boolean isOutermost) {
-    from.links().check(false);
+    from.getLinks().check(false);
     QueryBlock input = from.toBlock();
     identity = input.identity();
     keepsColumns = isDocument && isOutermost;
@@ -140,9 +140,10 @@ final class SelectAnalyzer {
       addDistinct();
     }
     if (identity == null && columns.stream().anyMatch(OutputColumn.Items.class::isInstance)) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           node,
-          "a collection in a grouped or DISTINCT row without " + context.schema().identityName());
+          "a collection in a grouped or DISTINCT row without "
+              + context.getSchema().identityName());
     }
     QueryBlock.Output inner = input.output();
     boolean keepsInnerOrder = sortKeys.isEmpty() && !isGrouped() && !isDistinct;
@@ -152,7 +153,7 @@ final class SelectAnalyzer {
         identity,
         new QueryBlock.Output(
             keepsColumns
-                ? Relation.createStored("", null, context.access()).columns()
+                ? Relation.createStored("", null, context.getAccess()).getColumns()
                 : List.copyOf(columns),
             isDocument,
             keepsInnerOrder ? inner.sortKeys() : List.copyOf(sortKeys),
@@ -187,7 +188,7 @@ final class SelectAnalyzer {
     for (ExpressionContext keyNode : select.groupBy) {
       Expression key = findOutputReference(keyNode, false);
       if (key != null && Expressions.contains(key, groupBy::isAggregateSlot)) {
-        throw SqlException.invalid(keyNode, "aggregates are not allowed in GROUP BY");
+        throw SqlException.createInvalid(keyNode, "aggregates are not allowed in GROUP BY");
       }
       groupBy.addKey(key != null ? key : new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
     }
@@ -230,9 +231,9 @@ final class SelectAnalyzer {
   private void addAllColumns(
       @Nullable QualifierContext qualifier, boolean isOnlyItem, ParserRuleContext item) {
     List<Relation> relations =
-        qualifier == null ? scope.relations() : List.of(scope.getRelation(qualifier));
+        qualifier == null ? scope.getRelations() : List.of(scope.getRelation(qualifier));
     if (relations.isEmpty()) {
-      throw SqlException.invalid(item, "SELECT * needs a FROM clause");
+      throw SqlException.createInvalid(item, "SELECT * needs a FROM clause");
     }
     isDocument =
         isOnlyItem
@@ -240,7 +241,7 @@ final class SelectAnalyzer {
             && relations.getFirst().isDocument()
             && !relations.getFirst().isPadded();
     for (Relation relation : relations) {
-      for (OutputColumn column : relation.columns()) {
+      for (OutputColumn column : relation.getColumns()) {
         if (qualifier != null || !relation.isMerged(column.name())) {
           addColumn(createColumn(column.name(), new Scope.Reference(relation, column), item), item);
         }
@@ -261,7 +262,7 @@ final class SelectAnalyzer {
     }
     // EXISTS (SELECT * ...) never reads its columns.
     if (reference.relation().isPadded() && !Syntax.isInExists(node)) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           item, "a document or collection from the right side of LEFT JOIN");
     }
     return new OutputColumn.Items(name, items.collection());
@@ -274,7 +275,7 @@ final class SelectAnalyzer {
     if (inner instanceof LiteralContext literal) {
       Integer position = Ints.tryParse(literal.getText());
       if (position == null || position < 1 || position > columns.size()) {
-        throw SqlException.invalid(
+        throw SqlException.createInvalid(
             key, "a constant key must be a column position in 1.." + columns.size());
       }
       matches = List.of(columns.get(position - 1));
@@ -285,23 +286,23 @@ final class SelectAnalyzer {
       }
     }
     if (matches.size() > 1) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           key, "the output column " + SqlValues.quote(key.getText()) + " is ambiguous");
     }
     if (matches.isEmpty()) {
       return null;
     }
     if (!(matches.getFirst() instanceof OutputColumn.Scalar scalar)) {
-      throw SqlException.unsupported(key, "a collection as a key");
+      throw SqlException.createUnsupported(key, "a collection as a key");
     }
     context.countCopies(scalar.value(), 1, key);
     return scalar.value();
   }
 
   private void addGrouping() {
-    rewriteOutputs((expression, item) -> groupBy.rewrite(expression, from.joins(), item));
+    rewriteOutputs((expression, item) -> groupBy.rewrite(expression, from.getJoins(), item));
     Expression groupedHaving =
-        havingNode == null ? having : groupBy.rewrite(having, from.joins(), havingNode);
+        havingNode == null ? having : groupBy.rewrite(having, from.getJoins(), havingNode);
     groupings.add(groupBy.build(groupedHaving, identity));
     identity = identity == null ? null : groupBy.findKey(identity);
     if (keepsColumns && (identity == null || from.continuesPipeline())) {
@@ -323,7 +324,7 @@ final class SelectAnalyzer {
     rewriteOutputs(
         (expression, item) -> {
           if (!outputs.contains(expression)) {
-            throw SqlException.invalid(
+            throw SqlException.createInvalid(
                 item, "with SELECT DISTINCT, an ORDER BY key must be in the select list");
           }
           return distinct.addKey(expression);
@@ -346,10 +347,10 @@ final class SelectAnalyzer {
 
   private Expression analyzeRowCount(ParserRuleContext item) {
     ExpressionAnalyzer constants = new ExpressionAnalyzer(new Scope(context), null);
-    Expression count = constants.types().resolve(constants.analyze(item), DataType.BIGINT, item);
+    Expression count = constants.getTypes().resolve(constants.analyze(item), DataType.BIGINT, item);
     if (!count.type().isNumeric()) {
-      throw SqlException.invalid(item, "LIMIT and OFFSET need a number, not " + count.type());
+      throw SqlException.createInvalid(item, "LIMIT and OFFSET need a number, not " + count.type());
     }
-    return constants.types().cast(count, DataType.BIGINT, item);
+    return constants.getTypes().cast(count, DataType.BIGINT, item);
   }
 }

@@ -23,20 +23,20 @@ public final class SqlException extends DocfedException {
     this.position = token.getStartIndex() + 1;
   }
 
-  static SqlException invalid(ParserRuleContext node, String message) {
+  static SqlException createInvalid(ParserRuleContext node, String message) {
     return new SqlException(ErrorCode.INVALID_QUERY, node.getStart(), message);
   }
 
-  static SqlException unsupported(ParserRuleContext node, String construct) {
-    return unsupported(node.getStart(), construct);
+  static SqlException createUnsupported(ParserRuleContext node, String construct) {
+    return createUnsupported(node.getStart(), construct);
   }
 
-  static SqlException unsupported(Token token, String construct) {
+  static SqlException createUnsupported(Token token, String construct) {
     return new SqlException(ErrorCode.UNSUPPORTED_QUERY, token, "not supported: " + construct);
   }
 
   /** Returns the position in code points from the start of the statement, numbered from 1. */
-  public int position() {
+  public int getPosition() {
     return position;
   }
 }

@@ -123,7 +123,7 @@ final class StatementParser {
     Token token = tokens.get(index);
     String construct = findUnsupportedConstruct(tokens, index);
     if (construct != null) {
-      return SqlException.unsupported(token, construct);
+      return SqlException.createUnsupported(token, construct);
     }
     if (token.getType() == Token.EOF) {
       return new SqlException(ErrorCode.INVALID_QUERY, token, "syntax error at end of input");

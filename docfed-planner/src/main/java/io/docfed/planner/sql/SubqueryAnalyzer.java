@@ -27,7 +27,7 @@ final class SubqueryAnalyzer {
   private final @Nullable QueryBlock block;
 
   SubqueryAnalyzer(Scope enclosing, SubqueryContext node) {
-    this.context = enclosing.context();
+    this.context = enclosing.getContext();
     this.node = node;
     QuerySyntax query = QuerySyntax.of(node);
     SelectContext select = query.findOnlySelect();
@@ -37,12 +37,12 @@ final class SubqueryAnalyzer {
       return;
     }
     CommonTables tables = new CommonTables(enclosing, query.with());
-    SelectAnalyzer analyzer = SelectAnalyzer.create(tables.scope(), select, query.tail());
+    SelectAnalyzer analyzer = SelectAnalyzer.create(tables.getScope(), select, query.tail());
     tables.checkUnusedTables();
     SelectAnalyzer.Clauses clauses = analyzer.getClauses();
     boolean isExpression =
         select.table() == null && clauses.grouping() == null && query.tail().getChildCount() == 0;
-    if (isExpression || clauses.scope().outerReferenceCount() > 0) {
+    if (isExpression || clauses.scope().getOuterReferenceCount() > 0) {
       correlated = new CorrelatedSubquery(clauses, select);
       block = null;
     } else {
@@ -95,16 +95,16 @@ final class SubqueryAnalyzer {
 
   private List<Expression> getValues(int expectedCount) {
     List<OutputColumn> columns =
-        correlated != null ? correlated.columns() : Objects.requireNonNull(block).columns();
+        correlated != null ? correlated.getColumns() : Objects.requireNonNull(block).getColumns();
     if (columns.size() != expectedCount) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           node,
           "the subquery must return exactly "
               + (expectedCount == 1 ? "one column" : expectedCount + " columns"));
     }
     List<Expression> values = OutputColumn.listValues(columns);
     if (values.size() < expectedCount) {
-      throw SqlException.unsupported(node, "a collection as the value of a subquery");
+      throw SqlException.createUnsupported(node, "a collection as the value of a subquery");
     }
     return values;
   }

@@ -43,7 +43,7 @@ final class Syntax {
     List<String> actual = names.stream().map(Syntax::getName).toList();
     if (!List.of(List.of(), List.of(SCHEMA_NAME), List.of(DATABASE_NAME, SCHEMA_NAME))
         .contains(actual)) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           names.getFirst(),
           "the schema %s does not exist; all tables are in %s.%s"
               .formatted(SqlValues.quote(String.join(".", actual)), DATABASE_NAME, SCHEMA_NAME));
@@ -57,7 +57,7 @@ final class Syntax {
             .map(Syntax::getName)
             .toList()
             .equals(List.of("pg_catalog"))) {
-      throw SqlException.unsupported(qualifier, "a function or type outside pg_catalog");
+      throw SqlException.createUnsupported(qualifier, "a function or type outside pg_catalog");
     }
   }
 

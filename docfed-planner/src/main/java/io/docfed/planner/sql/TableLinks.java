@@ -61,13 +61,13 @@ final class TableLinks {
     tables.forEach(
         (relation, table) -> {
           if (!linked.contains(relation)) {
-            throw SqlException.unsupported(
+            throw SqlException.createUnsupported(
                 table,
                 (isCorrelated ? "a subquery that is correlated, but not" : "a join that is not")
                     + " on %s; compare %s.%s with = to that of %s"
                         .formatted(
                             schema.identityName(),
-                            relation.alias(),
+                            relation.getAlias(),
                             schema.identityName(),
                             isCorrelated ? "the enclosing query" : "another table"));
           }

@@ -47,12 +47,12 @@ final class TimeFunctionAnalyzer {
           case "localtimestamp" -> TIMESTAMP;
           case "current_date" -> DATE;
           case "current_time", "localtime", "current_user" ->
-              throw SqlException.unsupported(node, Ascii.toUpperCase(name));
+              throw SqlException.createUnsupported(node, Ascii.toUpperCase(name));
           default -> null;
         };
     return type == null
         ? null
-        : analyzer.types().cast(analyzer.scope().context().getCurrentTime(), type, node);
+        : analyzer.getTypes().cast(analyzer.getScope().getContext().getCurrentTime(), type, node);
   }
 
   /** AT TIME ZONE gives the local time of a TIMESTAMPTZ, and the instant of a local TIMESTAMP. */
@@ -75,7 +75,7 @@ final class TimeFunctionAnalyzer {
 
   private static Expression analyzeNow(CallArguments arguments) {
     arguments.checkCount(0, 0);
-    return arguments.analyzer().scope().context().getCurrentTime();
+    return arguments.analyzer().getScope().getContext().getCurrentTime();
   }
 
   private static Expression analyzeDate(CallArguments arguments) {
@@ -86,7 +86,10 @@ final class TimeFunctionAnalyzer {
   private static Expression analyzeTimeZone(CallArguments arguments) {
     arguments.checkCount(2, 2);
     return convertZone(
-        arguments.analyzer().types(), arguments.analyze(1), arguments.analyze(0), arguments.call());
+        arguments.analyzer().getTypes(),
+        arguments.analyze(1),
+        arguments.analyze(0),
+        arguments.call());
   }
 
   private static Expression analyzeTruncation(CallArguments arguments) {
@@ -102,7 +105,7 @@ final class TimeFunctionAnalyzer {
     Expression zone =
         arguments.size() == 3
             ? resolveZone(arguments.convert(2, VARCHAR))
-            : arguments.analyzer().scope().context().getTimeZone();
+            : arguments.analyzer().getScope().getContext().getTimeZone();
     return new Call(
         ScalarFunction.DATE_TRUNC,
         List.of(unit, arguments.convert(1, time, TIMESTAMPTZ), zone),
@@ -111,7 +114,7 @@ final class TimeFunctionAnalyzer {
 
   private static Expression analyzeExtract(CallArguments arguments) {
     if (!arguments.hasToken(SqlParser.FROM) || arguments.size() != 2) {
-      throw SqlException.invalid(arguments.call(), "expected extract(unit FROM time)");
+      throw SqlException.createInvalid(arguments.call(), "expected extract(unit FROM time)");
     }
     return extract(
         arguments,
@@ -128,7 +131,7 @@ final class TimeFunctionAnalyzer {
   private static Expression extract(CallArguments arguments, Expression unit) {
     Expression time = arguments.resolve(1, TIMESTAMP);
     if (time.type().equals(TIMESTAMPTZ) && !(unit instanceof Literal)) {
-      throw SqlException.unsupported(arguments.call(), "a computed unit of a TIMESTAMPTZ");
+      throw SqlException.createUnsupported(arguments.call(), "a computed unit of a TIMESTAMPTZ");
     }
     boolean isEpoch =
         unit instanceof Literal(String name, DataType _) && name.equalsIgnoreCase("epoch");
@@ -147,7 +150,7 @@ final class TimeFunctionAnalyzer {
     arguments.checkCount(2, 2);
     Expression value = arguments.resolve(0, TIMESTAMP);
     if (value.type().equals(DataType.INTERVAL) || value.type().isFloatingPoint()) {
-      throw SqlException.unsupported(
+      throw SqlException.createUnsupported(
           arguments.call(), "to_char of a value of type " + value.type());
     }
     return new Call(
@@ -164,7 +167,7 @@ final class TimeFunctionAnalyzer {
       return new Call(
           ScalarFunction.TO_TIMESTAMP, List.of(arguments.convert(0, DataType.DOUBLE)), TIMESTAMPTZ);
     }
-    Expression zone = arguments.analyzer().scope().context().getTimeZone();
+    Expression zone = arguments.analyzer().getScope().getContext().getTimeZone();
     return new Call(
         ScalarFunction.CAST_IN_ZONE, List.of(parseTime(arguments, TIMESTAMP), zone), TIMESTAMPTZ);
   }
@@ -183,6 +186,6 @@ final class TimeFunctionAnalyzer {
   }
 
   private static Expression cast(CallArguments arguments, Expression value, DataType type) {
-    return arguments.analyzer().types().cast(value, type, arguments.call());
+    return arguments.analyzer().getTypes().cast(value, type, arguments.call());
   }
 }

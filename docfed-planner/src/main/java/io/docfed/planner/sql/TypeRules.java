@@ -56,7 +56,7 @@ final class TypeRules {
         continue;
       }
       if (common != null && !isComparable(common, type)) {
-        throw SqlException.invalid(
+        throw SqlException.createInvalid(
             node,
             construct + " cannot combine the types " + common + " and " + type + "; add a CAST");
       }
@@ -143,7 +143,8 @@ final class TypeRules {
     Expression resolved = resolve(expression, type, node);
     DataType actual = unconstrain(resolved.type());
     if (!isComparable(actual, type) || actual.kind().compareTo(type.kind()) > 0) {
-      throw SqlException.invalid(node, usage + " must be of type " + type + ", not " + actual);
+      throw SqlException.createInvalid(
+          node, usage + " must be of type " + type + ", not " + actual);
     }
     return actual.equals(type) || type.equals(DataType.BIGINT)
         ? resolved
@@ -152,7 +153,7 @@ final class TypeRules {
 
   Expression cast(Expression expression, TypeContext typeNode) {
     if (typeNode.array != null) {
-      throw SqlException.unsupported(typeNode, "an array outside ANY and ALL");
+      throw SqlException.createUnsupported(typeNode, "an array outside ANY and ALL");
     }
     DataType type = parseType(typeNode);
     Expression result = cast(expression, type, typeNode);
@@ -170,7 +171,7 @@ final class TypeRules {
     boolean isBooleanAndInteger =
         Set.of(DataType.BOOLEAN, DataType.INTEGER).containsAll(List.of(actual, type));
     if (!(actual.isText() || type.isText() || isComparable(actual, type) || isBooleanAndInteger)) {
-      throw SqlException.invalid(node, "cannot cast type " + actual + " to " + type);
+      throw SqlException.createInvalid(node, "cannot cast type " + actual + " to " + type);
     }
     if (actual.equals(type)) {
       return resolved;
@@ -205,14 +206,14 @@ final class TypeRules {
           ? castInZone(result, type)
           : result;
     } catch (DocfedException e) {
-      throw SqlException.invalid(node, e.getMessage());
+      throw SqlException.createInvalid(node, e.getMessage());
     }
   }
 
   /** Returns the type of the elements of an array type. */
   static DataType parseElementType(TypeContext node) {
     if (!node.NUMBER().isEmpty()) {
-      throw SqlException.unsupported(node, "a modifier of an array's element type");
+      throw SqlException.createUnsupported(node, "a modifier of an array's element type");
     }
     return parseType(node);
   }
@@ -237,7 +238,8 @@ final class TypeRules {
           case "interval" -> DataType.INTERVAL;
           case "real", "float4" -> DataType.REAL;
           case "float", "float8", "double precision" -> DataType.DOUBLE;
-          default -> throw SqlException.unsupported(node, "the type " + SqlValues.quote(name));
+          default ->
+              throw SqlException.createUnsupported(node, "the type " + SqlValues.quote(name));
         };
     if (node.NUMBER().isEmpty() || type.isText()) {
       return type;
@@ -246,12 +248,12 @@ final class TypeRules {
       return getModifier(node, 0) <= MAX_REAL_BITS ? DataType.REAL : DataType.DOUBLE;
     }
     if (!type.equals(DataType.NUMERIC)) {
-      throw SqlException.unsupported(node, "a modifier of the type " + type);
+      throw SqlException.createUnsupported(node, "a modifier of the type " + type);
     }
     int precision = getModifier(node, 0);
     int scale = node.NUMBER().size() > 1 ? getModifier(node, 1) : 0;
     if (precision < 1 || precision > MAX_DECIMAL_PRECISION || scale > precision) {
-      throw SqlException.invalid(
+      throw SqlException.createInvalid(
           node,
           "DECIMAL needs a precision in 1.." + MAX_DECIMAL_PRECISION + " and a scale up to it");
     }
@@ -261,7 +263,7 @@ final class TypeRules {
   private static int getModifier(TypeContext node, int index) {
     Integer modifier = Ints.tryParse(node.NUMBER(index).getText());
     if (modifier == null) {
-      throw SqlException.invalid(node, "a type modifier must be an integer");
+      throw SqlException.createInvalid(node, "a type modifier must be an integer");
     }
     return modifier;
   }

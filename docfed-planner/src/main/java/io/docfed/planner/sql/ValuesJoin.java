@@ -105,7 +105,7 @@ final class ValuesJoin {
               new RowValue(
                   key.stream().<@Nullable Object>map(value -> ((Literal) value).value()).toList(),
                   0))) {
-        throw SqlException.unsupported(
+        throw SqlException.createUnsupported(
             node, "a join with VALUES, except by = on columns of literals that are unique in it");
       }
     }

@@ -56,7 +56,7 @@ class RowFilterRewriterTest {
   }
 
   private static RowFilterRewriter.Plan rewrite(Condition rowFilter, Condition... predicates) {
-    Condition condition = Condition.all(Lists.asList(rowFilter, predicates));
+    Condition condition = Condition.allOf(Lists.asList(rowFilter, predicates));
     return new RowFilterRewriter(
             new ViewRewriter(new ViewSelector(FEDERATION)), condition, rowFilter)
         .rewrite(Expression.TRUE);
@@ -78,7 +78,7 @@ class RowFilterRewriterTest {
   @Test
   void predicatesShareTheSubqueryOrFollowTheBarrier() {
     RowFilterRewriter.Plan plan =
-        rewrite(OWNER, STATUS, TAG, PRODUCT, Condition.any(List.of(STATUS, PRODUCT)));
+        rewrite(OWNER, STATUS, TAG, PRODUCT, Condition.anyOf(List.of(STATUS, PRODUCT)));
     assertThat(describe(plan.leading())).containsExactly("owner status name");
     assertThat(describe(plan.barrier().operands())).containsExactly("Union", "product");
   }
@@ -102,8 +102,8 @@ class RowFilterRewriterTest {
     RowFilterRewriter.Plan plan =
         rewrite(
             OWNER,
-            Condition.any(
-                List.of(Condition.all(List.of(createIdList(1), PRODUCT)), createIdList(2))));
+            Condition.anyOf(
+                List.of(Condition.allOf(List.of(createIdList(1), PRODUCT)), createIdList(2))));
     assertThat(plan.leading())
         .contains(new SearchPlan.IdIn(IdList.of(DocumentId.of(1), DocumentId.of(2))));
     assertThat(describe(plan.barrier().operands())).containsExactly("Union");

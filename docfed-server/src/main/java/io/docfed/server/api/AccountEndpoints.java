@@ -47,7 +47,7 @@ public final class AccountEndpoints {
             "/v1/me",
             Role.ANALYST,
             Operation.STATUS,
-            exchange -> exchange.writeJson(describeUser(exchange.principal()))),
+            exchange -> exchange.writeJson(describeUser(exchange.getPrincipal()))),
         createRoute(HttpMethod.GET, "/v1/users", this::listUsers),
         createRoute(HttpMethod.PUT, "/v1/users/{name}", this::putUser),
         createRoute(HttpMethod.DELETE, "/v1/users/{name}", this::deleteUser),
@@ -183,7 +183,7 @@ public final class AccountEndpoints {
 
   private static ObjectNode describeToken(StoredToken token) {
     return Json.createObject()
-        .put("token_id", token.id())
+        .put("token_id", token.getId())
         .put("user", token.user())
         .putPOJO("issued_at", Instant.ofEpochMilli(token.issuedAtMillis()))
         .putPOJO("expires_at", Instant.ofEpochMilli(token.expiresAtMillis()));

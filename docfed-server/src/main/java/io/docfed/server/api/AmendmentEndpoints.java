@@ -34,13 +34,14 @@ public final class AmendmentEndpoints {
 
   public List<Route> listRoutes() {
     return List.of(
-        Route.streaming("/v1/amendments", Role.OFFICER, Operation.AMENDMENT, this::amend),
+        Route.createStreaming("/v1/amendments", Role.OFFICER, Operation.AMENDMENT, this::amend),
         Route.get(
             "/v1/amendments/{amendment_id}",
             Role.OFFICER,
             Operation.AMENDMENT_STATUS,
             this::getStatus),
-        Route.streaming("/v1/amendment-previews", Role.OFFICER, Operation.PREVIEW, this::preview),
+        Route.createStreaming(
+            "/v1/amendment-previews", Role.OFFICER, Operation.PREVIEW, this::preview),
         Route.get(
             "/v1/documents/{type}/{id}/history",
             Role.ANALYST,
@@ -58,7 +59,7 @@ public final class AmendmentEndpoints {
         };
     AmendmentOutcome outcome;
     try {
-      outcome = amendments.amend(exchange.getBodyStream(), exchange.principal(), auditor);
+      outcome = amendments.amend(exchange.getBodyStream(), exchange.getPrincipal(), auditor);
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       // The commit may have been sent, so the answer must not say "aborted".
       exchange.request().recordFailure(e);
@@ -107,7 +108,7 @@ public final class AmendmentEndpoints {
         parseFormat(exchange.getQueryParameters("max_changes", "numbers_as_strings"));
     exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
     amendments.writePreview(
-        exchange.getBodyStream(), format, exchange.principal(), exchange.asOutputStream());
+        exchange.getBodyStream(), format, exchange.getPrincipal(), exchange.asOutputStream());
   }
 
   private void readHistory(Exchange exchange) throws IOException {
@@ -123,7 +124,7 @@ public final class AmendmentEndpoints {
         before,
         limit,
         parseFormat(parameters),
-        exchange.principal(),
+        exchange.getPrincipal(),
         exchange.asOutputStream());
   }
 

@@ -35,16 +35,18 @@ public final class CatalogEndpoints {
 
   private void describeCluster(Exchange exchange) {
     ClusterMonitor.State state = clusterState.get();
-    if (exchange.principal().hasRowFilter()) {
+    if (exchange.getPrincipal().hasRowFilter()) {
       state = state.withoutCounters();
     }
     exchange.writeJson(
-        exchange.principal().role().includes(Role.ADMINISTRATOR) ? state : state.withoutReasons());
+        exchange.getPrincipal().role().includes(Role.ADMINISTRATOR)
+            ? state
+            : state.withoutReasons());
   }
 
   private void describeSchema(Exchange exchange) {
     Schema schema = federation.schema();
-    DocumentAccess access = exchange.principal().policy().compile(schema);
+    DocumentAccess access = exchange.getPrincipal().policy().compile(schema);
     ObjectNode body = Json.createObject().put("type", schema.name());
     body.putObject("identity")
         .put("name", schema.identityName())
@@ -60,7 +62,7 @@ public final class CatalogEndpoints {
               .put("name", fragment.name())
               .put("kind", fragment.isHeader() ? "header" : "collection");
       ArrayNode fieldNodes = node.putArray("fields");
-      fragment.declaredFields().stream()
+      fragment.getDeclaredFields().stream()
           .filter(access::isVisible)
           .forEach(
               field ->
@@ -85,10 +87,10 @@ public final class CatalogEndpoints {
       ObjectNode node, Source source, FragmentView view, DocumentAccess access) {
     node.put("source", source.name()).put("read_only", source.readOnly());
     ArrayNode fields = node.putArray("fields");
-    view.fragment().declaredFields().stream()
+    view.fragment().getDeclaredFields().stream()
         .filter(field -> view.fields().contains(field) && access.isVisible(field))
         .forEach(field -> fields.add(field.name()));
-    describeSelection(node.putObject("header_values"), source.headerSelection(), access);
+    describeSelection(node.putObject("header_values"), source.getHeaderSelection(), access);
     describeSelection(
         node.putObject("item_values"),
         view.fragment().isHeader() ? List.of() : view.selection(),

@@ -33,7 +33,8 @@ public final class ImportEndpoint {
 
   public List<Route> listRoutes() {
     return List.of(
-        Route.streaming("/v1/imports", Role.ADMINISTRATOR, Operation.IMPORT, this::importBody));
+        Route.createStreaming(
+            "/v1/imports", Role.ADMINISTRATOR, Operation.IMPORT, this::importBody));
   }
 
   private void importBody(Exchange exchange) throws IOException {
@@ -42,8 +43,8 @@ public final class ImportEndpoint {
           ErrorCode.OVERLOADED, "another import runs on this mediator; retry later");
     }
     try {
-      Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).deadline();
-      String queryId = QueryId.format(exchange.request().id());
+      Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();
+      String queryId = QueryId.format(exchange.request().getId());
       Importer.Result result =
           mediator
               .createImporter(

@@ -131,18 +131,18 @@ public final class MonitoringEndpoints {
   }
 
   private void writeMetrics(Exchange exchange) {
-    if (exchange.principal().hasRowFilter()) {
+    if (exchange.getPrincipal().hasRowFilter()) {
       throw new DocfedException(
           ErrorCode.FORBIDDEN,
           "a user with a row filter cannot read metrics, because they depend on hidden documents");
     }
     exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
-    exchange.buffer().writeBytes(metrics.scrape().getBytes(UTF_8));
+    exchange.getBuffer().writeBytes(metrics.scrape().getBytes(UTF_8));
   }
 
   private Stream<ActiveRequest> findQueries(Exchange exchange) {
-    return tracker.listRequests(exchange.principal()).stream()
-        .filter(request -> request.operation().isCancellable());
+    return tracker.listRequests(exchange.getPrincipal()).stream()
+        .filter(request -> request.getOperation().isCancellable());
   }
 
   private void listQueries(Exchange exchange) {
@@ -152,7 +152,7 @@ public final class MonitoringEndpoints {
             .limit(MAX_LISTED_QUERIES)
             .map(MonitoringEndpoints::describeQuery)
             .toList();
-    if (exchange.principal().hasRowFilter()) {
+    if (exchange.getPrincipal().hasRowFilter()) {
       queries.forEach(query -> query.remove(DATA_DEPENDENT_FIELDS));
     }
     exchange.writeJson(Map.of("queries", queries));
@@ -165,7 +165,7 @@ public final class MonitoringEndpoints {
     }
     String queryId = exchange.getPathParameter(0);
     findQueries(exchange)
-        .filter(request -> QueryId.format(request.id()).equals(queryId))
+        .filter(request -> QueryId.format(request.getId()).equals(queryId))
         .findFirst()
         .orElseThrow(
             () ->
@@ -179,14 +179,14 @@ public final class MonitoringEndpoints {
   private static ObjectNode describeQuery(ActiveRequest request) {
     QueryContext context = request.findContext();
     return Json.createObject()
-        .put("query_id", QueryId.format(request.id()))
-        .put("user", request.principal().name())
-        .put("address", request.client().address())
-        .put("protocol", request.client().protocol())
-        .put("operation", request.operation().getLabel())
+        .put("query_id", QueryId.format(request.getId()))
+        .put("user", request.getPrincipal().name())
+        .put("address", request.getClient().address())
+        .put("protocol", request.getClient().protocol())
+        .put("operation", request.getOperation().getLabel())
         .put("text", Ascii.truncate(request.getText(), MAX_LISTED_TEXT_LENGTH, "..."))
-        .put("lane", request.ticket().isBulk() ? "bulk" : "interactive")
-        .put("state", request.ticket().isQueued() ? "queued" : "running")
+        .put("lane", request.getTicket().isBulk() ? "bulk" : "interactive")
+        .put("state", request.getTicket().isQueued() ? "queued" : "running")
         .put("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(request.getElapsedNanos()))
         .put("subquery_count", context == null ? 0 : context.getSubqueryCount())
         .put("bytes_from_sources", context == null ? 0 : context.getBytesFromSources());

@@ -82,7 +82,7 @@ public final class QueryEndpoints {
         fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
     boolean describesColumns = fields.getBoolean("describe_columns", false);
     try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
-      ByteWriter output = exchange.buffer();
+      ByteWriter output = exchange.getBuffer();
       output.writeBytes(ROWS_START);
       long rowCount = 0;
       while (result.next()) {
@@ -104,7 +104,7 @@ public final class QueryEndpoints {
       exchange.checkOrdinaryBodySize();
       QueryRequest query = parseQuery(fields);
       request.describe(query.sql(), query.parameters());
-      return queries.execute(query, exchange.principal(), request.start(timeoutMillis));
+      return queries.execute(query, exchange.getPrincipal(), request.start(timeoutMillis));
     }
     for (String name : FIRST_PAGE_FIELDS) {
       if (fields.has(name)) {
@@ -114,7 +114,7 @@ public final class QueryEndpoints {
     }
     String cursor = fields.getString("cursor");
     request.describe("next page of a cursor", List.of());
-    return queries.resume(cursor, exchange.principal(), request.start(timeoutMillis));
+    return queries.resume(cursor, exchange.getPrincipal(), request.start(timeoutMillis));
   }
 
   @SuppressWarnings("NullAway") // NullAway misses type annotations on a compact constructor.
@@ -202,8 +202,8 @@ public final class QueryEndpoints {
     byte[] encoded = Json.encode(trailer);
     // The trailer's fields continue the object that holds the rows.
     encoded[0] = ',';
-    exchange.buffer().writeByte(']');
-    exchange.buffer().writeBytes(encoded);
+    exchange.getBuffer().writeByte(']');
+    exchange.getBuffer().writeBytes(encoded);
   }
 
   private static void describeColumns(ArrayNode output, List<ResultColumn> columns) {
@@ -227,7 +227,8 @@ public final class QueryEndpoints {
         parameters.getLong(
             "timeout_ms", 1, MAX_TIMEOUT_MILLIS, CommitLog.SNAPSHOT_RETENTION.toMillis());
     QueryContext context = exchange.request().start(timeoutMillis);
-    AssembledDocument document = queries.getDocument(id, snapshot, exchange.principal(), context);
+    AssembledDocument document =
+        queries.getDocument(id, snapshot, exchange.getPrincipal(), context);
     List<String> unversionedSources = context.getUnversionedSources();
     if (!unversionedSources.isEmpty()) {
       exchange.setHeader("docfed-unversioned-sources", String.join(", ", unversionedSources));

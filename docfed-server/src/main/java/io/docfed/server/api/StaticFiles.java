@@ -87,7 +87,7 @@ public final class StaticFiles {
       exchange.setHeader(
           HttpHeaderNames.CONTENT_TYPE, requireNonNull(CONTENT_TYPES.get(extension)));
       exchange.setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, contentSecurityPolicy);
-      exchange.buffer().writeBytes(content.readAllBytes());
+      exchange.getBuffer().writeBytes(content.readAllBytes());
     }
   }
 

@@ -61,9 +61,9 @@ public final class ViewEndpoint {
     for (ViewMonitor.Replica replica : monitor.listReplicas()) {
       ObjectNode entry = entries.addObject();
       describeReplica(entry, replica.viewName(), replica.node(), replica.status().get());
-      if (exchange.principal().hasRowFilter()) {
+      if (exchange.getPrincipal().hasRowFilter()) {
         entry.retain("name", "node", "shard", "state");
-      } else if (!exchange.principal().role().includes(Role.ADMINISTRATOR)) {
+      } else if (!exchange.getPrincipal().role().includes(Role.ADMINISTRATOR)) {
         entry.remove("problem");
       }
     }

@@ -212,7 +212,7 @@ public final class AccountDirectory {
   public void revokeToken(String tokenId) {
     runTransaction(
         (accounts, changes) -> {
-          changes.putAll(listTokenRemovals(accounts, token -> token.id().equals(tokenId)));
+          changes.putAll(listTokenRemovals(accounts, token -> token.getId().equals(tokenId)));
           if (changes.isEmpty()) {
             throw new DocfedException(ErrorCode.NOT_FOUND, "no token has the id " + tokenId);
           }

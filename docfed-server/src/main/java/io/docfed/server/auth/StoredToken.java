@@ -6,7 +6,7 @@ public record StoredToken(
   private static final int ID_LENGTH = 16;
 
   /** Returns the public name by which the token is listed and revoked. */
-  public String id() {
+  public String getId() {
     return toId(hash);
   }
 

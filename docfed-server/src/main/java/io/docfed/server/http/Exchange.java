@@ -94,8 +94,8 @@ public final class Exchange implements JsonSink {
     return request;
   }
 
-  public Principal principal() {
-    return request.principal();
+  public Principal getPrincipal() {
+    return request.getPrincipal();
   }
 
   public String getPathParameter(int index) {
@@ -137,13 +137,13 @@ public final class Exchange implements JsonSink {
     return new OutputStream() {
       @Override
       public void write(int value) {
-        buffer().writeByte(value);
+        getBuffer().writeByte(value);
         flushIfFull();
       }
 
       @Override
       public void write(byte[] bytes, int offset, int length) {
-        buffer().writeBytes(bytes, offset, length);
+        getBuffer().writeBytes(bytes, offset, length);
         flushIfFull();
       }
     };
@@ -159,11 +159,11 @@ public final class Exchange implements JsonSink {
 
   /** Appends a value to the response body as JSON. */
   public void writeJson(Object value) {
-    buffer().writeBytes(Json.encode(value));
+    getBuffer().writeBytes(Json.encode(value));
   }
 
   @Override
-  public ByteWriter buffer() {
+  public ByteWriter getBuffer() {
     if (buffer == null) {
       buffer = protocol.buffers.acquire();
     }
@@ -172,7 +172,7 @@ public final class Exchange implements JsonSink {
 
   @Override
   public void flushIfFull() {
-    ByteWriter content = buffer();
+    ByteWriter content = getBuffer();
     if (content.size() >= ClientOutput.CHUNK_BYTES) {
       request.awaitAudit();
       boolean isFirst = !output.hasStarted();
@@ -182,8 +182,8 @@ public final class Exchange implements JsonSink {
       }
       output.writeChunk(
           content,
-          request.ticket(),
-          requireNonNull(request.findContext()).deadline(),
+          request.getTicket(),
+          requireNonNull(request.findContext()).getDeadline(),
           chunk -> {
             Object message = new DefaultHttpContent(encodeChunk(chunk, false));
             return isFirst ? List.of(createChunkedHead(), message) : List.of(message);
@@ -227,11 +227,11 @@ public final class Exchange implements JsonSink {
     try {
       match.route().handler().handle(this);
       request.awaitAudit();
-      int byteCount = buffer().size();
+      int byteCount = getBuffer().size();
       if (!output.hasStarted() && byteCount >= ContentEncoder.MIN_BODY_BYTES) {
         startEncoder();
       }
-      sendLast(encodeChunk(ClientOutput.drainBuffer(channel, buffer()), true), byteCount);
+      sendLast(encodeChunk(ClientOutput.drainBuffer(channel, getBuffer()), true), byteCount);
     } catch (IOException e) {
       sendFailure(
           e.getCause() instanceof DocfedException cause
@@ -268,14 +268,14 @@ public final class Exchange implements JsonSink {
       return;
     }
     headers.clear();
-    setStatus(failure.code().httpStatus());
+    setStatus(failure.code().getHttpStatus());
     if (failure.code() == ErrorCode.OVERLOADED) {
       headers.set(HttpHeaderNames.RETRY_AFTER, "1");
     } else if (failure.code() == ErrorCode.UNAUTHENTICATED) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     ObjectNode response = Json.createObject();
-    if (request.operation() == Operation.AMENDMENT) {
+    if (request.getOperation() == Operation.AMENDMENT) {
       response.put("status", "aborted");
     }
     ObjectNode error =
@@ -285,14 +285,14 @@ public final class Exchange implements JsonSink {
             .put("message", failure.getMessage())
             .putPOJO("unreachable_sources", failure.unreachableSources());
     if (failure instanceof SqlException positioned) {
-      error.put("position", positioned.position());
+      error.put("position", positioned.getPosition());
     }
     byte[] content = Json.encode(response);
     sendLast(Unpooled.wrappedBuffer(content), content.length);
   }
 
   private void sendLast(ByteBuf content, int decodedByteCount) {
-    request.ticket().finishWork(decodedByteCount);
+    request.getTicket().finishWork(decodedByteCount);
     Object message;
     if (output.hasStarted()) {
       message = new DefaultLastHttpContent(content);
@@ -333,6 +333,6 @@ public final class Exchange implements JsonSink {
     }
     headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     headers.set(CONTENT_TYPE_OPTIONS, NOSNIFF);
-    headers.set(QUERY_ID_HEADER, QueryId.format(request.id()));
+    headers.set(QUERY_ID_HEADER, QueryId.format(request.getId()));
   }
 }

@@ -200,7 +200,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         throw refusal;
       }
       checkRole(route, principal);
-      body = createBody(head, route, request.ticket());
+      body = createBody(head, route, request.getTicket());
     } catch (RuntimeException e) {
       if (expectsContinue) {
         // The client may or may not send the body, so the next request cannot be located.
@@ -264,8 +264,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       target.append(content.content(), isLast);
       if (isLast && target instanceof BufferedBody) {
-        if (current.request().operation().isAdmissionControlled()) {
-          current.request().ticket().enqueue();
+        if (current.request().getOperation().isAdmissionControlled()) {
+          current.request().getTicket().enqueue();
         }
         body = null;
         current.startHandler(target);

@@ -35,7 +35,8 @@ public record Route(
   }
 
   /** Returns a POST route whose body is streamed. */
-  public static Route streaming(String path, Role role, Operation operation, Handler handler) {
+  public static Route createStreaming(
+      String path, Role role, Operation operation, Handler handler) {
     return new Route(HttpMethod.POST, path, role, operation, true, handler);
   }
 }

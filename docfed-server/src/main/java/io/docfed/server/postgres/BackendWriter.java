@@ -33,7 +33,7 @@ final class BackendWriter {
     this.buffers = buffers;
   }
 
-  ByteWriter buffer() {
+  ByteWriter getBuffer() {
     if (buffer == null) {
       buffer = buffers.acquire();
     }
@@ -41,21 +41,21 @@ final class BackendWriter {
   }
 
   BackendWriter begin(char type) {
-    buffer().writeByte(type);
-    messageStart = buffer().size();
+    getBuffer().writeByte(type);
+    messageStart = getBuffer().size();
     return addInt(0);
   }
 
   @CanIgnoreReturnValue
   BackendWriter addByte(char value) {
-    buffer().writeByte(value);
+    getBuffer().writeByte(value);
     return this;
   }
 
   @CanIgnoreReturnValue
   BackendWriter addShort(int value) {
-    buffer().writeByte(value >> 8);
-    buffer().writeByte(value);
+    getBuffer().writeByte(value >> 8);
+    getBuffer().writeByte(value);
     return this;
   }
 
@@ -66,17 +66,17 @@ final class BackendWriter {
 
   @CanIgnoreReturnValue
   BackendWriter addString(String value) {
-    buffer().writeBytes(value.replace('\0', '\uFFFD').getBytes(UTF_8));
+    getBuffer().writeBytes(value.replace('\0', '\uFFFD').getBytes(UTF_8));
     return addByte('\0');
   }
 
   void end() {
-    setInt(messageStart, buffer().size() - messageStart);
+    setInt(messageStart, getBuffer().size() - messageStart);
   }
 
   /** Overwrites four bytes that have not been sent yet. */
   void setInt(int position, int value) {
-    ByteBuffer.wrap(buffer().array()).putInt(position, value);
+    ByteBuffer.wrap(getBuffer().array()).putInt(position, value);
   }
 
   void writeEmpty(char type) {
@@ -102,7 +102,11 @@ final class BackendWriter {
     for (int i = 0; i < columns.size(); i++) {
       Column column = columns.get(i);
       PostgresType type = column.type();
-      addString(column.name()).addInt(0).addShort(0).addInt(type.oid()).addShort(type.length());
+      addString(column.name())
+          .addInt(0)
+          .addShort(0)
+          .addInt(type.getOid())
+          .addShort(type.getLength());
       addInt(column.modifier()).addShort(binary[i] ? 1 : 0);
     }
     end();
@@ -111,7 +115,7 @@ final class BackendWriter {
   void writeError(String severity, DocfedException failure) {
     beginReport('E', severity, PostgresException.getSqlState(failure), failure.getMessage());
     if (failure instanceof SqlException positioned) {
-      addByte('P').addString(Integer.toString(positioned.position()));
+      addByte('P').addString(Integer.toString(positioned.getPosition()));
     }
     if (failure instanceof OutdatedMediatorException) {
       addByte('H')
@@ -135,7 +139,7 @@ final class BackendWriter {
 
   /** Frees the request's slot now, and finishes it once the client has taken what is buffered. */
   void finishAfterFlush(ActiveRequest request) {
-    request.ticket().finishWork(buffer().size());
+    request.getTicket().finishWork(getBuffer().size());
     answeredRequests.add(request);
   }
 
@@ -153,8 +157,8 @@ final class BackendWriter {
       return;
     }
     lastFlush.join();
-    ByteBuf content = ClientOutput.drainBuffer(channel, buffer());
-    buffers.release(buffer());
+    ByteBuf content = ClientOutput.drainBuffer(channel, getBuffer());
+    buffers.release(getBuffer());
     buffer = null;
     List<ActiveRequest> requests = List.copyOf(answeredRequests);
     answeredRequests.clear();

@@ -53,7 +53,7 @@ final class CopyOutput implements RowWriter.Factory {
 
   void writeEnd(long rowCount) {
     if (isBinary) {
-      writer.begin('d').buffer().writeBytes(rowCount == 0 ? BINARY_HEADER : new byte[0]);
+      writer.begin('d').getBuffer().writeBytes(rowCount == 0 ? BINARY_HEADER : new byte[0]);
       writer.addShort(-1).end();
     }
     writer.writeEmpty('c');

@@ -60,10 +60,10 @@ final class CopyTextWriter implements RowWriter, JsonSink {
     try {
       writeLine(values, false);
     } catch (RuntimeException | Error e) {
-      writer.buffer().setSize(Math.min(messageStart, writer.buffer().size()));
+      writer.getBuffer().setSize(Math.min(messageStart, writer.getBuffer().size()));
       throw e;
     }
-    if (writer.buffer().size() >= ClientOutput.CHUNK_BYTES) {
+    if (writer.getBuffer().size() >= ClientOutput.CHUNK_BYTES) {
       chunkSender.run();
     }
   }
@@ -74,7 +74,7 @@ final class CopyTextWriter implements RowWriter, JsonSink {
   }
 
   @Override
-  public ByteWriter buffer() {
+  public ByteWriter getBuffer() {
     return field;
   }
 
@@ -83,14 +83,14 @@ final class CopyTextWriter implements RowWriter, JsonSink {
     if (field.size() > DataRowWriter.MAX_BUFFERED_ROW_BYTES) {
       appendField(true);
       writer.end();
-      messageStart = writer.buffer().size();
+      messageStart = writer.getBuffer().size();
       chunkSender.run();
       beginMessage();
     }
   }
 
   private void beginMessage() {
-    messageStart = writer.buffer().size();
+    messageStart = writer.getBuffer().size();
     writer.begin('d');
   }
 
@@ -104,7 +104,7 @@ final class CopyTextWriter implements RowWriter, JsonSink {
       Column column = columns.get(i);
       Object value = values.apply(i);
       if (value == null) {
-        writer.buffer().writeBytes(nullBytes);
+        writer.getBuffer().writeBytes(nullBytes);
         continue;
       } else if (value instanceof QueryResult.JsonValue json) {
         json.write(this);
@@ -126,7 +126,7 @@ final class CopyTextWriter implements RowWriter, JsonSink {
       writer.addByte(options.quote());
       isInsideQuotes = true;
     }
-    ByteWriter output = writer.buffer();
+    ByteWriter output = writer.getBuffer();
     byte[] bytes = field.array();
     for (int i = 0; i < field.size(); i++) {
       int symbol = bytes[i];

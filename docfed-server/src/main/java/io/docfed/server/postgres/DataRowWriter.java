@@ -74,7 +74,7 @@ final class DataRowWriter implements RowWriter {
 
   @Override
   public void writeRow(IntFunction<@Nullable Object> values) {
-    ByteWriter buffer = writer.buffer();
+    ByteWriter buffer = writer.getBuffer();
     rowStart = buffer.size();
     try {
       long length = writeMessage(values, 0);
@@ -109,7 +109,7 @@ final class DataRowWriter implements RowWriter {
   @CanIgnoreReturnValue
   private long writeMessage(IntFunction<@Nullable Object> values, long knownLength) {
     removedBytes = 0;
-    ByteWriter buffer = writer.buffer();
+    ByteWriter buffer = writer.getBuffer();
     int messageStart = buffer.size() + 1;
     writer.addByte(messageType).addInt((int) knownLength);
     buffer.writeBytes(prefix);
@@ -138,7 +138,7 @@ final class DataRowWriter implements RowWriter {
     if (value == null) {
       return ValueEncoder.NULL_LENGTH;
     }
-    ByteWriter buffer = writer.buffer();
+    ByteWriter buffer = writer.getBuffer();
     long start = removedBytes + buffer.size();
     if (value instanceof QueryResult.JsonValue json) {
       if (binary[index]) {
@@ -156,13 +156,13 @@ final class DataRowWriter implements RowWriter {
 
   private final class RowSink implements JsonSink {
     @Override
-    public ByteWriter buffer() {
-      return writer.buffer();
+    public ByteWriter getBuffer() {
+      return writer.getBuffer();
     }
 
     @Override
     public void flushIfFull() {
-      ByteWriter buffer = buffer();
+      ByteWriter buffer = getBuffer();
       if (streaming && buffer.size() >= ClientOutput.CHUNK_BYTES) {
         removedBytes += buffer.size();
         chunkSender.run();

@@ -18,11 +18,11 @@ final class FrontendMessage {
     this.body = body;
   }
 
-  char type() {
+  char getType() {
     return type;
   }
 
-  int size() {
+  int getByteCount() {
     return body.length;
   }
 

@@ -73,7 +73,7 @@ final class Login {
    * Returns the token once it is known to be valid. The token, not the user name, says who it is.
    */
   String handlePassword(FrontendMessage message, Client client, SessionSettings settings) {
-    if (message.type() != 'p') {
+    if (message.getType() != 'p') {
       throw new PostgresException(
           PostgresException.PROTOCOL_VIOLATION, "expected a password message");
     }

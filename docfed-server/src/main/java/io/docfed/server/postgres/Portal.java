@@ -73,6 +73,6 @@ final class Portal {
   /** Returns whether the portal is suspended and has outlived its statement's timeout. */
   boolean isExpired() {
     QueryContext context = request == null ? null : request.findContext();
-    return context != null && context.deadline().isExpired();
+    return context != null && context.getDeadline().isExpired();
   }
 }

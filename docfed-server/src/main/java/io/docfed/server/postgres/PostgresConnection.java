@@ -126,6 +126,8 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   }
 
   private static int getCost(Object event) {
-    return event instanceof FrontendMessage message ? message.size() + MESSAGE_OVERHEAD_BYTES : 0;
+    return event instanceof FrontendMessage message
+        ? message.getByteCount() + MESSAGE_OVERHEAD_BYTES
+        : 0;
   }
 }

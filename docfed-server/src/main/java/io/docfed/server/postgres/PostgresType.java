@@ -116,7 +116,7 @@ public enum PostgresType {
   public static @Nullable PostgresType findByName(String name) {
     return name.equals("int")
         ? INT4
-        : findFirst(type -> type.typeName().equals(name) || type.sqlName.equals(name));
+        : findFirst(type -> type.getTypeName().equals(name) || type.sqlName.equals(name));
   }
 
   private static @Nullable PostgresType findFirst(Predicate<PostgresType> condition) {
@@ -138,17 +138,17 @@ public enum PostgresType {
         : sqlName;
   }
 
-  public int oid() {
+  public int getOid() {
     return oid;
   }
 
   /** Returns the size of a value in bytes, or a negative number if it varies. */
-  public int length() {
+  public int getLength() {
     return length;
   }
 
-  public String typeName() {
-    return elementType != null ? "_" + elementType.typeName() : Ascii.toLowerCase(name());
+  public String getTypeName() {
+    return elementType != null ? "_" + elementType.getTypeName() : Ascii.toLowerCase(name());
   }
 
   public boolean isArray() {
@@ -170,7 +170,7 @@ public enum PostgresType {
   }
 
   /** Returns the engine's type of a value, or of an array's elements. */
-  public DataType dataType() {
+  public DataType getDataType() {
     return dataType;
   }
 }

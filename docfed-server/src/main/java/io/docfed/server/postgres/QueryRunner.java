@@ -114,9 +114,9 @@ final class QueryRunner {
     return new PreparedStatement(
         new Command.Catalog(sql, query),
         STATEMENT_OVERHEAD_BYTES + sql.length() * PARSE_TREE_BYTES_PER_CHARACTER,
-        chooseWireTypes(declared, query.parameterTypes()),
+        chooseWireTypes(declared, query.getParameterTypes()),
         List.of(),
-        query.columns());
+        query.getColumns());
   }
 
   private SystemCatalog createCatalog(Principal user) {
@@ -129,7 +129,7 @@ final class QueryRunner {
     List<@Nullable DataType> types = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       PostgresType type = i < declared.size() ? declared.get(i) : null;
-      types.add(type == null || type.isArray() ? null : type.dataType());
+      types.add(type == null || type.isArray() ? null : type.getDataType());
     }
     return types;
   }
@@ -160,7 +160,7 @@ final class QueryRunner {
     request.describe(command.sql(), List.of());
     runningRequest = request;
     try {
-      Deadline deadline = request.start(portal.settings.getTimeoutMillis()).deadline();
+      Deadline deadline = request.start(portal.settings.getTimeoutMillis()).getDeadline();
       return command.query().execute(createCatalog(user), portal.parameters, deadline);
     } catch (RuntimeException e) {
       throw request.recordFailure(e);
@@ -232,9 +232,9 @@ final class QueryRunner {
     if (!channel.isActive()) {
       request.cancel();
     }
-    int sizeBeforeRows = writer.buffer().size();
+    int sizeBeforeRows = writer.getBuffer().size();
     try {
-      if (!request.principal().equals(user)) {
+      if (!request.getPrincipal().equals(user)) {
         throw new DocfedException(
             ErrorCode.FORBIDDEN, "the user's role or policy changed while the cursor was open");
       }
@@ -243,7 +243,7 @@ final class QueryRunner {
       DocfedException failure = request.recordFailure(e);
       if (request.findAuditFailure() != null) {
         // None of the request's rows has been sent, and none may accompany the error.
-        writer.buffer().setSize(sizeBeforeRows);
+        writer.getBuffer().setSize(sizeBeforeRows);
       }
       portal.close();
       throw failure;
@@ -255,15 +255,15 @@ final class QueryRunner {
   private void streamResult(
       Portal portal, ActiveRequest request, long maxRows, RowWriter.Factory rowWriters) {
     QueryResult result = portal.result != null ? portal.result : startQuery(portal, request);
-    Deadline deadline = requireNonNull(request.findContext()).deadline();
+    Deadline deadline = requireNonNull(request.findContext()).getDeadline();
     deadline.check();
-    request.ticket().resume(deadline);
+    request.getTicket().resume(deadline);
     ClientOutput output = new ClientOutput(channel);
     RowWriter rowWriter =
         rowWriters.create(
             () -> {
               request.awaitAudit();
-              output.writeChunk(writer.buffer(), request.ticket(), deadline, List::of);
+              output.writeChunk(writer.getBuffer(), request.getTicket(), deadline, List::of);
             });
     boolean hasMore = true;
     try {
@@ -272,7 +272,7 @@ final class QueryRunner {
         portal.sentRowCount++;
       }
     } finally {
-      output.releaseMemory(request.ticket());
+      output.releaseMemory(request.getTicket());
       if (rowWriter.isInsideMessage()) {
         ClientOutput.closeChannel(channel);
       }
@@ -302,7 +302,7 @@ final class QueryRunner {
             .withCurrentTime(transaction.getStartTime());
     QueryResult result =
         protocol.queries.execute(
-            query, request.principal(), request.start(settings.getTimeoutMillis()));
+            query, request.getPrincipal(), request.start(settings.getTimeoutMillis()));
     portal.result = result;
     if (query.maxCollectionSize() < Integer.MAX_VALUE
         && result.getColumns().stream().anyMatch(ResultColumn::isCollection)) {
@@ -328,7 +328,7 @@ final class QueryRunner {
               + String.join(", ", summary.unreachableSources()));
     }
     if (hasMore) {
-      request.ticket().suspend();
+      request.getTicket().suspend();
       return;
     }
     if (!summary.unversionedSources().isEmpty()) {

@@ -108,12 +108,12 @@ final class Session {
     if (terminated) {
       return;
     }
-    if (message.type() == 'X') {
+    if (message.getType() == 'X') {
       terminated = true;
       writer.flush(true);
     } else if (token == null) {
       handleLoginMessage(message);
-    } else if (message.type() == 'S') {
+    } else if (message.getType() == 'S') {
       skippingUntilSync = false;
       finishCycle();
     } else if (!skippingUntilSync) {
@@ -138,7 +138,7 @@ final class Session {
 
   private void handleCommandMessage(FrontendMessage message) {
     try {
-      switch (message.type()) {
+      switch (message.getType()) {
         case 'Q' -> runScript(message.readString());
         case 'P' -> handleParse(message);
         case 'B' -> handleBind(message);
@@ -150,7 +150,7 @@ final class Session {
             terminate(
                 new PostgresException(
                     PostgresException.PROTOCOL_VIOLATION,
-                    "unsupported message type " + (int) message.type()));
+                    "unsupported message type " + (int) message.getType()));
       }
     } catch (DocfedException e) {
       if (e.code() == ErrorCode.UNAUTHENTICATED) {
@@ -159,9 +159,9 @@ final class Session {
       }
       writer.writeError("ERROR", e);
       transaction.recordFailure();
-      skippingUntilSync = message.type() != 'Q';
+      skippingUntilSync = message.getType() != 'Q';
     }
-    if (message.type() == 'Q') {
+    if (message.getType() == 'Q') {
       finishCycle();
     }
   }
@@ -269,7 +269,8 @@ final class Session {
     PreparedStatement statement = statements.get(message.readString());
     List<@Nullable Object> parameters =
         statement.readParameters(message, new ValueDecoder(settings.getValues().getTimeZone()));
-    Portal portal = createPortal(statement, parameters, message.readFormats(), message.size());
+    Portal portal =
+        createPortal(statement, parameters, message.readFormats(), message.getByteCount());
     portals.add(name, portal, portal.sizeBytes);
     writer.writeEmpty('2');
   }
@@ -278,7 +279,7 @@ final class Session {
     if (readTargetIsStatement(message)) {
       PreparedStatement statement = statements.get(message.readString());
       writer.begin('t').addShort(statement.wireTypes().size());
-      statement.wireTypes().forEach(type -> writer.addInt(type.oid()));
+      statement.wireTypes().forEach(type -> writer.addInt(type.getOid()));
       writer.end();
       writer.writeRowDescription(findColumns(statement), TEXT_FORMAT);
     } else {
@@ -342,7 +343,7 @@ final class Session {
       }
       case Command.Show(String name) -> {
         byte[] value = settings.getValue(name).getBytes(UTF_8);
-        writer.begin('D').addShort(1).addInt(value.length).buffer().writeBytes(value);
+        writer.begin('D').addShort(1).addInt(value.length).getBuffer().writeBytes(value);
         writer.end();
         return "SHOW";
       }

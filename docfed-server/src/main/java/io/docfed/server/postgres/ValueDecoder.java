@@ -41,13 +41,13 @@ record ValueDecoder(ZoneId zone) {
   private Object parseScalar(PostgresType type, String text) {
     return switch (type) {
       case UUID -> normalizeUuid(text);
-      case TIMESTAMPTZ -> TimeZones.cast(text, type.dataType(), zone);
-      default -> SqlValues.cast(text, type.dataType());
+      case TIMESTAMPTZ -> TimeZones.cast(text, type.getDataType(), zone);
+      default -> SqlValues.cast(text, type.getDataType());
     };
   }
 
   static Object decodeBinary(PostgresType type, byte[] bytes) {
-    if (type.dataType().isText() && type != PostgresType.UUID && !type.isArray()) {
+    if (type.getDataType().isText() && type != PostgresType.UUID && !type.isArray()) {
       return decodeString(bytes);
     }
     ByteBuffer input = ByteBuffer.wrap(bytes);
@@ -87,13 +87,13 @@ record ValueDecoder(ZoneId zone) {
           default -> Integer.toUnsignedLong(input.getInt());
         };
     // The text form passes the same range checks as a literal.
-    return SqlValues.cast(SqlValues.format(value), type.dataType());
+    return SqlValues.cast(SqlValues.format(value), type.getDataType());
   }
 
   private static List<@Nullable Object> readArray(PostgresType elementType, ByteBuffer input) {
     int dimensionCount = input.getInt();
     int flags = input.getInt();
-    if (input.getInt() != elementType.oid() || dimensionCount < 0 || flags >>> 1 != 0) {
+    if (input.getInt() != elementType.getOid() || dimensionCount < 0 || flags >>> 1 != 0) {
       throw new IllegalArgumentException("invalid array header");
     } else if (dimensionCount > 1) {
       throw PostgresException.createUnsupported("an array of more than one dimension");

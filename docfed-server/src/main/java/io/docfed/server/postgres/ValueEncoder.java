@@ -53,7 +53,7 @@ record ValueEncoder(ZoneId zone) {
       case FLOAT8 -> Longs.toByteArray(Double.doubleToLongBits(((Number) value).doubleValue()));
       case INTERVAL -> {
         Interval interval = (Interval) value;
-        yield ByteBuffer.allocate(type.length())
+        yield ByteBuffer.allocate(type.getLength())
             .putLong(interval.microseconds())
             .putInt(interval.days())
             .putInt(interval.months())
@@ -77,7 +77,7 @@ record ValueEncoder(ZoneId zone) {
     ByteWriter output = new ByteWriter();
     output.writeBytes(Ints.toByteArray(elements.isEmpty() ? 0 : 1));
     output.writeBytes(Ints.toByteArray(elements.stream().anyMatch(Objects::isNull) ? 1 : 0));
-    output.writeBytes(Ints.toByteArray(elementType.oid()));
+    output.writeBytes(Ints.toByteArray(elementType.getOid()));
     if (!elements.isEmpty()) {
       output.writeBytes(Ints.toByteArray(elements.size()));
       output.writeBytes(Ints.toByteArray(1));

@@ -162,7 +162,7 @@ public final class ActiveRequest {
     }
     QueryContext started = context;
     if (started != null) {
-      started.deadline().cancel();
+      started.getDeadline().cancel();
     }
   }
 
@@ -226,23 +226,23 @@ public final class ActiveRequest {
     tracker.recordFinished(this);
   }
 
-  public long id() {
+  public long getId() {
     return id;
   }
 
-  public Operation operation() {
+  public Operation getOperation() {
     return operation;
   }
 
-  public Principal principal() {
+  public Principal getPrincipal() {
     return principal;
   }
 
-  public Client client() {
+  public Client getClient() {
     return client;
   }
 
-  public Ticket ticket() {
+  public Ticket getTicket() {
     return ticket;
   }
 

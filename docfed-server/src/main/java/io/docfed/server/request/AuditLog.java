@@ -62,7 +62,7 @@ public final class AuditLog implements AutoCloseable {
     ErrorCode code = request.getFailureCode();
     boolean denied = code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN;
     boolean shed = code == ErrorCode.OVERLOADED && request.findContext() == null;
-    return !shed && (denied || request.operation() != Operation.STATUS);
+    return !shed && (denied || request.getOperation() != Operation.STATUS);
   }
 
   private static byte[] encodeEnd(ActiveRequest request, long elapsedNanos) {
@@ -93,15 +93,15 @@ public final class AuditLog implements AutoCloseable {
     try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
       json.writeStartObject();
       json.writeStringField("time", Instant.now().toString());
-      json.writeStringField("query_id", QueryId.format(request.id()));
-      json.writeStringField("user", request.principal().name());
+      json.writeStringField("query_id", QueryId.format(request.getId()));
+      json.writeStringField("user", request.getPrincipal().name());
       if (!request.isDescriptionAudited()) {
-        json.writeStringField("address", request.client().address());
-        json.writeStringField("protocol", request.client().protocol());
-        json.writeStringField("operation", request.operation().getLabel());
+        json.writeStringField("address", request.getClient().address());
+        json.writeStringField("protocol", request.getClient().protocol());
+        json.writeStringField("operation", request.getOperation().getLabel());
         json.writeStringField(
             "text",
-            request.principal().equals(RequestTracker.ANONYMOUS)
+            request.getPrincipal().equals(RequestTracker.ANONYMOUS)
                 ? Ascii.truncate(request.getText(), MAX_ANONYMOUS_TEXT_LENGTH, "...")
                 : request.getText());
         json.writeArrayFieldStart("parameters");

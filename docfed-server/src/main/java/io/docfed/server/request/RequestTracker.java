@@ -73,7 +73,7 @@ public final class RequestTracker {
         .filter(
             request ->
                 viewer.role() == Role.ADMINISTRATOR
-                    || request.principal().name().equals(viewer.name()))
+                    || request.getPrincipal().name().equals(viewer.name()))
         .toList();
   }
 
@@ -128,18 +128,18 @@ public final class RequestTracker {
     QueryContext context = request.findContext();
     if (context != null
         && elapsedNanos >= slowQueryNanos
-        && request.operation() == Operation.QUERY
+        && request.getOperation() == Operation.QUERY
         && slowQueryLimiter.tryAcquire()) {
       SLOW_QUERY_LOG.warn(
           "slow query query_id={} user={} elapsed_ms={} subquery_count={} bytes_from_sources={} sql={}",
-          QueryId.format(request.id()),
-          new String(Json.encode(request.principal().name()), UTF_8),
+          QueryId.format(request.getId()),
+          new String(Json.encode(request.getPrincipal().name()), UTF_8),
           TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
           context.getSubqueryCount(),
           context.getBytesFromSources(),
           new String(
               Json.encode(Ascii.truncate(request.getText(), MAX_LOGGED_SQL_LENGTH, "...")), UTF_8));
     }
-    requestsById.remove(request.id());
+    requestsById.remove(request.getId());
   }
 }

@@ -46,13 +46,13 @@ public final class RevocationMonitor implements AutoCloseable {
     for (ActiveRequest request : tracker.listRequests(Principal.ADMINISTRATOR)) {
       String token = request.findToken();
       if (token == null
-          || !request.operation().isCancellable()
+          || !request.getOperation().isCancellable()
           || request.getElapsedNanos() <= INTERVAL.toNanos()
-          || request.principal().equals(Principal.ADMINISTRATOR)) {
+          || request.getPrincipal().equals(Principal.ADMINISTRATOR)) {
         continue;
       }
       try {
-        if (!accountsAreReadable || authenticator.isRevoked(token, request.principal())) {
+        if (!accountsAreReadable || authenticator.isRevoked(token, request.getPrincipal())) {
           request.cancel();
         }
       } catch (DocfedException e) {

@@ -77,7 +77,8 @@ public final class ServerMetrics {
 
   void recordRequest(ActiveRequest request, long elapsedNanos) {
     TimerKey key =
-        new TimerKey(request.client().protocol(), request.operation(), request.getFailureCode());
+        new TimerKey(
+            request.getClient().protocol(), request.getOperation(), request.getFailureCode());
     timers.computeIfAbsent(key, this::createTimer).record(elapsedNanos, TimeUnit.NANOSECONDS);
     QueryContext context = request.findContext();
     if (context != null) {

@@ -56,7 +56,7 @@ final class SampleQueries {
   synchronized ObjectNode drawQuery() {
     ArrayNode parameters = Json.createObject().arrayNode();
     List<Field> usedFields = new ArrayList<>();
-    List<ViewGroup> groups = new ArrayList<>(federation.groups());
+    List<ViewGroup> groups = new ArrayList<>(federation.getGroups());
     Collections.shuffle(groups, random);
     JsonNode document = draw(documents);
     StringBuilder filter = new StringBuilder("(");

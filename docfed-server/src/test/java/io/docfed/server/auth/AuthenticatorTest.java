@@ -240,7 +240,7 @@ class AuthenticatorTest {
             admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
     ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
     request.setToken(issueToken("alice"));
-    Deadline deadline = request.start(Duration.ofHours(1).toMillis()).deadline();
+    Deadline deadline = request.start(Duration.ofHours(1).toMillis()).getDeadline();
     storeIsDown = true;
     try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
       await()

@@ -128,17 +128,17 @@ public final class FieldMapping {
     return fragment.isHeader() ? field.name() : fragment + "." + field;
   }
 
-  public Field field() {
+  public Field getField() {
     return field;
   }
 
   /** Returns the field's global name, with its collection's. */
-  public String qualifiedName() {
+  public String getQualifiedName() {
     return qualifiedName;
   }
 
   /** Returns the name of the column or property. */
-  public String name() {
+  public String getName() {
     return name;
   }
 
@@ -148,12 +148,12 @@ public final class FieldMapping {
   }
 
   /** Returns the spelling of a date that the system holds as text or as a number, else null. */
-  public @Nullable DateFormat dateFormat() {
+  public @Nullable DateFormat getDateFormat() {
     return dateFormat;
   }
 
   /** Returns the stored value of a field that {@link #isConstant}. */
-  public @Nullable Object constant() {
+  public @Nullable Object getConstant() {
     return constant;
   }
 
@@ -166,7 +166,7 @@ public final class FieldMapping {
   }
 
   /** Returns the source's {@code time_zone}, or null if it has none. */
-  public @Nullable ZoneId timeZone() {
+  public @Nullable ZoneId getTimeZone() {
     return timeZone;
   }
 
@@ -183,7 +183,7 @@ public final class FieldMapping {
   }
 
   /** Returns the stored value of each code. */
-  public Map<String, Object> codes() {
+  public Map<String, Object> getCodes() {
     return Collections.unmodifiableMap(codes);
   }
 
@@ -192,7 +192,7 @@ public final class FieldMapping {
   }
 
   /** Returns the factor that converts an external number to the field's value. */
-  public BigDecimal unit() {
+  public BigDecimal getUnit() {
     return unit;
   }
 

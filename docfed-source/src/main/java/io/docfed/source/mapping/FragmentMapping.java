@@ -43,8 +43,8 @@ public record FragmentMapping(
     for (FragmentMapping fragment : fragments) {
       if (!fragment.ids.equals(fragments.getFirst().ids)) {
         throw mapping.createError(
-            fragment.fragment().name() + ".identity",
-            "needs the same offset or prefix as " + fragments.getFirst().fragment());
+            fragment.getFragment().name() + ".identity",
+            "needs the same offset or prefix as " + fragments.getFirst().getFragment());
       }
     }
     return fragments;
@@ -71,13 +71,13 @@ public record FragmentMapping(
         entry.getBoolean("may_be_absent", false));
   }
 
-  public Fragment fragment() {
+  public Fragment getFragment() {
     return view.fragment();
   }
 
   public FieldMapping getField(Field field) {
     return fields.stream()
-        .filter(mapping -> mapping.field().equals(field))
+        .filter(mapping -> mapping.getField().equals(field))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("no mapping for field " + field));
   }

@@ -38,7 +38,7 @@ public final class IndexAdvice {
             .filter(
                 field ->
                     !field.isConstant()
-                        && source.capabilities().filters().containsKey(field.field()))
+                        && source.capabilities().filters().containsKey(field.getField()))
             .toList();
     List<List<FieldMapping>> needed = new ArrayList<>(Lists.transform(filtered, List::of));
     if (declaresFilters(source)) {
@@ -79,7 +79,11 @@ public final class IndexAdvice {
   }
 
   private static boolean accepts(Source source, FieldMapping field, FieldFilter.Operator operator) {
-    return source.capabilities().filters().getOrDefault(field.field(), Set.of()).contains(operator);
+    return source
+        .capabilities()
+        .filters()
+        .getOrDefault(field.getField(), Set.of())
+        .contains(operator);
   }
 
   /** Returns the warning for the result of {@link #listMissing}, or nothing if that is empty. */

@@ -44,7 +44,7 @@ final class CheckedScanner {
     return shard.source();
   }
 
-  RowScanner unchecked() {
+  RowScanner getUncheckedScanner() {
     return scanner;
   }
 

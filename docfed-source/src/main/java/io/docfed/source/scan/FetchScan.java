@@ -50,7 +50,7 @@ final class FetchScan implements AutoCloseable {
     boolean readsItems =
         fetch.projections().stream().anyMatch(projection -> !projection.fragment().isHeader());
     IdList ids =
-        readsItems && !source.headerSelection().isEmpty()
+        readsItems && !source.getHeaderSelection().isEmpty()
             ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), fetch.ids())
             : fetch.ids();
     List<FetchScan> scans =
@@ -109,7 +109,7 @@ final class FetchScan implements AutoCloseable {
           fetch.afterKey() != null
               ? OptionalLong.of(totalCount)
               : totalCount - rowCount == MAX_COUNTED_ROWS && isUnfiltered()
-                  ? scanner.unchecked().countItems(projection.fragment(), ids.get(index))
+                  ? scanner.getUncheckedScanner().countItems(projection.fragment(), ids.get(index))
                   : OptionalLong.empty();
       if (count.isPresent()) {
         totalCount = Math.max(totalCount, Math.toIntExact(count.getAsLong()));

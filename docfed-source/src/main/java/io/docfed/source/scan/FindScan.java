@@ -74,7 +74,8 @@ final class FindScan {
     for (long rank = find.limit();
         selection.ids() == null && rank <= Integer.MAX_VALUE;
         rank = rank * RANK_GROWTH + 1) {
-      OptionalLong bound = scanner.unchecked().estimateValueAtRank(scan, find.order(), (int) rank);
+      OptionalLong bound =
+          scanner.getUncheckedScanner().estimateValueAtRank(scan, find.order(), (int) rank);
       if (bound.isEmpty()) {
         break;
       }

@@ -83,10 +83,15 @@ public abstract class ScanningStore extends ReadableStore {
         scanner -> {
           List<StatisticsResult.FragmentSample> samples =
               shard.source().views().stream()
-                  .map(view -> selectSample(view, scanner.unchecked().sampleRows(view, sampleSize)))
+                  .map(
+                      view ->
+                          selectSample(
+                              view, scanner.getUncheckedScanner().sampleRows(view, sampleSize)))
                   .toList();
           return new StatisticsResult(
-              samples.getFirst().rowCount(), scanner.unchecked().estimateIdRange(), samples);
+              samples.getFirst().rowCount(),
+              scanner.getUncheckedScanner().estimateIdRange(),
+              samples);
         });
   }
 

@@ -36,7 +36,7 @@ final class SelectionScan {
         selection.atoms().stream().filter(atom -> atom.fragment().isHeader()).toList();
     selection.atoms().stream().filter(atom -> !atom.fragment().isHeader()).forEach(atoms::add);
     // The header's selection also decides which items belong to the source.
-    if (!headerAtoms.isEmpty() || !source.headerSelection().isEmpty()) {
+    if (!headerAtoms.isEmpty() || !source.getHeaderSelection().isEmpty()) {
       atoms.addFirst(
           new Atom(
               source.views().getFirst().fragment(),

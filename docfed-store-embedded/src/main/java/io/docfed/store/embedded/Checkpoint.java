@@ -19,7 +19,7 @@ final class Checkpoint {
     segments.forEach(view -> view.segment().retain());
   }
 
-  StoreState state() {
+  StoreState getState() {
     return state;
   }
 

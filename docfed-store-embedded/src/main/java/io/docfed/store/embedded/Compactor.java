@@ -167,7 +167,8 @@ final class Compactor implements AutoCloseable {
   private Stream<SegmentView> streamReindexable(List<SegmentView> segments) {
     return segments.reversed().stream()
         .filter(view -> new SegmentReindexer(directory.schema(), view.segment()).isApplicable())
-        .filter(view -> 2 * view.segment().byteSize() < directory.path().toFile().getUsableSpace());
+        .filter(
+            view -> 2 * view.segment().getByteSize() < directory.path().toFile().getUsableSpace());
   }
 
   private void reindexSegment(Segment original) throws IOException {
@@ -206,7 +207,7 @@ final class Compactor implements AutoCloseable {
   /** Selects nothing if the disk could not hold the output beside the input. */
   List<SegmentView> selectLongMerge(List<SegmentView> segments) {
     List<SegmentView> inputs = MergePolicy.select(segments, directory.schema().getConfiguration());
-    long inputBytes = inputs.stream().mapToLong(view -> view.segment().byteSize()).sum();
+    long inputBytes = inputs.stream().mapToLong(view -> view.segment().getByteSize()).sum();
     long spoolBytes = Math.min(settings.segmentLimits().maxSpoolBytes(), 8 * inputBytes);
     return inputs.isEmpty() || inputBytes + spoolBytes < directory.path().toFile().getUsableSpace()
         ? inputs
@@ -232,7 +233,8 @@ final class Compactor implements AutoCloseable {
     List<DocumentChange> patches =
         directory
             .validator()
-            .runRead(() -> carried.stream().map(lease.checkpoint().state()::computePatch).toList());
+            .runRead(
+                () -> carried.stream().map(lease.checkpoint().getState()::computePatch).toList());
     List<Path> files =
         directory.writeSegments(
             writer -> {
@@ -262,13 +264,13 @@ final class Compactor implements AutoCloseable {
 
   private boolean exceedsFlushSize() {
     return exceedsChangeCount(1)
-        || holder.peek().state().delta().heapRowCount() - carriedRowCount
+        || holder.peek().state().delta().getHeapRowCount() - carriedRowCount
             >= settings.getFlushRowCount();
   }
 
   private boolean exceedsMaxSize() {
     return exceedsChangeCount(BACKPRESSURE_FACTOR)
-        || holder.peek().state().delta().heapRowCount() - carriedRowCount
+        || holder.peek().state().delta().getHeapRowCount() - carriedRowCount
             >= settings.maxHeapRowCount();
   }
 

@@ -74,7 +74,7 @@ final class MergePolicy {
     List<SegmentView> covering = new ArrayList<>();
     boolean tooDeep = false;
     for (SegmentView view : segments.stream().sorted(SegmentView.BY_FIRST_ID).toList()) {
-      covering.removeIf(earlier -> earlier.idRange().intersect(view.idRange()).isEmpty());
+      covering.removeIf(earlier -> earlier.getIdRange().intersect(view.getIdRange()).isEmpty());
       if (covering.isEmpty()) {
         if (tooDeep) {
           break;

@@ -51,7 +51,7 @@ final class SegmentLoad implements BulkLoad {
             && !(headers.getFirst().get(Schema.VERSION_FIELD) instanceof Long version
                 && version != 0);
     SegmentWriter writer = needsVersion ? unversioned : versioned;
-    List<FragmentView> views = directory.schema().views();
+    List<FragmentView> views = directory.schema().getViews();
     boolean begun = false;
     try {
       for (int viewNumber = 0; viewNumber < views.size(); viewNumber++) {

@@ -77,7 +77,7 @@ final class StateHolder implements AutoCloseable {
       return log.stream()
           .flatMap(logged -> logged.changes().stream())
           .anyMatch(
-              change -> views.stream().anyMatch(view -> view.idRange().contains(change.id())));
+              change -> views.stream().anyMatch(view -> view.getIdRange().contains(change.id())));
     } finally {
       lock.unlock();
     }
@@ -262,7 +262,7 @@ final class StateHolder implements AutoCloseable {
         entries.stream().flatMap(logged -> logged.changes().stream()).toList();
     return new Lease(
         checkpoint,
-        applyChanges(checkpoint.state(), changes),
+        applyChanges(checkpoint.getState(), changes),
         position,
         lastSequenceNumber,
         changes.size());

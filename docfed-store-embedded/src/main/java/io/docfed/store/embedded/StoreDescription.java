@@ -25,7 +25,7 @@ final class StoreDescription {
     Map<String, String> description = new LinkedHashMap<>();
     description.put("the format version", FORMAT_VERSION);
     description.put("the identity type", schema.schema().identityType().toString());
-    for (FragmentView view : schema.views()) {
+    for (FragmentView view : schema.getViews()) {
       for (Field field : view.fields()) {
         description.put(
             getName(field),
@@ -52,7 +52,7 @@ final class StoreDescription {
                 directory, name + " is stored as " + storedValue + ", but configured as " + value);
           }
         });
-    for (FragmentView view : schema.views()) {
+    for (FragmentView view : schema.getViews()) {
       boolean isStored =
           view.fields().stream().anyMatch(field -> stored.containsKey(getName(field)));
       for (Field field : view.fields()) {

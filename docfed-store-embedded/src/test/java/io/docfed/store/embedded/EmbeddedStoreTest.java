@@ -191,7 +191,7 @@ class EmbeddedStoreTest {
       exerciser.importDocuments(store, 0.5);
       exerciser.applyWrites(store, 30);
       List<Document> imported =
-          IntStream.range(0, documents.idCount()).mapToObj(documents::nextDocument).toList();
+          IntStream.range(0, documents.getIdCount()).mapToObj(documents::nextDocument).toList();
       stage(store, "repeated", imported);
       reference.setPosition(reference.getPosition() + 1);
       store.write(createAttach(reference.getPosition(), "repeated"));
@@ -301,7 +301,7 @@ class EmbeddedStoreTest {
     try (Store store = openStore(oldSchema, unindexed)) {
       StoreExerciser old =
           new StoreExerciser(
-              new RandomDocuments(oldSchema, unindexed, new Random(1), documents.idCount(), 300),
+              new RandomDocuments(oldSchema, unindexed, new Random(1), documents.getIdCount(), 300),
               reference);
       old.importDocuments(store, 0.8);
       old.applyWrites(store, 50);

@@ -191,7 +191,9 @@ class SilentDamageTest {
     try (EmbeddedStore store = openStore();
         BulkLoad load = store.beginLoad("damaged")) {
       RandomDocuments documents = new RandomDocuments(schema, source, new Random(2), 5000, 300);
-      IntStream.range(0, documents.idCount()).mapToObj(documents::nextDocument).forEach(load::add);
+      IntStream.range(0, documents.getIdCount())
+          .mapToObj(documents::nextDocument)
+          .forEach(load::add);
       invertBlock(findSpoolDescriptor(), 100L * BLOCK_BYTES);
       assertThatThrownBy(load::finish)
           .isInstanceOf(CorruptSegmentException.class)

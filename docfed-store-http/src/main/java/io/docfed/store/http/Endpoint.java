@@ -55,7 +55,7 @@ final class Endpoint {
     hasIdInPath = options.getString("path").contains(ID_PLACEHOLDER);
     notFoundIsEmpty = options.getBoolean("not_found_is_empty", false);
     estimatedRowCount = options.getInt("estimated_rows", 1_000_000, 0, Integer.MAX_VALUE);
-    if (items != null && mapping.fragment().isHeader()) {
+    if (items != null && mapping.getFragment().isHeader()) {
       throw options.createError("items", "applies only to a collection");
     }
   }
@@ -68,23 +68,23 @@ final class Endpoint {
             : "/" + path.replace("~", "~0").replace("/", "~1").replace('.', '/'));
   }
 
-  FragmentMapping mapping() {
+  FragmentMapping getMapping() {
     return mapping;
   }
 
-  RequestPlanner planner() {
+  RequestPlanner getPlanner() {
     return planner;
   }
 
-  Paging paging() {
+  Paging getPaging() {
     return paging;
   }
 
-  boolean notFoundIsEmpty() {
+  boolean isNotFoundEmpty() {
     return notFoundIsEmpty;
   }
 
-  int estimatedRowCount() {
+  int getEstimatedRowCount() {
     return estimatedRowCount;
   }
 
@@ -118,18 +118,18 @@ final class Endpoint {
     if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isObject)) {
       throw client.createError(
           "a response for %s has no array of objects at \"%s\""
-              .formatted(mapping.fragment(), pointer));
+              .formatted(mapping.getFragment(), pointer));
     }
     return array.valueStream().toList();
   }
 
   private ScannedRow readRow(DocumentId id, JsonNode object) {
-    @Nullable Object[] values = new Object[mapping.fragment().fields().size()];
+    @Nullable Object[] values = new Object[mapping.getFragment().fields().size()];
     if (mapping.view().fields().contains(Schema.VERSION_FIELD)) {
       values[Schema.VERSION_FIELD.index()] = 0L;
     }
     for (FieldMapping field : mapping.fields()) {
-      values[field.field().index()] =
+      values[field.getField().index()] =
           field.toStoredValue(!field.isConstant() ? readValue(object, field) : null);
     }
     return new ScannedRow(id, new Row(values));
@@ -146,14 +146,14 @@ final class Endpoint {
 
   private @Nullable Object readValue(JsonNode object, FieldMapping field) {
     JsonNode value =
-        object.has(field.name())
-            ? object.get(field.name())
-            : findValue(object, toPointer(field.name()));
+        object.has(field.getName())
+            ? object.get(field.getName())
+            : findValue(object, toPointer(field.getName()));
     if (value.isContainerNode()) {
       throw field.createValueError(value, "is not a single value");
     }
     if (value.isMissingNode() && field.needsPresenceCheck()) {
-      throw field.createAbsenceError("a record lacks the property " + field.name());
+      throw field.createAbsenceError("a record lacks the property " + field.getName());
     }
     if (!presenceByField.getOrDefault(field, false)) {
       presenceByField.merge(field, !value.isMissingNode(), Boolean::logicalOr);

@@ -44,7 +44,7 @@ final class HttpScanner implements RowScanner {
     AtomicLong rowCount = new AtomicLong();
     // Answers overlap if the service ignores a parameter, or compares without regard to case.
     TreeMap<RowKey, ScannedRow> rows = new TreeMap<>(RowKey.ORDER);
-    endpoint.planner().planRequests(scan).stream()
+    endpoint.getPlanner().planRequests(scan).stream()
         .gather(
             Gatherers.mapConcurrent(
                 client.maxConcurrency(), request -> readPages(endpoint, request, rowCount)))
@@ -55,12 +55,12 @@ final class HttpScanner implements RowScanner {
   @Override
   public StatisticsResult.FragmentSample sampleRows(FragmentView view, int sampleSize) {
     return new StatisticsResult.FragmentSample(
-        view.fragment().index(), getEndpoint(view.fragment()).estimatedRowCount(), List.of());
+        view.fragment().index(), getEndpoint(view.fragment()).getEstimatedRowCount(), List.of());
   }
 
   private Map<RowKey, ScannedRow> readPages(
       Endpoint endpoint, RequestPlanner.PlannedRequest planned, AtomicLong rowCount) {
-    Fragment fragment = endpoint.mapping().fragment();
+    Fragment fragment = endpoint.getMapping().getFragment();
     IntConsumer rowCounter =
         count -> {
           if (rowCount.addAndGet(count) > maxRowCount) {
@@ -84,7 +84,7 @@ final class HttpScanner implements RowScanner {
 
   private Endpoint getEndpoint(Fragment fragment) {
     return endpoints.stream()
-        .filter(endpoint -> endpoint.mapping().fragment().equals(fragment))
+        .filter(endpoint -> endpoint.getMapping().getFragment().equals(fragment))
         .findFirst()
         .orElseThrow();
   }

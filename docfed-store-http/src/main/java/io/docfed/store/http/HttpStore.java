@@ -57,7 +57,8 @@ final class HttpStore extends ScanningStore {
     endpoints =
         FragmentMapping.readAll(schema, source).stream()
             .map(
-                mapping -> new Endpoint(source, mapping, entries.getMap(mapping.fragment().name())))
+                mapping ->
+                    new Endpoint(source, mapping, entries.getMap(mapping.getFragment().name())))
             .toList();
     maxRowCount = options.getInt("max_rows", 200_000, 1, 10_000_000);
     client = new ServiceClient(source, options);
@@ -72,15 +73,15 @@ final class HttpStore extends ScanningStore {
   List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
-      for (Field field : endpoint.planner().listUnvalidatedFields()) {
+      for (Field field : endpoint.getPlanner().listUnvalidatedFields()) {
         warnings.add(
             "endpoints.%s.filters.%s lacks validated: true, so its parameters are not sent"
-                .formatted(endpoint.mapping().fragment(), field));
+                .formatted(endpoint.getMapping().getFragment(), field));
       }
       for (FieldMapping field : endpoint.listAbsentFields()) {
         warnings.add(
             "no checked record has the property %s of field %s; check its name in the mapping"
-                .formatted(field.name(), field.qualifiedName()));
+                .formatted(field.getName(), field.getQualifiedName()));
       }
     }
     return warnings;
@@ -89,13 +90,13 @@ final class HttpStore extends ScanningStore {
   /** Returns a warning for each TIMESTAMP field whose values must all have a UTC offset. */
   List<String> listTimeZoneWarnings() {
     return endpoints.stream()
-        .flatMap(endpoint -> endpoint.mapping().fields().stream())
-        .filter(field -> field.field().type().equals(DataType.TIMESTAMP))
-        .filter(field -> field.timeZone() == null && !field.isConstant() && !field.hasCodes())
+        .flatMap(endpoint -> endpoint.getMapping().fields().stream())
+        .filter(field -> field.getField().type().equals(DataType.TIMESTAMP))
+        .filter(field -> field.getTimeZone() == null && !field.isConstant() && !field.hasCodes())
         .map(
             field ->
                 "field %s needs store.options.time_zone unless all its values have a UTC offset"
-                    .formatted(field.qualifiedName()))
+                    .formatted(field.getQualifiedName()))
         .toList();
   }
 

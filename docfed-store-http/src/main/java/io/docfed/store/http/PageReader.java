@@ -66,14 +66,14 @@ final class PageReader {
     this.planned = planned;
     this.deadline = deadline;
     this.rowCounter = rowCounter;
-    paging = endpoint.paging();
-    fragment = endpoint.mapping().fragment();
+    paging = endpoint.getPaging();
+    fragment = endpoint.getMapping().getFragment();
   }
 
   /** Returns null if the pages may lack a row. */
   @Nullable Map<RowKey, ScannedRow> readRows() {
     URI url = paging.createUrl(client, planned.request(), 0);
-    ServiceClient.Page response = client.fetchPage(url, endpoint.notFoundIsEmpty(), deadline);
+    ServiceClient.Page response = client.fetchPage(url, endpoint.isNotFoundEmpty(), deadline);
     if (response == null) {
       return rows;
     }

@@ -70,9 +70,9 @@ final class RequestPlanner {
     StoreOptions filters =
         options
             .getMap("filters")
-            .checkKeys(Lists.transform(mapping.fields(), field -> field.field().name()));
+            .checkKeys(Lists.transform(mapping.fields(), field -> field.getField().name()));
     for (String name : filters.listKeys()) {
-      readFilter(mapping.fragment().getField(name), filters.getMap(name));
+      readFilter(mapping.getFragment().getField(name), filters.getMap(name));
     }
     if (!base.path()
         .replace(Endpoint.ID_PLACEHOLDER, "")
@@ -142,7 +142,7 @@ final class RequestPlanner {
       throw options.createError(
           "path",
           "holds {id}, so required_binding must list the identity, and no field of "
-              + mapping.fragment());
+              + mapping.getFragment());
     }
     if (!capabilities.scan() && !hasIdInPath() && idParameter == null) {
       throw options.createError(
@@ -251,7 +251,7 @@ final class RequestPlanner {
     if (!isBound) {
       throw mapping
           .identity()
-          .createError("a request for " + mapping.fragment() + " has no required binding");
+          .createError("a request for " + mapping.getFragment() + " has no required binding");
     }
     return requests;
   }
@@ -266,16 +266,16 @@ final class RequestPlanner {
   }
 
   private static String formatBound(FieldMapping field, long bound, RoundingMode rounding) {
-    DateFormat format = field.dateFormat();
+    DateFormat format = field.getDateFormat();
     if (format != null) {
       return format.formatDate(bound);
     }
-    DataType type = field.field().type();
+    DataType type = field.getField().type();
     Object value =
         type.isNumeric()
             ? field.toExternalBound(bound, rounding)
             : Objects.requireNonNull(type.toSqlValue(bound));
-    ZoneId zone = field.timeZone();
+    ZoneId zone = field.getTimeZone();
     return formatValue(
         field,
         value instanceof LocalDateTime utcTime && zone != null
@@ -302,7 +302,7 @@ final class RequestPlanner {
   private static String formatValue(FieldMapping field, Object externalValue) {
     return switch (externalValue) {
       case BigDecimal number -> number.toPlainString();
-      case LocalDateTime time -> formatInstant(time.toInstant(ZoneOffset.UTC), field.timeZone());
+      case LocalDateTime time -> formatInstant(time.toInstant(ZoneOffset.UTC), field.getTimeZone());
       default -> externalValue.toString();
     };
   }

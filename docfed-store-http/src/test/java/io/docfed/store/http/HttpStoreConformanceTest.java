@@ -55,7 +55,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
       Fragment fragment = view.fragment();
       Map<String, Object> filters = new HashMap<>();
       fragment
-          .declaredFields()
+          .getDeclaredFields()
           .forEach(
               field ->
                   filters.put(
@@ -96,7 +96,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
                                   row,
                                   toJson(schema, fragment, document.id(), row)))));
       Collections.shuffle(entries, new Random(1));
-      handlers.put("/" + fragment.name(), call -> answer(fragment, entries, call));
+      handlers.put("/" + fragment.name(), call -> createReply(fragment, entries, call));
     }
     service.setHandler(call -> handlers.get(call.path()).apply(call));
     return new HttpStore(
@@ -120,7 +120,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
   private static ObjectNode toJson(Schema schema, Fragment fragment, DocumentId id, Row row) {
     ObjectNode json =
         JsonInput.MAPPER.createObjectNode().putPOJO(schema.identityName(), id.storedValue());
-    for (Field field : fragment.declaredFields()) {
+    for (Field field : fragment.getDeclaredFields()) {
       Object value = field.type().toSqlValue(row.get(field));
       json.putPOJO(
           field.name(),
@@ -129,12 +129,12 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
     return json;
   }
 
-  private static FakeService.Reply answer(
+  private static FakeService.Reply createReply(
       Fragment fragment, List<Entry> entries, FakeService.Call call) {
     Set<String> ids = new HashSet<>(call.parameters().getOrDefault("id", List.of()));
     Stream<Entry> matching =
         entries.stream().filter(entry -> ids.isEmpty() || ids.contains(entry.id().toString()));
-    for (Field field : fragment.declaredFields()) {
+    for (Field field : fragment.getDeclaredFields()) {
       for (String kind : List.of("equals", "prefix", "min", "max")) {
         for (String text : call.parameters().getOrDefault(field.name() + "_" + kind, List.of())) {
           Object constant = ValueParser.parse(kind, field.type(), text);

@@ -44,7 +44,7 @@ final class ChangeStatements {
       List<List<@Nullable String>> deletedRows = new ArrayList<>();
       List<List<@Nullable String>> writtenRows = new ArrayList<>();
       for (RowChange row : change.rows()) {
-        if (row.fragmentIndex() != table.getMapping().fragment().index()) {
+        if (row.fragmentIndex() != table.getMapping().getFragment().index()) {
           continue;
         }
         Row after = row.after();
@@ -90,7 +90,7 @@ final class ChangeStatements {
       Set<List<@Nullable String>> keys = new LinkedHashSet<>();
       for (DocumentChange change : changes) {
         for (RowChange row : change.rows()) {
-          if (row.fragmentIndex() == table.getMapping().fragment().index()) {
+          if (row.fragmentIndex() == table.getMapping().getFragment().index()) {
             keys.add(
                 table.formatKey(
                     change.id(),

@@ -52,7 +52,7 @@ final class ConstrainedValues {
     for (MappedTable table : tables) {
       List<RowChange> rows =
           change.rows().stream()
-              .filter(row -> row.fragmentIndex() == table.getMapping().fragment().index())
+              .filter(row -> row.fragmentIndex() == table.getMapping().getFragment().index())
               .toList();
       if (rows.isEmpty()) {
         continue;
@@ -84,7 +84,8 @@ final class ConstrainedValues {
       CrossRowConstraint constraint,
       List<@Nullable String> first,
       List<@Nullable String> second) {
-    List<String> names = Lists.transform(table.listColumns(), column -> column.getMapping().name());
+    List<String> names =
+        Lists.transform(table.listColumns(), column -> column.getMapping().getName());
     // An expression, a predicate or a generated column may depend on any field.
     boolean dependsOnAll = !names.containsAll(constraint.columnNames());
     return IntStream.range(0, names.size())

@@ -91,7 +91,7 @@ final class ConstraintOverride {
     for (OwnerObject object : overridden) {
       LOG.error(
           "The database of source {} refused a committed change, so {}",
-          settings.source(),
+          settings.getSource(),
           object.outcome());
     }
   }

@@ -58,7 +58,7 @@ final class CopyLoad implements BulkLoad {
     Object version = null;
     for (int i = 0; i < tables.size(); i++) {
       MappedTable table = tables.get(i);
-      for (Row row : document.getRows(table.getMapping().fragment())) {
+      for (Row row : document.getRows(table.getMapping().getFragment())) {
         version = table.isHeader() ? row.get(Schema.VERSION_FIELD) : version;
         appendLine(rowBuffers.get(i), table.formatRow(document.id(), row));
       }

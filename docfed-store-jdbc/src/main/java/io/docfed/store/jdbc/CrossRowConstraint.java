@@ -80,7 +80,7 @@ record CrossRowConstraint(
     // An index that contains the key still counts if it can equate two different keys.
     List<String> keyNames =
         key.stream().allMatch(MappedColumn::hasExactEquality)
-            ? Lists.transform(key, column -> column.getMapping().name())
+            ? Lists.transform(key, column -> column.getMapping().getName())
             : List.of("");
     Sql indexes = Sql.of(INDEX_QUERY, tableId, tableId, Sql.bindArray(keyNames, "text"));
     Sql foreignKeys =
@@ -88,7 +88,8 @@ record CrossRowConstraint(
             FOREIGN_KEY_QUERY,
             Sql.bindArray(Lists.transform(managedTables, MappedTable::getSqlName), "regclass"),
             Sql.bindArray(
-                Lists.transform(managedTables, managed -> managed.getMapping().identity().name()),
+                Lists.transform(
+                    managedTables, managed -> managed.getMapping().identity().getName()),
                 "text"),
             tableId);
     return Sql.of("({}) UNION ALL ({})", indexes, foreignKeys)

@@ -170,7 +170,7 @@ final class Database implements AutoCloseable {
     }
     return new DocfedException(
         ErrorCode.SOURCE_ERROR,
-        "source %s: %s".formatted(settings.source(), describe(error)),
+        "source %s: %s".formatted(settings.getSource(), describe(error)),
         error);
   }
 
@@ -181,13 +181,13 @@ final class Database implements AutoCloseable {
     return Stream.of("22", "23", "54", "P0").anyMatch(state::startsWith)
         ? new DocfedException(
             ErrorCode.INVALID_REQUEST,
-            "source %s refuses the data: %s".formatted(settings.source(), describe(error)))
+            "source %s refuses the data: %s".formatted(settings.getSource(), describe(error)))
         : translateError(settings, error);
   }
 
   static DocfedException createUnreachable(PostgresSettings settings, String reason) {
     return DocfedException.sourceUnreachable(
-        List.of(settings.source().name()), "its database: " + reason);
+        List.of(settings.getSource().name()), "its database: " + reason);
   }
 
   /** Leaves out the server's detail, which may quote rows that the client is not allowed to see. */

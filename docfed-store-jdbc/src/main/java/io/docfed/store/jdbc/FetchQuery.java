@@ -154,7 +154,7 @@ final class FetchQuery {
     if (afterKey == null) {
       return rows;
     }
-    DocumentId nextKey = DocumentId.fromStoredValue(afterKey).successor();
+    DocumentId nextKey = DocumentId.fromStoredValue(afterKey).getSuccessor();
     SqlField key = scope.getTable(projection.fragment()).getField(projection.fragment().keyField());
     return Sql.and(
         rows, nextKey == null ? Sql.FALSE : key.matchRange("r", nextKey.storedValue(), null));

@@ -449,7 +449,7 @@ final class ManagedStore extends PostgresStore {
       start =
           page.size() < JOURNAL_PAGE_SIZE
               ? null
-              : new DocumentId.Text(page.getLast().getKey()).successor().toString();
+              : new DocumentId.Text(page.getLast().getKey()).getSuccessor().toString();
     }
   }
 

@@ -30,8 +30,8 @@ final class OwnTables {
   static void createMissing(Connection connection, PostgresSettings settings) throws SQLException {
     for (FragmentMapping mapping : settings.mappings()) {
       if (CatalogTable.find(connection, mapping.name()) == null) {
-        createTable(connection, settings.source(), mapping);
-        createIndexes(connection, settings.source(), mapping);
+        createTable(connection, settings.getSource(), mapping);
+        createIndexes(connection, settings.getSource(), mapping);
       }
     }
   }
@@ -39,7 +39,7 @@ final class OwnTables {
   private static void createTable(Connection connection, Source source, FragmentMapping mapping)
       throws SQLException {
     List<FieldMapping> key = new ArrayList<>(List.of(mapping.identity()));
-    if (!mapping.fragment().isHeader()) {
+    if (!mapping.getFragment().isHeader()) {
       key.add(mapping.fields().getFirst());
     }
     Set<FieldMapping> indexed = new HashSet<>(key);
@@ -58,10 +58,10 @@ final class OwnTables {
   }
 
   private static String defineColumn(FieldMapping mapping, boolean isIndexed) {
-    DataType type = mapping.field().type();
-    String name = Sql.quoteName(mapping.name());
+    DataType type = mapping.getField().type();
+    String name = Sql.quoteName(mapping.getName());
     String sqlType =
-        type.isText() || mapping.hasCodes() || mapping.dateFormat() != null
+        type.isText() || mapping.hasCodes() || mapping.getDateFormat() != null
             ? "text COLLATE \"C\""
                 + (isIndexed
                     ? " CHECK (octet_length(%s) <= %d)".formatted(name, MAX_INDEXED_BYTES)
@@ -69,7 +69,7 @@ final class OwnTables {
             : mapping.hasUnit()
                 ? "numeric"
                 : type.equals(DataType.TIMESTAMP) ? "timestamptz" : type.toString();
-    return name + " " + sqlType + (mapping.field().nullable() ? "" : " NOT NULL");
+    return name + " " + sqlType + (mapping.getField().nullable() ? "" : " NOT NULL");
   }
 
   /** Returns the declared composite indexes, and one for each declared filter. */
@@ -102,7 +102,7 @@ final class OwnTables {
               nameIndex(mapping, fields),
               CatalogTable.quoteTableName(mapping.name()),
               joinNames(fields),
-              Sql.quoteName(mapping.identity().name()))
+              Sql.quoteName(mapping.identity().getName()))
           .execute(connection);
     }
   }
@@ -127,7 +127,7 @@ final class OwnTables {
 
   private static String joinNames(List<FieldMapping> fields) {
     return fields.stream()
-        .map(field -> Sql.quoteName(field.name()))
+        .map(field -> Sql.quoteName(field.getName()))
         .collect(Collectors.joining(", "));
   }
 }

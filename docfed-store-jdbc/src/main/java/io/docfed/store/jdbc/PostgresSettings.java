@@ -82,7 +82,7 @@ record PostgresSettings(
         FragmentMapping.readAll(schema, source));
   }
 
-  Source source() {
+  Source getSource() {
     return shard.source();
   }
 
@@ -92,7 +92,7 @@ record PostgresSettings(
 
   DocfedException createError(String problem) {
     return new DocfedException(
-        ErrorCode.SOURCE_ERROR, "source %s: %s".formatted(source(), problem));
+        ErrorCode.SOURCE_ERROR, "source %s: %s".formatted(getSource(), problem));
   }
 
   /** Read it before {@link #bindTables}, so that a change in between is noticed later. */
@@ -112,16 +112,16 @@ record PostgresSettings(
       if (table == null) {
         throw createError(
             "the database has no table \"%s\" for %s"
-                .formatted(mapping.name(), mapping.fragment()));
+                .formatted(mapping.name(), mapping.getFragment()));
       }
-      if (!table.isTable() && !source().readOnly()) {
+      if (!table.isTable() && !getSource().readOnly()) {
         throw createError(mapping.name() + " is not a table, which only a read-only source allows");
       }
       tables.add(
           new MappedTable(
               mapping,
               table,
-              source().readOnly() ? null : getSideTable(SideTables.DOCUMENTS),
+              getSource().readOnly() ? null : getSideTable(SideTables.DOCUMENTS),
               tables.stream().filter(MappedTable::isHeader).findFirst().orElse(null)));
     }
     return tables;

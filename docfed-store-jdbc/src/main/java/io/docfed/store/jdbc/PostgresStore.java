@@ -29,7 +29,7 @@ abstract sealed class PostgresStore extends ReadableStore implements BatchingSto
   final Database database;
 
   PostgresStore(PostgresSettings settings, Database database) {
-    super(settings.source());
+    super(settings.getSource());
     this.settings = settings;
     this.database = database;
   }

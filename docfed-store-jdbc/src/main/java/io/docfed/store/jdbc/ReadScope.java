@@ -18,7 +18,7 @@ record ReadScope(
     List<MappedTable> tables, ReadOptions options, @Nullable String importTable, Sql precondition) {
   MappedTable getTable(Fragment fragment) {
     for (MappedTable table : tables) {
-      if (table.getMapping().fragment().equals(fragment)) {
+      if (table.getMapping().getFragment().equals(fragment)) {
         return table;
       }
     }

@@ -249,7 +249,7 @@ final class SelectionQuery {
                   " OR ",
                   Lists.transform(
                       scope.tables(),
-                      table -> matchAtom(Atom.of(table.getMapping().fragment()), "t.id")))));
+                      table -> matchAtom(Atom.of(table.getMapping().getFragment()), "t.id")))));
     }
     MappedColumn identity = firstTable.getIdentity();
     return Sql.of(

@@ -108,7 +108,7 @@ final class SideTables {
         LOG.info(
             "Checking the rows of table {}, which source {} adopts",
             table.getSqlName(),
-            settings.source());
+            settings.getSource());
         table.checkValues(connection);
         WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }

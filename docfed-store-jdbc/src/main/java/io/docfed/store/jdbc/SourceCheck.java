@@ -41,7 +41,7 @@ final class SourceCheck {
   /** Returns the warnings, or throws SOURCE_ERROR. */
   List<String> run(boolean scansValues) throws SQLException {
     Sql.of("SET default_transaction_read_only = on").execute(connection);
-    boolean isManaged = !settings.source().readOnly();
+    boolean isManaged = !settings.getSource().readOnly();
     boolean isNew = isManaged && !SideTables.checkState(connection, settings);
     if (isNew) {
       checkSchemaPrivilege();
@@ -97,11 +97,11 @@ final class SourceCheck {
     } else {
       for (MappedColumn column : table.listColumns()) {
         if (isLookupIndexed(table, column)) {
-          indexes.add(List.of(column.getMapping().name()));
+          indexes.add(List.of(column.getMapping().getName()));
         }
       }
     }
-    String identity = mapping.identity().name();
+    String identity = mapping.identity().getName();
     if (indexes.stream().noneMatch(index -> index.getFirst().equals(identity))) {
       warnings.add(
           "no index of %s starts with %s, so every fetch scans it"
@@ -117,11 +117,12 @@ final class SourceCheck {
     }
     // The planner tells only whether one column has an index.
     List<List<FieldMapping>> missing =
-        IndexAdvice.listMissing(settings.source(), mapping, indexes, FieldMapping::name).stream()
+        IndexAdvice.listMissing(settings.getSource(), mapping, indexes, FieldMapping::getName)
+            .stream()
             .filter(
                 fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
             .toList();
-    IndexAdvice.formatWarning(catalog.sqlName(), missing, FieldMapping::name)
+    IndexAdvice.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
         .ifPresent(warnings::add);
   }
 
@@ -171,11 +172,11 @@ final class SourceCheck {
                 column ->
                     table.listKeyColumns().contains(column)
                         || settings
-                            .source()
+                            .getSource()
                             .capabilities()
                             .filters()
-                            .containsKey(column.getMapping().field()))
-            .map(column -> column.getMapping().name())
+                            .containsKey(column.getMapping().getField()))
+            .map(column -> column.getMapping().getName())
             .toList();
     if (!names.isEmpty() && table.getCatalog().isTable()) {
       warnings.add(
@@ -209,6 +210,6 @@ final class SourceCheck {
   }
 
   private static List<String> listNames(List<MappedColumn> columns) {
-    return Lists.transform(columns, column -> column.getMapping().name());
+    return Lists.transform(columns, column -> column.getMapping().getName());
   }
 }

@@ -29,7 +29,7 @@ final class StagedLoads {
   }
 
   String getRowTable(String loadName, FragmentMapping mapping) {
-    return settings.getSideTable(loadName + "_" + mapping.fragment().index());
+    return settings.getSideTable(loadName + "_" + mapping.getFragment().index());
   }
 
   void create(Connection connection, String loadName, String importId, List<MappedTable> tables)
@@ -125,7 +125,7 @@ final class StagedLoads {
       throws SQLException {
     boolean rebuildsIndexes = settings.createsTables() && !SideTables.hasRows(connection, table);
     if (rebuildsIndexes) {
-      OwnTables.dropIndexes(connection, settings.source(), table);
+      OwnTables.dropIndexes(connection, settings.getSource(), table);
     }
     copyRows(connection, loadNames, table);
     for (String name : loadNames) {
@@ -134,7 +134,7 @@ final class StagedLoads {
           .execute(connection);
     }
     if (rebuildsIndexes) {
-      OwnTables.createIndexes(connection, settings.source(), table.getMapping());
+      OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());
     }
     Sql.of("ANALYZE {}", table.getSqlName()).execute(connection);
   }

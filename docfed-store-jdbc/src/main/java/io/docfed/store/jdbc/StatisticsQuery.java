@@ -33,13 +33,13 @@ final class StatisticsQuery {
   static StatisticsResult run(Connection connection, List<MappedTable> tables, int sampleSize)
       throws SQLException {
     long documentCount = 0;
-    IdRange idRange = IdRange.empty(tables.getFirst().getIdentity().getMapping().field().type());
+    IdRange idRange = IdRange.empty(tables.getFirst().getIdentity().getMapping().getField().type());
     List<StatisticsResult.FragmentSample> samples = new ArrayList<>();
     for (MappedTable table : tables) {
       long rowCount = estimateCount(connection, Sql.of("SELECT FROM {} t", table.getRelation()));
       samples.add(
           new StatisticsResult.FragmentSample(
-              table.getMapping().fragment().index(),
+              table.getMapping().getFragment().index(),
               rowCount,
               sampleRows(connection, table, rowCount, sampleSize)));
       if (table.isHeader() || !tables.getFirst().isHeader()) {

@@ -47,7 +47,7 @@ final class SumCache {
   static List<SumCache> createCaches(PostgresSettings settings) {
     Schema schema = settings.schema();
     List<Field> fields =
-        schema.identityType().isText() ? List.of() : settings.source().store().storedSums();
+        schema.identityType().isText() ? List.of() : settings.getSource().store().storedSums();
     return fields.stream()
         .map(
             field ->

@@ -206,14 +206,14 @@ final class TableChecksums {
 
   /** Returns what the hashes depend on in the federation file. An edit of it starts a new sum. */
   private String formatSignature() {
-    return listColumnNames() + " " + table.getMapping().identity().timeZone();
+    return listColumnNames() + " " + table.getMapping().identity().getTimeZone();
   }
 
   private List<String> listColumnNames() {
-    return Lists.transform(table.listColumns(), column -> column.getMapping().name());
+    return Lists.transform(table.listColumns(), column -> column.getMapping().getName());
   }
 
   private int getFragmentIndex() {
-    return table.getMapping().fragment().index();
+    return table.getMapping().getFragment().index();
   }
 }

@@ -15,7 +15,7 @@ record UnmappedColumn(String tableName, String name, boolean hasDefault) {
     List<UnmappedColumn> columns = new ArrayList<>();
     for (MappedTable table : tables) {
       List<String> mappedNames =
-          table.listColumns().stream().map(column -> column.getMapping().name()).toList();
+          table.listColumns().stream().map(column -> column.getMapping().getName()).toList();
       columns.addAll(
           Sql.of(
                   "SELECT id::text, attname, atthasdef OR typdefault IS NOT NULL FROM {}"

@@ -52,7 +52,7 @@ final class ValueCheck {
     this.tables = tables;
     for (MappedTable table : tables) {
       invalidIds.put(
-          table.getMapping().fragment(),
+          table.getMapping().getFragment(),
           Sql.or(
               List.of(
                   table.getIdentity().matchUndecidableValue(connection, "t"),
@@ -66,7 +66,7 @@ final class ValueCheck {
           }
         }
       }
-      Fragment fragment = table.getMapping().fragment();
+      Fragment fragment = table.getMapping().getFragment();
       suspectFragments.set(
           fragment.index(),
           !table.hasUniqueKey()
@@ -189,7 +189,8 @@ final class ValueCheck {
   /** Checks every row for a value that leaves open whether its view selects it. */
   void checkViewSelections(Connection connection) throws SQLException {
     for (MappedTable table : tables) {
-      checkSkippedRows(connection, Selection.of(Atom.of(table.getMapping().fragment())), List.of());
+      checkSkippedRows(
+          connection, Selection.of(Atom.of(table.getMapping().getFragment())), List.of());
     }
   }
 
@@ -210,7 +211,7 @@ final class ValueCheck {
   private static Sql matchOwnFilters(MappedTable table, Selection selection) {
     return Sql.and(
         selection.atoms().stream()
-            .filter(atom -> atom.fragment().equals(table.getMapping().fragment()))
+            .filter(atom -> atom.fragment().equals(table.getMapping().getFragment()))
             .map(atom -> table.matchFilters("t", atom.filters()))
             .toList());
   }
@@ -225,7 +226,7 @@ final class ValueCheck {
     if (atoms.isEmpty()) {
       // Without a header, a row of any collection selects its document.
       for (MappedTable table : tables) {
-        List<Atom> anyRow = List.of(Atom.of(table.getMapping().fragment()));
+        List<Atom> anyRow = List.of(Atom.of(table.getMapping().getFragment()));
         checkSkippedRows(
             connection, new Selection(selection.range(), selection.ids(), anyRow), otherFields);
       }
@@ -307,7 +308,7 @@ final class ValueCheck {
   /** Returns the selection's atoms with their views' filters, and one for the header's view. */
   private List<Atom> listAtoms(Selection selection) {
     List<Atom> atoms = new ArrayList<>(selection.atoms());
-    Fragment first = tables.getFirst().getMapping().fragment();
+    Fragment first = tables.getFirst().getMapping().getFragment();
     if (first.isHeader() && atoms.stream().noneMatch(atom -> atom.fragment().isHeader())) {
       atoms.add(Atom.of(first));
     }
@@ -353,7 +354,7 @@ final class ValueCheck {
 
   private MappedTable getTable(Fragment fragment) {
     return tables.stream()
-        .filter(table -> table.getMapping().fragment().equals(fragment))
+        .filter(table -> table.getMapping().getFragment().equals(fragment))
         .collect(MoreCollectors.onlyElement());
   }
 }

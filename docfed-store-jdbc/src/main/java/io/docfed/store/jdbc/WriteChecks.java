@@ -88,7 +88,7 @@ final class WriteChecks {
   private Sql bindMessage(MappedColumn column, String problem) {
     return Sql.bind(
         "field %s: a trigger of table %s %s"
-            .formatted(column.getMapping().qualifiedName(), table.getMapping().name(), problem),
+            .formatted(column.getMapping().getQualifiedName(), table.getMapping().name(), problem),
         "text");
   }
 }

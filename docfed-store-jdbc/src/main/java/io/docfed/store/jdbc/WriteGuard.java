@@ -190,7 +190,10 @@ final class WriteGuard {
   private static void installRowTriggers(
       Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
     List<String> columnNames =
-        table.listColumns().stream().map(column -> column.getMapping().name()).distinct().toList();
+        table.listColumns().stream()
+            .map(column -> column.getMapping().getName())
+            .distinct()
+            .toList();
     byte[] arguments = (String.join("\0", columnNames) + "\0").getBytes(StandardCharsets.UTF_8);
     String otherRoleCondition = matchOtherRole(connection);
     // A partition inherits the row triggers of its parent.

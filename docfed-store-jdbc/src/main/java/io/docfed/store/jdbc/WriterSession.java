@@ -118,7 +118,7 @@ final class WriterSession implements AutoCloseable {
         throw new DocfedException(
             ErrorCode.OVERLOADED,
             "source %s: another session of its database holds a lock on the rows or their table"
-                .formatted(settings.source()));
+                .formatted(settings.getSource()));
       }
       DocfedException error =
           commits

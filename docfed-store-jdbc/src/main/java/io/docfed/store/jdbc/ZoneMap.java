@@ -55,12 +55,12 @@ final class ZoneMap {
   /** Returns whether the database's min and max of the field order like its stored values. */
   static boolean supportsField(MappedTable header, Field field) {
     FieldMapping identity = header.getMapping().identity();
-    return !identity.field().type().isText()
+    return !identity.getField().type().isText()
         && !identity.hasUnit()
         && !identity.hasCodes()
         && (field.type().equals(DataType.DATE) || field.type().equals(DataType.TIMESTAMP))
         && !header.getMapping().getField(field).isConstant()
-        && header.getMapping().getField(field).dateFormat() == null
+        && header.getMapping().getField(field).getDateFormat() == null
         && !header.getMapping().getField(field).hasCodes();
   }
 

@@ -66,9 +66,9 @@ record BsonField(FieldMapping mapping, Type type) {
 
   /** Reads the field's entry in types, which defaults to the closest BSON type. */
   static BsonField read(FieldMapping mapping, StoreOptions types) {
-    DataType dataType = mapping.field().type();
+    DataType dataType = mapping.getField().type();
     List<Type> allowed =
-        mapping.hasCodes() || mapping.dateFormat() != null
+        mapping.hasCodes() || mapping.getDateFormat() != null
             ? List.of(Type.STRING, Type.INT, Type.LONG)
             : switch (dataType.kind()) {
               case VARCHAR -> List.of(Type.STRING, Type.OBJECT_ID);
@@ -80,7 +80,7 @@ record BsonField(FieldMapping mapping, Type type) {
               case TIMESTAMP -> List.of(Type.DATE, Type.LONG, Type.STRING);
               default -> throw dataType.createNotStoredError();
             };
-    String name = mapping.field().name();
+    String name = mapping.getField().name();
     String alias = types.findString(name).orElse(allowed.getFirst().getAlias());
     Type type =
         allowed.stream()
@@ -91,32 +91,33 @@ record BsonField(FieldMapping mapping, Type type) {
                     types.createError(
                         name, "expected one of " + Lists.transform(allowed, Type::getAlias)));
     if (type.isNumber()
-        && !mapping.codes().keySet().stream().allMatch(code -> code.matches("0|-?[1-9]\\d{0,8}"))) {
+        && !mapping.getCodes().keySet().stream()
+            .allMatch(code -> code.matches("0|-?[1-9]\\d{0,8}"))) {
       throw types.createError(name, "is " + alias + ", but not every code is an integer");
     }
     if (type.isNumber()
-        && mapping.dateFormat() != null
-        && !mapping.dateFormat().getPattern().equals("YYYYMMDD")) {
+        && mapping.getDateFormat() != null
+        && !mapping.getDateFormat().getPattern().equals("YYYYMMDD")) {
       throw types.createError(name, "is " + alias + ", which needs the format YYYYMMDD");
     }
-    if (!mapping.name().matches("[^$.\0][^.\0]*(\\.[^$.\0][^.\0]*)*")) {
-      throw mapping.createError(mapping.name() + " is not a property name or dotted path");
+    if (!mapping.getName().matches("[^$.\0][^.\0]*(\\.[^$.\0][^.\0]*)*")) {
+      throw mapping.createError(mapping.getName() + " is not a property name or dotted path");
     }
     return new BsonField(mapping, type);
   }
 
   Field getField() {
-    return mapping.field();
+    return mapping.getField();
   }
 
   String getPath() {
-    return mapping.name();
+    return mapping.getName();
   }
 
   /** Returns whether MongoDB orders the BSON values as the engine orders the stored ones. */
   boolean preservesOrder() {
     return !mapping.hasCodes()
-        && mapping.dateFormat() == null
+        && mapping.getDateFormat() == null
         && !mapping.isConstant()
         && (type != Type.STRING || getField().type().isText());
   }
@@ -138,7 +139,7 @@ record BsonField(FieldMapping mapping, Type type) {
   /** Throws SOURCE_ERROR if the value does not fit the field. */
   @Nullable Object readStoredValue(BsonDocument document) {
     return mapping.isConstant()
-        ? mapping.constant()
+        ? mapping.getConstant()
         : mapping.toStoredValue(readExternalValue(document));
   }
 
@@ -166,7 +167,7 @@ record BsonField(FieldMapping mapping, Type type) {
   @Nullable BsonValue findBsonValue(Object storedValue) {
     Object external = mapping.findExternalValue(storedValue);
     return external == null
-            || (mapping.dateFormat() != null
+            || (mapping.getDateFormat() != null
                 && type.isNumber()
                 && external.toString().startsWith("0"))
         ? null
@@ -175,7 +176,7 @@ record BsonField(FieldMapping mapping, Type type) {
 
   /** Returns the BSON values of the codes whose stored values satisfy the predicate. */
   List<BsonValue> listCodes(Predicate<Object> predicate) {
-    return mapping.codes().entrySet().stream()
+    return mapping.getCodes().entrySet().stream()
         .filter(code -> predicate.test(code.getValue()))
         .flatMap(code -> Stream.ofNullable(convertValue(code.getValue(), code.getKey())))
         .toList();
@@ -249,7 +250,8 @@ record BsonField(FieldMapping mapping, Type type) {
     if (mapping.hasCodes()) {
       return number == (int) number ? (Object) (int) number : (Object) number;
     }
-    if (!(Math.abs(number) * mapping.unit().movePointRight(getField().type().scale()).doubleValue()
+    if (!(Math.abs(number)
+            * mapping.getUnit().movePointRight(getField().type().scale()).doubleValue()
         < (double) MAX_DOUBLE_VALUE)) {
       throw mapping.createValueError(number, "is too large to be exact as a double");
     }

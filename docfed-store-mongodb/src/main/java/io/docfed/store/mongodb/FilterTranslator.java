@@ -232,12 +232,12 @@ final class FilterTranslator {
       BsonField field, String path, FieldFilter filter, boolean includesInvalid) {
     FieldMapping mapping = field.mapping();
     if (mapping.isConstant()) {
-      return filter.matches(mapping.constant()) ? null : Filters.in("_id", List.of());
+      return filter.matches(mapping.getConstant()) ? null : Filters.in("_id", List.of());
     }
     if (mapping.hasCodes()) {
       return Filters.in(path, field.listCodes(filter::matches));
     }
-    DateFormat format = mapping.dateFormat();
+    DateFormat format = mapping.getDateFormat();
     if (format != null && format.preservesOrder() && filter instanceof FieldFilter.Range range) {
       return Filters.and(
           Filters.gte(path, toDateBound(field, format, range.min())),

@@ -52,7 +52,7 @@ record MappedFragment(
             .getMap("types")
             .checkKeys(Lists.transform(source.views(), view -> view.fragment().name()));
     return FragmentMapping.readAll(schema, source).stream()
-        .map(mapping -> read(mapping, sharedCollection, types.getMap(mapping.fragment().name())))
+        .map(mapping -> read(mapping, sharedCollection, types.getMap(mapping.getFragment().name())))
         .toList();
   }
 
@@ -60,9 +60,9 @@ record MappedFragment(
       FragmentMapping mapping, Optional<String> sharedCollection, StoreOptions types) {
     types.checkKeys(
         Stream.concat(Stream.of(mapping.identity()), mapping.fields().stream())
-            .map(field -> field.field().name())
+            .map(field -> field.getField().name())
             .toList());
-    boolean isHeader = mapping.fragment().isHeader();
+    boolean isHeader = mapping.getFragment().isHeader();
     MappedFragment fragment =
         new MappedFragment(
             mapping,
@@ -85,7 +85,7 @@ record MappedFragment(
   }
 
   Fragment getFragment() {
-    return mapping.fragment();
+    return mapping.getFragment();
   }
 
   BsonField getField(Field field) {

@@ -69,7 +69,7 @@ final class SourceCheck {
                 .formatted(fragment.collectionName(), identityPath));
       }
       Function<FieldMapping, String> getPath =
-          field -> fragment.getPath(fragment.getField(field.field()));
+          field -> fragment.getPath(fragment.getField(field.getField()));
       IndexAdvice.formatWarning(
               fragment.collectionName(),
               IndexAdvice.listMissing(source, fragment.mapping(), indexedPaths, getPath),

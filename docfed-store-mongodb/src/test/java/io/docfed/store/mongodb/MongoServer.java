@@ -65,7 +65,7 @@ final class MongoServer {
     }
   }
 
-  MongoClient client() {
+  MongoClient getClient() {
     return client;
   }
 

@@ -31,7 +31,7 @@ import org.bson.BsonDocument;
 abstract class PaymentsFixture {
   final MongoServer server = MongoServer.getShared();
   final MongoDatabase database = server.createDatabase();
-  final MongoDatabase admin = server.client().getDatabase("admin");
+  final MongoDatabase admin = server.getClient().getDatabase("admin");
   final MongoCollection<BsonDocument> payments =
       database.getCollection("payments", BsonDocument.class);
   final Fragment fragment = createSchema(DataType.BIGINT).getCollection("payments");

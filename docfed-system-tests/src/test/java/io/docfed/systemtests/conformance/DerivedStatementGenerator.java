@@ -47,7 +47,7 @@ final class DerivedStatementGenerator {
           generateQuery(innerTypes, depth - 1)
               + generator.pick("", "", orderByAll(innerTypes.size()) + " LIMIT 25 OFFSET 1");
       Alias alias = generator.addAlias(createTable(innerTypes), false);
-      from = reference(inner) + " " + alias.name();
+      from = drawReference(inner) + " " + alias.name();
       where = generator.generateAttributeTest(alias);
     } else {
       from = generateJoins();
@@ -108,7 +108,7 @@ final class DerivedStatementGenerator {
   }
 
   private String generateFiltered(Table table, String selectList, String suffix) {
-    return reference(
+    return drawReference(
         generator.generateInNewScope(
             () -> {
               Alias inner = generator.addAlias(table, false);
@@ -134,7 +134,7 @@ final class DerivedStatementGenerator {
   }
 
   /** Returns the query in parentheses, or the name that WITH gives it. */
-  private String reference(String query) {
+  private String drawReference(String query) {
     if (generator.pick(true, false)) {
       return "(" + query + ")";
     }

@@ -142,7 +142,7 @@ public final class DocumentBatch implements Iterable<Document> {
     if (!batch.isDense()
         || covered.isEmpty()
         || !source.capabilities().scan()
-        || (source.headerSelection().isEmpty()
+        || (source.getHeaderSelection().isEmpty()
             && covered.size() <= source.capabilities().maxBoundIds())) {
       return covered;
     }

@@ -82,7 +82,7 @@ final class SliceBuilder {
         if (lastId != null
             && (readDeadline.isExpired()
                 || documentCount >= (long) MAX_SIZE_FACTOR * settings.maxSliceSize())) {
-          return new IdRange(range.start(), lastId.successor());
+          return new IdRange(range.start(), lastId.getSuccessor());
         }
         batch = calls.options().deadline().await(pending.remove());
       } catch (DocfedException e) {
@@ -93,7 +93,7 @@ final class SliceBuilder {
         }
         LOG.info(
             "A slice of view {} ends early, at id {}: {}", plan.view(), lastId, e.getMessage());
-        return new IdRange(range.start(), lastId.successor());
+        return new IdRange(range.start(), lastId.getSuccessor());
       }
       throttle.runStep(() -> addDocuments(batch, load));
       lastId = batch.getIds().getLast();

@@ -73,8 +73,8 @@ final class ConditionTranslator {
         Condition byCount = testStoredCount(atom, 0, 0);
         yield byCount == null && holds(view, atom) ? condition : byCount;
       }
-      case Condition.All(List<Condition> operands) -> translateAll(operands, Condition::all);
-      case Condition.Any(List<Condition> operands) -> translateAll(operands, Condition::any);
+      case Condition.All(List<Condition> operands) -> translateAll(operands, Condition::allOf);
+      case Condition.Any(List<Condition> operands) -> translateAll(operands, Condition::anyOf);
       case Condition.Residual(Expression expression) -> translateResidual(expression);
     };
   }
@@ -94,8 +94,8 @@ final class ConditionTranslator {
     Condition rowFilter =
         translate(
             new FilterNormalizer(federation, options.parameters()).normalize(options.rowFilter()));
-    List<Condition> policy = rowFilter == null ? List.of() : rowFilter.conjuncts();
-    return translated.conjuncts().stream()
+    List<Condition> policy = rowFilter == null ? List.of() : rowFilter.getConjuncts();
+    return translated.getConjuncts().stream()
             .anyMatch(conjunct -> hasResidual(conjunct) && !policy.contains(conjunct))
         ? bindParameters(options.rowFilter())
         : Expression.TRUE;

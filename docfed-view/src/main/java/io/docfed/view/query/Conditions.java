@@ -23,7 +23,7 @@ public final class Conditions {
   private Conditions() {}
 
   static Condition and(Condition left, Condition right) {
-    return right.equals(Condition.All.TRUE) ? left : Condition.all(List.of(left, right));
+    return right.equals(Condition.All.TRUE) ? left : Condition.allOf(List.of(left, right));
   }
 
   static boolean testsOnlyId(Condition conjunct) {

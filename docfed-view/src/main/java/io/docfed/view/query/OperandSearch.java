@@ -40,7 +40,7 @@ final class OperandSearch implements PagedSearch {
     this.federation = federation;
     remaining = createRemainingCondition(choice, federation);
     documentCount = estimateMatchCount(Condition.All.TRUE);
-    double coveredCount = estimateMatchCount(Condition.all(choice.covered()));
+    double coveredCount = estimateMatchCount(Condition.allOf(choice.covered()));
     combined =
         sources.withOperand(new ViewOperand(viewSearch, Math.min(1, coveredCount / documentCount)));
   }
@@ -52,17 +52,18 @@ final class OperandSearch implements PagedSearch {
             || choice.remaining().stream()
                 .flatMap(conjunct -> Conditions.listFields(conjunct, federation.schema()).stream())
                 .flatMap(field -> federation.getGroup(field).sources().stream())
-                .anyMatch(source -> !source.headerSelection().isEmpty());
+                .anyMatch(source -> !source.getHeaderSelection().isEmpty());
     List<Condition> conjuncts = new ArrayList<>(choice.remaining());
     for (Condition conjunct : choice.covered()) {
       if (Conditions.testsOnlyId(conjunct)
           || (asksPartitions
               && conjunct.getHeaderFilters().stream()
-                  .anyMatch(filter -> federation.partitioningFields().contains(filter.field())))) {
+                  .anyMatch(
+                      filter -> federation.getPartitioningFields().contains(filter.field())))) {
         conjuncts.add(conjunct);
       }
     }
-    return Condition.all(conjuncts);
+    return Condition.allOf(conjuncts);
   }
 
   private double estimateMatchCount(Condition condition) {
@@ -84,10 +85,10 @@ final class OperandSearch implements PagedSearch {
    */
   private Condition getBounds() {
     if (bounds == null) {
-      Condition covered = Condition.all(choice.covered());
+      Condition covered = Condition.allOf(choice.covered());
       bounds = Condition.All.TRUE;
       if (covered.getHeaderFilters().stream().anyMatch(FieldFilter.Range.class::isInstance)
-          && Conditions.findIds(covered.conjuncts()) == null) {
+          && Conditions.findIds(covered.getConjuncts()) == null) {
         List<Scan.Position> last = findFirstCovered(Order.IDENTITY_DESCENDING);
         List<Scan.Position> first =
             last.isEmpty() ? last : findFirstCovered(Order.IDENTITY_ASCENDING);
@@ -124,7 +125,7 @@ final class OperandSearch implements PagedSearch {
 
   private FieldOrderRace.Listing createListing(SourceSearch filter, Condition restriction) {
     boolean isListable =
-        remaining.conjuncts().stream().anyMatch(conjunct -> canList(conjunct, federation));
+        remaining.getConjuncts().stream().anyMatch(conjunct -> canList(conjunct, federation));
     Condition bounded = isListable ? Conditions.and(restriction, getBounds()) : restriction;
     return new FieldOrderRace.Listing(
         isListable

@@ -140,7 +140,10 @@ final class ShardBounds {
         long fingerprint = getFingerprint();
         ViewClient client =
             new ViewClient(
-                planner, snapshot, QueryContext.ungoverned(Deadline.after(READ_TIMEOUT)), null);
+                planner,
+                snapshot,
+                QueryContext.createUnlimited(Deadline.after(READ_TIMEOUT)),
+                null);
         Supplier<@Nullable Long> pendingMin = startReadingExtreme(client, shard, false);
         Long max = startReadingExtreme(client, shard, true).get();
         Long min = pendingMin.get();

@@ -38,7 +38,7 @@ final class ShardEvaluator {
       QueryContext context,
       Runnable checkpoint) {
     SliceFederation federation = Objects.requireNonNull(federationsByView.get(request.viewName()));
-    try (ViewRead read = reader.read(request, context.deadline())) {
+    try (ViewRead read = reader.read(request, context.getDeadline())) {
       boolean isDescending =
           operation instanceof ViewOperation.Find find && find.order().descending();
       SliceVisitor visitor = new SliceVisitor(read.slices(), isDescending, context, checkpoint);
@@ -83,7 +83,7 @@ final class ShardEvaluator {
             results.add(
                 slice.execute(
                     new Subquery.Fetch(ids, fetch.projections(), null, maxBytes),
-                    visitor.getContext().deadline()));
+                    visitor.getContext().getDeadline()));
           }
         });
     return results;

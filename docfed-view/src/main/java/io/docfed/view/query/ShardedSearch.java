@@ -174,7 +174,7 @@ final class ShardedSearch implements PagedSearch {
 
   /** Returns the shards that may hold a match in the range, each narrowed to the ids that may. */
   private List<ViewDirectory.ViewShard> listShards(Condition restricted, IdRange limit) {
-    List<Condition> conjuncts = restricted.conjuncts();
+    List<Condition> conjuncts = restricted.getConjuncts();
     return restricted.equals(Condition.Any.FALSE)
         ? List.of()
         : client.listShards(
@@ -185,17 +185,17 @@ final class ShardedSearch implements PagedSearch {
   }
 
   private static boolean hasIds(Condition restricted) {
-    IdRange range = Conditions.getRange(restricted.conjuncts());
-    IdList ids = Conditions.findIds(restricted.conjuncts());
+    IdRange range = Conditions.getRange(restricted.getConjuncts());
+    IdList ids = Conditions.findIds(restricted.getConjuncts());
     return !range.isEmpty() && (ids == null || !ids.within(range).isEmpty());
   }
 
   private static Condition dropIdsOutside(Condition restricted, IdRange range) {
-    if (Conditions.findIds(restricted.conjuncts()) == null) {
+    if (Conditions.findIds(restricted.getConjuncts()) == null) {
       return restricted;
     }
     return new Condition.All(
-        restricted.conjuncts().stream()
+        restricted.getConjuncts().stream()
             .map(
                 conjunct ->
                     conjunct instanceof Condition.IdIn(IdList ids)

@@ -49,7 +49,7 @@ final class SliceAggregation implements SliceVisitor.Work {
     this.grouping = grouping;
     this.visitor = visitor;
     context = visitor.getContext();
-    deadline = context.deadline();
+    deadline = context.getDeadline();
     outputs = grouping.listInputs();
     List<Field> headerFields = grouping.listFields().stream().filter(Field::isHeaderField).toList();
     boundedProjection =

@@ -43,7 +43,7 @@ final class SliceFederation {
 
   SliceFederation(Federation global, MaterializedView view) {
     enumeratedFields =
-        global.partitioningFields().stream()
+        global.getPartitioningFields().stream()
             .filter(
                 field ->
                     global.getGroup(field).sources().stream()
@@ -64,7 +64,7 @@ final class SliceFederation {
   }
 
   private static boolean listsValues(Source partition, Field field) {
-    return partition.headerSelection().stream()
+    return partition.getHeaderSelection().stream()
         .anyMatch(filter -> filter instanceof FieldFilter.In && filter.field().equals(field));
   }
 

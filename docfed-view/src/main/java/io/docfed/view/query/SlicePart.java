@@ -18,7 +18,7 @@ record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
     SourceStatistics statistics = slice.getStatistics();
     int partCount = (int) (statistics.documentCount() / DOCUMENTS_PER_PART);
     if (partCount < 2
-        || !(statistics.idRange()
+        || !(statistics.getIdRange()
             instanceof IdRange(DocumentId.Numeric(long first), DocumentId.Numeric(long end)))) {
       return List.of(slice);
     }

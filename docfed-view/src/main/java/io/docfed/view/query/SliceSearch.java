@@ -64,7 +64,7 @@ final class SliceSearch {
     if (value == (descending ? Long.MIN_VALUE : Long.MAX_VALUE)) {
       return ties;
     }
-    return Condition.any(
+    return Condition.anyOf(
         List.of(
             ties,
             descending
@@ -100,7 +100,8 @@ final class SliceSearch {
       Selection selection = Selections.restrict(whole, open);
       if (selection != null) {
         FindResult result =
-            slice.execute(new Subquery.Find(selection, order, limit, outputs), context.deadline());
+            slice.execute(
+                new Subquery.Find(selection, order, limit, outputs), context.getDeadline());
         matches = Positions.merge(matches, toPositions(result, order), order, limit);
       }
     }
@@ -124,13 +125,13 @@ final class SliceSearch {
   private List<Scan.Position> findByOperators(
       PinnedSlice slice, IdRange range, Order order, Scan.@Nullable Position after, int limit) {
     // The store's bounds rule out most slices of a date window for less than a plan costs.
-    Selection conjuncts = Selections.createSelection(condition.conjuncts());
+    Selection conjuncts = Selections.createSelection(condition.getConjuncts());
     Selection candidates = conjuncts == null ? null : Selections.restrict(conjuncts, range);
     if (candidates == null) {
       return List.of();
     }
     IdRange bounds =
-        slice.execute(new Subquery.Bounds(candidates), context.deadline()).intersect(range);
+        slice.execute(new Subquery.Bounds(candidates), context.getDeadline()).intersect(range);
     if (bounds.isEmpty()) {
       return List.of();
     }

@@ -84,7 +84,7 @@ final class SliceVisitor {
       remainingSlices.clear();
       helpers.forEach(helper -> helper.exceptionally(_ -> null).join());
     }
-    helpers.forEach(context.deadline()::await);
+    helpers.forEach(context.getDeadline()::await);
   }
 
   private void visitRemaining(Work work) {
@@ -113,7 +113,7 @@ final class SliceVisitor {
 
   /** Runs before each slice. Work that takes long in one slice also calls it between its parts. */
   void beginPart(Work work) {
-    context.deadline().check();
+    context.getDeadline().check();
     if (!Thread.currentThread().equals(caller)) {
       return;
     }

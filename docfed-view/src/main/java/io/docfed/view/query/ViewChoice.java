@@ -34,7 +34,7 @@ record ViewChoice(
     List<Condition> covered = new ArrayList<>();
     List<Condition> translated = new ArrayList<>();
     List<Condition> remaining = new ArrayList<>(0);
-    for (Condition conjunct : condition.conjuncts()) {
+    for (Condition conjunct : condition.getConjuncts()) {
       Condition result = translator.translate(conjunct);
       if (result == null) {
         remaining.add(conjunct);

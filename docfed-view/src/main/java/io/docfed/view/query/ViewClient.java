@@ -70,7 +70,8 @@ final class ViewClient {
     ViewOperation.Find find =
         new ViewOperation.Find(
             Condition.Any.FALSE, Expression.TRUE, Order.IDENTITY_ASCENDING, null, 0);
-    return new ViewClient(planner, snapshot, QueryContext.ungoverned(context.deadline()), null)
+    return new ViewClient(
+            planner, snapshot, QueryContext.createUnlimited(context.getDeadline()), null)
         .call(view, shards, _ -> find);
   }
 
@@ -94,8 +95,8 @@ final class ViewClient {
       MaterializedView view,
       List<ViewDirectory.ViewShard> shards,
       Function<IdRange, ViewOperation<R>> operationFactory) {
-    context.deadline().check();
-    boolean bulk = context.governor().beforeWork(context);
+    context.getDeadline().check();
+    boolean bulk = context.getGovernor().beforeWork(context);
     long fingerprint = planner.getDirectory().getFingerprint(view.name());
     int round = trace == null ? 0 : trace.getNextRound();
     List<Call<R>> calls = new ArrayList<>(shards.size());
@@ -154,7 +155,7 @@ final class ViewClient {
                           new ViewCodec.Header(request, planner.getDefinitionHash(view), bulk),
                           operation),
                       bulk,
-                      context.deadline(),
+                      context.getDeadline(),
                       context.queryId());
     }
 
@@ -173,7 +174,7 @@ final class ViewClient {
 
     /** The operators' calls to a slice are not subqueries, so they have a context of their own. */
     private ViewResponse<R> evaluateLocally() {
-      QueryContext local = QueryContext.ungoverned(context.deadline());
+      QueryContext local = QueryContext.createUnlimited(context.getDeadline());
       long[] reportedIdCount = {0};
       return planner
           .getEvaluator()
@@ -186,7 +187,7 @@ final class ViewClient {
                 if (idCount > reportedIdCount[0]) {
                   context.recordProcessedIds(Ints.saturatedCast(idCount - reportedIdCount[0]));
                   reportedIdCount[0] = idCount;
-                  context.governor().beforeWork(context);
+                  context.getGovernor().beforeWork(context);
                 }
               });
     }
@@ -194,7 +195,7 @@ final class ViewClient {
     private ViewResponse<R> awaitRemoteResponse() {
       if (remoteResponse != null) {
         try {
-          byte[] payload = context.deadline().await(remoteResponse);
+          byte[] payload = context.getDeadline().await(remoteResponse);
           byteCount = payload.length;
           context.recordViewCall(byteCount);
           return ViewCodec.decodeResponse(operation, payload);
@@ -205,7 +206,7 @@ final class ViewClient {
           }
         }
       }
-      return ViewResponse.uncovered(operation, request.range());
+      return ViewResponse.createUncovered(operation, request.range());
     }
 
     void cancel() {

@@ -55,7 +55,7 @@ public final class ViewPlanner implements ViewAccess {
         RowProjection.of(
             federation.schema().header(),
             federation.rootGroup().fields().stream()
-                .filter(federation.partitioningFields()::contains)
+                .filter(federation.getPartitioningFields()::contains)
                 .toList());
   }
 
@@ -71,7 +71,7 @@ public final class ViewPlanner implements ViewAccess {
     if (view == null) {
       return null;
     }
-    QueryContext context = QueryContext.ungoverned(Deadline.after(LOCATION_TIMEOUT));
+    QueryContext context = QueryContext.createUnlimited(Deadline.after(LOCATION_TIMEOUT));
     Subquery.Fetch fetch =
         new Subquery.Fetch(IdList.of(id), List.of(locationProjection), null, Integer.MAX_VALUE);
     try {

@@ -75,7 +75,7 @@ public final class ViewQueryService implements AutoCloseable {
     }
     ViewOperation<?> operation = ViewCodec.readOperation(definition.schema(), input);
     try (Throttle throttle = new Throttle(header.bulk(), call.getDeadline())) {
-      QueryContext context = QueryContext.ungoverned(call.getDeadline());
+      QueryContext context = QueryContext.createUnlimited(call.getDeadline());
       call.respond(
           ViewCodec.encodeResponse(
               operation, evaluator.evaluate(header.request(), operation, context, throttle)));

@@ -7,7 +7,7 @@ import java.util.List;
 /** The result for the covered ids of a call's range, and the rest, from one read. */
 record ViewResponse<R>(R result, List<IdRange> uncoveredRanges, IdList uncoveredIds) {
   @SuppressWarnings("unchecked") // Each operation fixes its result type.
-  static <R> ViewResponse<R> uncovered(ViewOperation<R> operation, IdRange range) {
+  static <R> ViewResponse<R> createUncovered(ViewOperation<R> operation, IdRange range) {
     Object result =
         operation instanceof ViewOperation.Aggregate
             ? new ViewOperation.Groups(List.of(), List.of())

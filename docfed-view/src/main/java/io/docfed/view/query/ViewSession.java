@@ -43,9 +43,9 @@ final class ViewSession implements ViewAccess.Session {
   ViewSession(ViewPlanner planner, BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot) {
     this.planner = planner;
     this.sources = sources;
-    runner = bindJoin.runner();
-    federation = runner.federation();
-    client = new ViewClient(planner, snapshot, runner.context(), runner.findTraceRecorder());
+    runner = bindJoin.getRunner();
+    federation = runner.getFederation();
+    client = new ViewClient(planner, snapshot, runner.getContext(), runner.findTraceRecorder());
   }
 
   @Override
@@ -53,7 +53,8 @@ final class ViewSession implements ViewAccess.Session {
     PagedSearch search = planSearch(request);
     return search instanceof SourceSearch
         ? sources.findMatches(request)
-        : new PageStream(search, request.order(), request.after(), runner.context().governor());
+        : new PageStream(
+            search, request.order(), request.after(), runner.getContext().getGovernor());
   }
 
   @Override
@@ -91,12 +92,12 @@ final class ViewSession implements ViewAccess.Session {
     Condition partitions =
         selectHeaders(
             condition.getHeaderFilters().stream()
-                .filter(filter -> federation.partitioningFields().contains(filter.field()))
+                .filter(filter -> federation.getPartitioningFields().contains(filter.field()))
                 .toList());
     aggregate(
         condition,
         new AggregateRequest(
-            ViewGrouping.of(aggregation, runner.options().parameters()),
+            ViewGrouping.of(aggregation, runner.getOptions().parameters()),
             sink,
             (search, part) -> {
               Condition pruned = Conditions.and(part, partitions);
@@ -138,8 +139,8 @@ final class ViewSession implements ViewAccess.Session {
     Field orderField = request.order().field();
     if (orderField == null
         && !request.checksExistence()
-        && Conditions.findIds(condition.conjuncts()) != null
-        && condition.conjuncts().stream().allMatch(Conditions::testsOnlyId)) {
+        && Conditions.findIds(condition.getConjuncts()) != null
+        && condition.getConjuncts().stream().allMatch(Conditions::testsOnlyId)) {
       // The fetch tells which of the ids exist.
       return new SourceSearch(sources, condition, false);
     }
@@ -171,12 +172,14 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   private Condition selectPartitions(List<Source> partitions) {
-    return Condition.any(
-        partitions.stream().map(partition -> selectHeaders(partition.headerSelection())).toList());
+    return Condition.anyOf(
+        partitions.stream()
+            .map(partition -> selectHeaders(partition.getHeaderSelection()))
+            .toList());
   }
 
   private Condition selectHeaders(List<FieldFilter> filters) {
-    return Condition.all(
+    return Condition.allOf(
         filters.stream()
             .<Condition>map(
                 filter -> new Condition.Match(Atom.of(federation.schema().header(), filter)))
@@ -191,12 +194,13 @@ final class ViewSession implements ViewAccess.Session {
     if (choice == null) {
       return new SourceSearch(sources, condition, needs.checksExistence());
     }
-    Condition covered = choice.remaining().isEmpty() ? condition : Condition.all(choice.covered());
+    Condition covered =
+        choice.remaining().isEmpty() ? condition : Condition.allOf(choice.covered());
     Needs viewNeeds =
         choice.countGaps() == 0
             ? needs
             : new Needs(choice.holdsOutput() ? needs.outputFields() : List.of(), true);
-    Condition translated = Condition.all(choice.translated());
+    Condition translated = Condition.allOf(choice.translated());
     PagedSearch viewSearch =
         new ShardedSearch(
             client,
@@ -217,7 +221,7 @@ final class ViewSession implements ViewAccess.Session {
         planCopiedSearch(
             condition, needs, views.stream().filter(view -> !view.equals(usedView)).toList());
     return search instanceof SourceSearch
-        ? planner.getAdmission().limit(search, runner.context().deadline())
+        ? planner.getAdmission().limit(search, runner.getContext().getDeadline())
         : search;
   }
 
@@ -242,6 +246,6 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   private ConditionTranslator createTranslator(MaterializedView view) {
-    return new ConditionTranslator(federation, view, runner.options());
+    return new ConditionTranslator(federation, view, runner.getOptions());
   }
 }

@@ -45,7 +45,7 @@ public final class ViewFingerprints {
 
   /** Returns the sources whose rows the view copies or sums. */
   public static List<Source> listInputSources(Federation federation, MaterializedView view) {
-    return federation.groups().stream()
+    return federation.getGroups().stream()
         .filter(
             group ->
                 group.fields().stream().anyMatch(view::holds)

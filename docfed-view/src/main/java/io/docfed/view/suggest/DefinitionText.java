@@ -28,7 +28,7 @@ record DefinitionText(Schema schema) {
       if (!fragment.isHeader() && fields.containsAll(fragment.fields())) {
         names.add(fragment.name());
       } else {
-        fragment.declaredFields().stream()
+        fragment.getDeclaredFields().stream()
             .filter(fields::contains)
             .map(this::formatField)
             .forEach(names::add);

@@ -71,7 +71,7 @@ public final class ViewAdvisor {
     this.federation = federation;
     schema = federation.schema();
     text = new DefinitionText(schema);
-    DocumentAccess access = DocumentAccess.unrestricted(schema);
+    DocumentAccess access = DocumentAccess.createUnrestricted(schema);
     statements =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_STATEMENT_COUNT)
@@ -117,7 +117,7 @@ public final class ViewAdvisor {
 
   /** A partition already holds the documents with one value of a partitioning field. */
   private List<FieldFilter> listEqualities(Condition condition) {
-    return condition.conjuncts().stream()
+    return condition.getConjuncts().stream()
         .flatMap(
             conjunct ->
                 conjunct instanceof Condition.Match(Atom atom)
@@ -127,7 +127,7 @@ public final class ViewAdvisor {
         .filter(
             filter ->
                 isCopyable(filter.field())
-                    && !federation.partitioningFields().contains(filter.field()))
+                    && !federation.getPartitioningFields().contains(filter.field()))
         .distinct()
         .toList();
   }
@@ -214,7 +214,7 @@ public final class ViewAdvisor {
   private void addPartitionedFields(Set<Field> fields) {
     List<Source> partitions = federation.rootGroup().sources();
     if (partitions.size() > 1) {
-      federation.groups().stream()
+      federation.getGroups().stream()
           .filter(group -> group.sources().equals(partitions))
           .forEach(group -> fields.addAll(group.fields()));
     }
@@ -223,7 +223,7 @@ public final class ViewAdvisor {
   private boolean isCopyable(Field field) {
     ViewGroup group = federation.getGroup(field);
     List<Source> partitions = federation.rootGroup().sources();
-    List<Source> uncopied = federation.viewCatalog().uncopiedSources();
+    List<Source> uncopied = federation.getViewCatalog().uncopiedSources();
     return (!field.isHeaderField() || group.isRoot())
         && !uncopied.containsAll(partitions)
         && group.sources().stream()

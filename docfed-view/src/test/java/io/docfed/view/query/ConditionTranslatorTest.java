@@ -60,6 +60,6 @@ class ConditionTranslatorTest {
   }
 
   private static Expression analyzeFilter(String filter) {
-    return new DocumentAccess(FEDERATION.schema(), filter, Set.of()).rowFilter();
+    return new DocumentAccess(FEDERATION.schema(), filter, Set.of()).getRowFilter();
   }
 }

@@ -53,7 +53,7 @@ class ViewAdvisorTest {
                 federationText
                     + "materialized_views: "
                     + JsonInput.MAPPER.writeValueAsString(section))
-            .viewCatalog();
+            .getViewCatalog();
     assertThat(catalog.views()).hasSameSizeAs(proposals);
     assertThat(catalog.warnings()).isEmpty();
     return proposals;

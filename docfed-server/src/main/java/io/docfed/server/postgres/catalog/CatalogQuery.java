@@ -89,11 +89,11 @@ public final class CatalogQuery {
     }
   }
 
-  public List<PostgresType> parameterTypes() {
+  public List<PostgresType> getParameterTypes() {
     return parameterTypes;
   }
 
-  public List<Column> columns() {
+  public List<Column> getColumns() {
     return columns;
   }
 

@@ -163,7 +163,8 @@ final class Compilation {
         factory.apply(
             IntStream.range(0, argumentTypes.size())
                 .<Expression>mapToObj(
-                    index -> new Expression.Parameter(index, argumentTypes.get(index).dataType()))
+                    index ->
+                        new Expression.Parameter(index, argumentTypes.get(index).getDataType()))
                 .toList());
     return arguments -> {
       arguments.toArray(engineArguments);

@@ -96,7 +96,7 @@ final class GeneralFunctions {
         parameterTypes,
         compilation.createEngineFunction(
             parameterTypes.subList(0, arguments.size()),
-            operands -> new Expression.Call(function, operands, resultType.dataType())));
+            operands -> new Expression.Call(function, operands, resultType.getDataType())));
   }
 
   private List<String> splitText(String text, @Nullable String separator) {

@@ -84,10 +84,10 @@ public final class SystemCatalog {
   }
 
   private static Table createTable(DocumentAccess access, Fragment fragment) {
-    Schema schema = access.schema();
+    Schema schema = access.getSchema();
     List<Attribute> columns = new ArrayList<>();
     columns.add(new Attribute(1, schema.identityName(), schema.identityType(), false));
-    fragment.declaredFields().stream()
+    fragment.getDeclaredFields().stream()
         .filter(access::isVisible)
         .forEach(
             field ->
@@ -219,11 +219,11 @@ public final class SystemCatalog {
         "attnum",
         attribute.number(),
         "atttypid",
-        attribute.getType().oid(),
+        attribute.getType().getOid(),
         "atttypmod",
         PostgresType.getModifier(attribute.dataType()),
         "attlen",
-        attribute.getType().length(),
+        attribute.getType().getLength(),
         "attnotnull",
         !attribute.nullable(),
         "attislocal",
@@ -249,14 +249,15 @@ public final class SystemCatalog {
     PostgresType type = attribute.getType();
     Map<String, Object> values = identifyTable(table);
     values.putAll(Map.of("column_name", attribute.name(), "ordinal_position", attribute.number()));
-    values.putAll(Map.of("data_type", type.format(-1), "udt_name", type.typeName()));
+    values.putAll(Map.of("data_type", type.format(-1), "udt_name", type.getTypeName()));
     values.putAll(Map.of("udt_catalog", DATABASE, "udt_schema", SystemTable.PG_CATALOG));
     values.putAll(Map.of("is_identity", "NO", "is_generated", "NEVER", "is_updatable", "NO"));
     values.put("is_nullable", attribute.nullable() ? "YES" : "NO");
     DataType dataType = attribute.dataType();
     if (dataType != null && dataType.isNumeric()) {
       boolean isDecimal = type == PostgresType.NUMERIC;
-      values.put("numeric_precision", isDecimal ? dataType.precision() : type.length() * Byte.SIZE);
+      values.put(
+          "numeric_precision", isDecimal ? dataType.precision() : type.getLength() * Byte.SIZE);
       values.put("numeric_precision_radix", isDecimal ? 10 : 2);
       values.put("numeric_scale", dataType.scale());
     } else if (type == PostgresType.DATE || type == PostgresType.TIMESTAMP) {
@@ -272,15 +273,15 @@ public final class SystemCatalog {
         new HashMap<>(
             Map.of(
                 "oid",
-                type.oid(),
+                type.getOid(),
                 "typname",
-                type.typeName(),
+                type.getTypeName(),
                 "typnamespace",
                 requireNonNull(SCHEMA_OIDS.get(SystemTable.PG_CATALOG)),
                 "typowner",
                 OWNER_OID,
                 "typlen",
-                type.length(),
+                type.getLength(),
                 "typtype",
                 type == VOID || type == UNKNOWN ? "p" : "b",
                 "typcategory",
@@ -291,8 +292,8 @@ public final class SystemCatalog {
                 true,
                 "typdelim",
                 ","));
-    values.put("typelem", type.isArray() ? type.getScalarType().oid() : 0);
-    values.put("typarray", arrayType == null ? 0 : arrayType.oid());
+    values.put("typelem", type.isArray() ? type.getScalarType().getOid() : 0);
+    values.put("typarray", arrayType == null ? 0 : arrayType.getOid());
     if (type.isArray()) {
       values.put("typinput", requireNonNull(FUNCTION_OIDS.get("array_in")));
     }
@@ -320,7 +321,7 @@ public final class SystemCatalog {
     PostgresType type =
         PostgresType.findByName(
             Ascii.toLowerCase(text.strip()).replace("\"", "").replaceFirst("^pg_catalog\\.", ""));
-    return type == null ? null : (Long) (long) type.oid();
+    return type == null ? null : (Long) (long) type.getOid();
   }
 
   /** Returns the OID of a table, schema or function, or null. */
@@ -349,7 +350,7 @@ public final class SystemCatalog {
           referenceType == REGCLASS
               ? PostgresException.UNDEFINED_TABLE
               : PostgresException.UNDEFINED_OBJECT,
-          "the " + referenceType.typeName() + " " + SqlValues.quote(text) + " does not exist");
+          "the " + referenceType.getTypeName() + " " + SqlValues.quote(text) + " does not exist");
     }
     return oid;
   }

@@ -73,15 +73,15 @@ public final class RandomDocuments {
     idSpacing = random.nextBoolean() ? 1 : 1L << random.nextInt(1, 48);
   }
 
-  public Source source() {
+  public Source getSource() {
     return source;
   }
 
-  public Random random() {
+  public Random getRandom() {
     return random;
   }
 
-  public int idCount() {
+  public int getIdCount() {
     return idCount;
   }
 

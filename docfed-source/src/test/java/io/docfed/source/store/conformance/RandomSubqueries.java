@@ -35,7 +35,7 @@ final class RandomSubqueries {
   RandomSubqueries(RandomDocuments documents, ReferenceStore reference) {
     this.documents = documents;
     this.reference = reference;
-    random = documents.random();
+    random = documents.getRandom();
   }
 
   /** Excludes what changed after an import limit, as the wrapper does for its snapshot. */
@@ -64,7 +64,7 @@ final class RandomSubqueries {
 
   Subquery.Find nextFind() {
     List<Field> topKFields =
-        documents.source().capabilities().topKFields().stream()
+        documents.getSource().capabilities().topKFields().stream()
             .sorted(Comparator.comparingInt(Field::index))
             .toList();
     Order order =
@@ -74,7 +74,7 @@ final class RandomSubqueries {
     return new Subquery.Find(
         nextSelection(),
         order,
-        1 + documents.nextSkewed(documents.idCount()),
+        1 + documents.nextSkewed(documents.getIdCount()),
         Stream.generate(this::nextOutput).limit(random.nextInt(3)).toList());
   }
 
@@ -123,13 +123,13 @@ final class RandomSubqueries {
   }
 
   private FragmentView nextView() {
-    return documents.pick(documents.source().views());
+    return documents.pick(documents.getSource().views());
   }
 
   private IdList nextIds() {
     return IdList.copyOf(
         Stream.generate(documents::nextId)
-            .limit(documents.nextSkewed(documents.idCount()))
+            .limit(documents.nextSkewed(documents.getIdCount()))
             .toList());
   }
 
@@ -145,7 +145,7 @@ final class RandomSubqueries {
             ? Row.of()
             : documents.pick(example.getRows(view.fragment()));
     List<List<Field>> indexes =
-        documents.source().store().compositeIndexes().stream()
+        documents.getSource().store().compositeIndexes().stream()
             .filter(view.fields()::containsAll)
             .toList();
     Stream<Field> fields =
@@ -192,6 +192,6 @@ final class RandomSubqueries {
   }
 
   private Object nextValue(Field field) {
-    return documents.nextValue(field, random.nextInt(documents.idCount()));
+    return documents.nextValue(field, random.nextInt(documents.getIdCount()));
   }
 }

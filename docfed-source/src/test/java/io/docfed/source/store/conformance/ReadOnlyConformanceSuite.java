@@ -63,7 +63,7 @@ public abstract class ReadOnlyConformanceSuite {
     RandomDocuments random = new RandomDocuments(schema, whole, new Random(seed), 400, 3000);
     ReferenceStore reference = new ReferenceStore(schema);
     List<Document> documents =
-        IntStream.range(0, random.idCount())
+        IntStream.range(0, random.getIdCount())
             .filter(number -> number % 5 != 1)
             .mapToObj(number -> StoreExerciser.withVersion(random.nextDocument(number), 0L))
             .toList();

@@ -214,7 +214,8 @@ public abstract class StoreConformanceSuite {
                         .toList();
                 assertThat(sample.rowCount()).isBetween(rows.size() / 2L, rows.size() * 2L);
                 assertThat(sample.rows()).hasSizeBetween(50, 200);
-                List<Field> declared = schema.getFragment(sample.fragmentIndex()).declaredFields();
+                List<Field> declared =
+                    schema.getFragment(sample.fragmentIndex()).getDeclaredFields();
                 assertThat(Lists.transform(sample.rows(), row -> row.project(declared)))
                     .isSubsetOf(Lists.transform(rows, row -> row.project(declared)));
               });

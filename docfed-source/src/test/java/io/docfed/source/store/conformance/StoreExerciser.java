@@ -44,8 +44,8 @@ public final class StoreExerciser {
     this.documents = documents;
     this.reference = reference;
     subqueries = new RandomSubqueries(documents, reference);
-    random = documents.random();
-    IntStream.range(0, documents.idCount())
+    random = documents.getRandom();
+    IntStream.range(0, documents.getIdCount())
         .forEach(number -> numbersById.put(documents.getId(number), number));
   }
 
@@ -68,7 +68,7 @@ public final class StoreExerciser {
   public void importDocuments(Store store, double fraction) {
     List<Document> imported = new ArrayList<>();
     double versionedFraction = random.nextInt(3) / 2.0;
-    for (int number = 0; number < documents.idCount(); number++) {
+    for (int number = 0; number < documents.getIdCount(); number++) {
       if (reference.findDocument(documents.getId(number)) == null
           && random.nextDouble() < fraction) {
         Document document = documents.nextDocument(number);
@@ -98,14 +98,14 @@ public final class StoreExerciser {
     for (int i = 0; i < changes.length; i++) {
       Document largest =
           random.nextInt(20) == 0
-              ? reference.findLargest(documents.pick(documents.source().views()).fragment())
+              ? reference.findLargest(documents.pick(documents.getSource().views()).fragment())
               : null;
       int number =
           largest != null
               ? numbersById.get(largest.id())
               : random.nextBoolean()
-                  ? documents.idCount() - 1 - documents.nextSkewed(documents.idCount())
-                  : random.nextInt(documents.idCount());
+                  ? documents.getIdCount() - 1 - documents.nextSkewed(documents.getIdCount())
+                  : random.nextInt(documents.getIdCount());
       changes[i] = documents.nextChange(number, reference.findDocument(documents.getId(number)));
       reference.apply(changes[i]);
     }
@@ -126,7 +126,7 @@ public final class StoreExerciser {
         store,
         new Subquery.Fetch(
             IdList.copyOf(numbersById.keySet()),
-            documents.source().views().stream()
+            documents.getSource().views().stream()
                 .map(view -> RowProjection.of(view.fragment(), view.fields()))
                 .toList(),
             null,

@@ -27,7 +27,7 @@ public final class Fetcher {
     @Nullable DocumentSource[] sources = new DocumentSource[ids.size()];
     int[] ordinals = new int[ids.size()];
     for (DocumentSource source : state.getSources(true)) {
-      IdRange range = source.idRange();
+      IdRange range = source.getIdRange();
       int end = range.end() == null ? ids.size() : ids.findLowerBound(range.end());
       for (int i = ids.findLowerBound(Objects.requireNonNull(range.start())); i < end; i++) {
         int ordinal = sources[i] == null ? source.findOrdinal(ids, i) : -1;

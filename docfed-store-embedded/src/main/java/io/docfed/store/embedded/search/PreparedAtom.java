@@ -24,7 +24,7 @@ final class PreparedAtom {
   private final List<RowMatcher> matchers = new ArrayList<>();
 
   PreparedAtom(Atom atom, ReadContext context) {
-    prefetcher = context.prefetcher();
+    prefetcher = context.getPrefetcher();
     this.atom = atom;
     filters = new ArrayList<>(atom.filters().size());
     for (FieldFilter filter : atom.filters()) {
@@ -46,9 +46,9 @@ final class PreparedAtom {
   }
 
   boolean matches(RowSet rows, RowCursor cursor) {
-    Row row = cursor.addedRow();
+    Row row = cursor.getAddedRow();
     return !hasFilters()
-        || (row != null ? atom.matches(row) : getMatcher(rows).test(cursor.storedRow()));
+        || (row != null ? atom.matches(row) : getMatcher(rows).test(cursor.getStoredRow()));
   }
 
   boolean anyMatch(RowSet rows) {
@@ -111,7 +111,7 @@ final class PreparedAtom {
   private RowMatcher getMatcher(RowSet rows) {
     Table table = Objects.requireNonNull(rows.table());
     for (int i = matchers.size() - 1; i >= 0; i--) {
-      if (matchers.get(i).table() == table) {
+      if (matchers.get(i).getTable() == table) {
         return matchers.get(i);
       }
     }

@@ -73,7 +73,7 @@ final class PreparedSelection {
    * match.
    */
   @Nullable SourceSearch prepare(DocumentSource source, IdRange limitRange) {
-    IdRange range = selection.range().intersect(limitRange).intersect(source.idRange());
+    IdRange range = selection.range().intersect(limitRange).intersect(source.getIdRange());
     if (range.isEmpty()) {
       return null;
     }

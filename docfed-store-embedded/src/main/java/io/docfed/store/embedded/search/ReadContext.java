@@ -24,7 +24,7 @@ public final class ReadContext {
     this.prefetcher = prefetcher;
   }
 
-  Prefetcher prefetcher() {
+  Prefetcher getPrefetcher() {
     return prefetcher;
   }
 
@@ -63,7 +63,7 @@ public final class ReadContext {
   @SuppressWarnings("ReferenceEquality")
   private int removeExcluded(DocumentSource source, int[] ordinals, int count) {
     if (source != excludingSource) {
-      IdList ids = options.excludedIds().within(source.idRange());
+      IdList ids = options.excludedIds().within(source.getIdRange());
       int[] found = new int[ids.size()];
       excludedOrdinals = Arrays.copyOf(found, source.findOrdinals(ids, 0, ids.size(), found, 0));
       excludingSource = source;
@@ -87,7 +87,7 @@ public final class ReadContext {
       RowSet rows = sets[i];
       if (rows != null && rows.table() != null) {
         rows.table()
-            .rowSection()
+            .getRowSection()
             .requestRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
       }
     }
@@ -98,7 +98,7 @@ public final class ReadContext {
       if (rows != null && rows.table() != null && rows.from() < rows.to()) {
         sum +=
             rows.table()
-                .rowSection()
+                .getRowSection()
                 .touchRows(rows.from(), Math.min(rows.to() - rows.from(), maxRowCount));
       }
     }

@@ -24,16 +24,16 @@ public final class Sampler {
     long documentCount = state.delta().size();
     IdRange idRange = IdRange.empty(state.schema().schema().identityType());
     for (SegmentView view : state.segments()) {
-      documentCount += view.size() - view.shadowed().cardinality();
+      documentCount += view.size() - view.shadowed().getCardinality();
     }
     for (DocumentSource source : state.getSources(false)) {
-      idRange = idRange.span(source.idRange());
+      idRange = idRange.span(source.getIdRange());
     }
 
     return new StatisticsResult(
         documentCount,
         idRange,
-        state.schema().views().stream()
+        state.schema().getViews().stream()
             .map(view -> sampleFragment(state, view.fragment().index(), sampleSize, context))
             .toList(),
         state.schema().schema().identityType().isText()
@@ -96,7 +96,7 @@ public final class Sampler {
       if (table != null) {
         runs.add(
             new RowRun(
-                table.rowCount(),
+                table.getRowCount(),
                 row -> context.isVisible(view, table.getOrdinal(row)) ? table.readRow(row) : null));
       }
     }

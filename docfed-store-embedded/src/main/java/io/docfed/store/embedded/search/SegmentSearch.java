@@ -63,7 +63,7 @@ final class SegmentSearch extends SourceSearch {
       Arrays.sort(
           matchers,
           Comparator.comparingDouble(
-              matcher -> matcher.estimateMatchCount(matcher.table().rowCount())));
+              matcher -> matcher.estimateMatchCount(matcher.getTable().getRowCount())));
     }
   }
 
@@ -178,7 +178,7 @@ final class SegmentSearch extends SourceSearch {
     if (matcherIndex >= matchers.length) {
       return 0;
     }
-    double rowCount = (double) matchers[matcherIndex].table().rowCount() / source.size();
+    double rowCount = (double) matchers[matcherIndex].getTable().getRowCount() / source.size();
     return rowCount + RowMatcher.estimateTestCost(documentGap * rowCount);
   }
 
@@ -205,7 +205,7 @@ final class SegmentSearch extends SourceSearch {
       boolean descending,
       double expectedFraction,
       BatchSink sink) {
-    Table table = matcher.table();
+    Table table = matcher.getTable();
     if (table.hasOneRowPerDocument()) {
       matcher.scan(start, end, descending, expectedFraction, sink);
       return;
@@ -224,11 +224,11 @@ final class SegmentSearch extends SourceSearch {
   }
 
   private static int countRows(RowMatcher matcher, int start, int end) {
-    return matcher.table().getFirstRow(end) - matcher.table().getFirstRow(start);
+    return matcher.getTable().getFirstRow(end) - matcher.getTable().getFirstRow(start);
   }
 
   private void narrow(RowMatcher matcher, int edgeRowCount) {
-    Table table = matcher.table();
+    Table table = matcher.getTable();
     int endRow = table.getFirstRow(to);
     int firstRow = matcher.skipForward(table.getFirstRow(from), endRow);
     endRow = matcher.skipBackward(firstRow, endRow);

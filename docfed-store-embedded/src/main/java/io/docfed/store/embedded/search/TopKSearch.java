@@ -76,8 +76,8 @@ final class TopKSearch {
         ((SegmentSearch) search)
             .setFirstFilter((ordinals, count) -> filterByValue(column, ordinals, count));
       }
-      if (column != null && column.zoneMap() != null) {
-        addZone(sourceNumber, search, column.zoneMap(), column.zoneMap().getRootLevel(), 0);
+      if (column != null && column.getZoneMap() != null) {
+        addZone(sourceNumber, search, column.getZoneMap(), column.getZoneMap().getRootLevel(), 0);
       } else {
         unorderedScans.add(() -> scan(sourceNumber, search, search.from, search.to));
       }
@@ -106,7 +106,7 @@ final class TopKSearch {
     long start = descending ? allowed.max() : allowed.min();
     long last = descending ? allowed.min() : allowed.max();
     double rowCount =
-        (FIRST_RANGE_FACTOR * limit + BatchSink.BATCH_SIZE) * table.rowCount() / candidateCount;
+        (FIRST_RANGE_FACTOR * limit + BatchSink.BATCH_SIZE) * table.getRowCount() / candidateCount;
     for (; compareValues(start, last) <= 0 && !best.excludes(start); rowCount *= RANGE_GROWTH) {
       long end = getEarlier(table.findBound(field, start, (long) rowCount, descending), last);
       end = best.isFull() ? getEarlier(end, best.getThreshold()) : end;

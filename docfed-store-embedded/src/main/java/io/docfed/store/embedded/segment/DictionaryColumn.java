@@ -40,7 +40,7 @@ final class DictionaryColumn implements StoredColumn {
         sections);
   }
 
-  StringTable dictionary() {
+  StringTable getDictionary() {
     return dictionary;
   }
 

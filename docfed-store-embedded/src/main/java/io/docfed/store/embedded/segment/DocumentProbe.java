@@ -17,7 +17,7 @@ final class DocumentProbe {
   DocumentProbe(RowMatcher matcher, RowPredicate[] predicates) {
     this.matcher = matcher;
     this.predicates = predicates;
-    table = matcher.table();
+    table = matcher.getTable();
   }
 
   /** Moves the ordinals with a matching row to the front, and returns their count. */

@@ -34,11 +34,11 @@ final class KeyMapping {
   KeyMapping(StoredColumn column, int keyCount, SectionAllocator sections) {
     this.column = column;
     this.keyCount = keyCount;
-    min = column instanceof NumberColumn numbers ? numbers.min() : 0;
+    min = column instanceof NumberColumn numbers ? numbers.getMin() : 0;
     long span =
         switch (column) {
-          case NumberColumn numbers -> numbers.max() - min;
-          case DictionaryColumn strings -> Math.max(0, strings.dictionary().size() - 1);
+          case NumberColumn numbers -> numbers.getMax() - min;
+          case DictionaryColumn strings -> Math.max(0, strings.getDictionary().size() - 1);
           case TextColumn _ -> Integer.MAX_VALUE;
         };
     max = min + span;
@@ -54,11 +54,11 @@ final class KeyMapping {
     shift = requiredShift;
   }
 
-  StoredColumn column() {
+  StoredColumn getColumn() {
     return column;
   }
 
-  int keyCount() {
+  int getKeyCount() {
     return keyCount;
   }
 

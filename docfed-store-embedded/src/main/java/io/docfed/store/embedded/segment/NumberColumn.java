@@ -41,15 +41,15 @@ public final class NumberColumn implements StoredColumn {
     return hasNulls;
   }
 
-  public @Nullable ZoneMap zoneMap() {
+  public @Nullable ZoneMap getZoneMap() {
     return zoneMap;
   }
 
-  long min() {
+  long getMin() {
     return min;
   }
 
-  long max() {
+  long getMax() {
     return max;
   }
 

@@ -26,7 +26,8 @@ final class PostingIndex {
   PostingIndex(KeyMapping[] parts, int rowCount, SectionAllocator sections) {
     this.parts = parts;
     this.rowCount = rowCount;
-    keyCount = Arrays.stream(parts).mapToInt(KeyMapping::keyCount).reduce(1, Math::multiplyExact);
+    keyCount =
+        Arrays.stream(parts).mapToInt(KeyMapping::getKeyCount).reduce(1, Math::multiplyExact);
     listStarts = sections.allocateArray(keyCount + 1L, rowCount);
     postings = sections.allocateArray(rowCount, rowCount);
   }
@@ -67,8 +68,8 @@ final class PostingIndex {
       writer.appendDigits(firstRow, count, keys, offset);
     }
     for (KeyMapping part : parts) {
-      for (int i = 0; part.column().hasNulls() && i < count; i++) {
-        keys[offset + i] |= part.column().isNull(firstRow + i) ? -1 : 0;
+      for (int i = 0; part.getColumn().hasNulls() && i < count; i++) {
+        keys[offset + i] |= part.getColumn().isNull(firstRow + i) ? -1 : 0;
       }
     }
     return count;
@@ -76,7 +77,7 @@ final class PostingIndex {
 
   /** Returns whether the column is this index's only part. */
   boolean isOnlyOn(StoredColumn column) {
-    return parts.length == 1 && parts[0].column() == column;
+    return parts.length == 1 && parts[0].getColumn() == column;
   }
 
   /**
@@ -105,7 +106,7 @@ final class PostingIndex {
     for (int i = 0; i < parts.length; i++) {
       for (int index = 0; index < filters.length; index++) {
         ColumnFilter narrowest = partFilters[i];
-        if (filters[index].column() == parts[i].column()) {
+        if (filters[index].column() == parts[i].getColumn()) {
           filterMask |= 1L << index;
           if (narrowest == null
               || parts[i].countKeys(filters[index]) < parts[i].countKeys(narrowest)) {
@@ -114,7 +115,7 @@ final class PostingIndex {
         }
       }
       ColumnFilter filter = partFilters[i];
-      if (filter == null ? parts[i].column().hasNulls() : parts[i].isTooWide(filter)) {
+      if (filter == null ? parts[i].getColumn().hasNulls() : parts[i].isTooWide(filter)) {
         return null;
       }
     }
@@ -155,7 +156,8 @@ final class PostingIndex {
         return true;
       }
       for (int i = 0; i < parts.length; i++) {
-        if (partFilters[i] != null && parts[i].keyCount() > other.getKeyCount(parts[i].column())) {
+        if (partFilters[i] != null
+            && parts[i].getKeyCount() > other.getKeyCount(parts[i].getColumn())) {
           return true;
         }
       }
@@ -164,8 +166,8 @@ final class PostingIndex {
 
     private int getKeyCount(StoredColumn column) {
       for (KeyMapping part : parts) {
-        if (part.column() == column) {
-          return part.keyCount();
+        if (part.getColumn() == column) {
+          return part.getKeyCount();
         }
       }
       return 0;
@@ -216,7 +218,7 @@ final class PostingIndex {
         addLists(
             digits,
             partIndex + 1,
-            key * part.keyCount() + keys[i],
+            key * part.getKeyCount() + keys[i],
             needsTest
                 || !part.matchesWholeKey(partFilters[partIndex], i == 0, i == keys.length - 1),
             lists);

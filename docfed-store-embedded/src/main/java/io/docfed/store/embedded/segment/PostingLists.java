@@ -63,11 +63,11 @@ final class PostingLists {
     testedPostingCount = testedCount;
   }
 
-  RowPredicate[] residuals() {
+  RowPredicate[] getResiduals() {
     return residuals;
   }
 
-  int postingCount() {
+  int getPostingCount() {
     return postingCount;
   }
 

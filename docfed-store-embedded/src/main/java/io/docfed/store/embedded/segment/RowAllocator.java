@@ -8,7 +8,7 @@ final class RowAllocator {
   private int bitCount;
 
   RowAllocator(SectionAllocator sections, int rowCount, int stride) {
-    memory = sections.memory();
+    memory = sections.getMemory();
     offset = sections.allocate((long) rowCount * stride);
     this.stride = stride;
   }

@@ -48,10 +48,10 @@ public final class RowMatcher {
       filters[count] = filter;
       predicates[count] = filter.predicate();
     }
-    unsatisfiable = count < filters.length || table.rowCount() == 0;
+    unsatisfiable = count < filters.length || table.getRowCount() == 0;
   }
 
-  public Table table() {
+  public Table getTable() {
     return table;
   }
 
@@ -73,7 +73,7 @@ public final class RowMatcher {
 
   public boolean hasZoneMaps() {
     for (int i = 0; !unsatisfiable && i < filters.length; i++) {
-      if (filters[i].column() instanceof NumberColumn column && column.zoneMap() != null) {
+      if (filters[i].column() instanceof NumberColumn column && column.getZoneMap() != null) {
         return true;
       }
     }
@@ -87,8 +87,8 @@ public final class RowMatcher {
     }
     int row = from;
     for (ColumnFilter filter : filters) {
-      if (filter.column() instanceof NumberColumn column && column.zoneMap() != null) {
-        row = column.zoneMap().skipForward(row, to, filter.min(), filter.max());
+      if (filter.column() instanceof NumberColumn column && column.getZoneMap() != null) {
+        row = column.getZoneMap().skipForward(row, to, filter.min(), filter.max());
       }
     }
     return row;
@@ -101,8 +101,8 @@ public final class RowMatcher {
     }
     int end = to;
     for (ColumnFilter filter : filters) {
-      if (filter.column() instanceof NumberColumn column && column.zoneMap() != null) {
-        end = column.zoneMap().skipBackward(from, end, filter.min(), filter.max());
+      if (filter.column() instanceof NumberColumn column && column.getZoneMap() != null) {
+        end = column.getZoneMap().skipBackward(from, end, filter.min(), filter.max());
       }
     }
     return end;
@@ -110,11 +110,11 @@ public final class RowMatcher {
 
   /** Estimates how many of rowCount consecutive rows match, from the indexes alone. */
   public double estimateMatchCount(int rowCount) {
-    int postingCount = table.rowCount();
+    int postingCount = table.getRowCount();
     for (PostingLists lists : getCandidates()) {
-      postingCount = Math.min(postingCount, lists.postingCount());
+      postingCount = Math.min(postingCount, lists.getPostingCount());
     }
-    return unsatisfiable ? 0 : (double) postingCount * rowCount / table.rowCount();
+    return unsatisfiable ? 0 : (double) postingCount * rowCount / table.getRowCount();
   }
 
   /** Estimates the cost of testing a row, if the tested rows lie rowGap apart. */
@@ -125,7 +125,9 @@ public final class RowMatcher {
   /** Estimates the cost of {@link #scan} over rowCount rows, in postings read. */
   public double estimateCost(double rowCount) {
     PostingLists lists = chooseLists(rowCount);
-    return lists == null ? rowCount * SCAN_COST : lists.estimateCost(rowCount / table.rowCount());
+    return lists == null
+        ? rowCount * SCAN_COST
+        : lists.estimateCost(rowCount / table.getRowCount());
   }
 
   /**
@@ -146,7 +148,7 @@ public final class RowMatcher {
           to,
           descending,
           (rows, count, testMask) ->
-              sink.accept(rows, filterMasked(selected.residuals(), rows, count, testMask)));
+              sink.accept(rows, filterMasked(selected.getResiduals(), rows, count, testMask)));
     }
     int[] rows = new int[BatchSink.BATCH_SIZE];
     int start = from;
@@ -244,7 +246,7 @@ public final class RowMatcher {
     PostingLists lists = chooseIntersectedLists(documentCount, rowCount);
     return lists == null
         ? Double.POSITIVE_INFINITY
-        : lists.estimateMarkCost(documentCount, rowCount / table.rowCount());
+        : lists.estimateMarkCost(documentCount, rowCount / table.getRowCount());
   }
 
   /** Like {@link #filterDocuments} for any number of ascending ordinals, with an index. */
@@ -270,7 +272,7 @@ public final class RowMatcher {
     PostingLists best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (PostingLists lists : getCandidates()) {
-      double cost = lists.estimateMarkCost(documentCount, rowCount / table.rowCount());
+      double cost = lists.estimateMarkCost(documentCount, rowCount / table.getRowCount());
       if (cost < bestCost) {
         best = lists;
         bestCost = cost;
@@ -285,7 +287,7 @@ public final class RowMatcher {
       return count;
     }
     if (prefetcher.isRequesting()) {
-      table.rowSection().requestRows(rows, count);
+      table.getRowSection().requestRows(rows, count);
     }
     long startNanos = System.nanoTime();
     int matchCount = filter(tests, rows, count);
@@ -328,7 +330,7 @@ public final class RowMatcher {
     PostingLists best = null;
     double bestCost = rowCount * SCAN_COST;
     for (PostingLists lists : getCandidates()) {
-      double cost = lists.estimateCost(rowCount / table.rowCount());
+      double cost = lists.estimateCost(rowCount / table.getRowCount());
       if (cost < bestCost) {
         best = lists;
         bestCost = cost;
@@ -342,14 +344,14 @@ public final class RowMatcher {
     if (candidates == null) {
       candidates = new ArrayList<>(2);
       List<PostingIndex.Lookup> lookups = new ArrayList<>();
-      for (int i = 0; !unsatisfiable && i < table.indexes().size(); i++) {
-        PostingIndex.Lookup lookup = table.indexes().get(i).planLookup(filters);
+      for (int i = 0; !unsatisfiable && i < table.getIndexes().size(); i++) {
+        PostingIndex.Lookup lookup = table.getIndexes().get(i).planLookup(filters);
         if (lookup != null) {
           lookups.add(lookup);
         }
       }
       lookups.sort(BY_LIST_COUNT);
-      double bestCost = table.rowCount() + PostingLists.MIN_LIST_COST;
+      double bestCost = table.getRowCount() + PostingLists.MIN_LIST_COST;
       for (int i = 0; i < lookups.size(); i++) {
         PostingIndex.Lookup lookup = lookups.get(i);
         boolean isUseful = lookup.listCount() <= 1 + bestCost / PostingLists.MIN_LIST_COST;

@@ -21,11 +21,11 @@ final class SectionAllocator {
     return new SectionAllocator(new Memory(MemorySegment.NULL, null, null));
   }
 
-  Memory memory() {
+  Memory getMemory() {
     return memory;
   }
 
-  long size() {
+  long getByteCount() {
     return size;
   }
 

@@ -108,7 +108,7 @@ public final class Segment {
     return path.getFileName().toString();
   }
 
-  public long byteSize() {
+  public long getByteSize() {
     return byteSize;
   }
 
@@ -133,19 +133,19 @@ public final class Segment {
     return layout.tables().stream().mapToLong(SegmentLayout.TableLayout::rowCount).sum();
   }
 
-  SegmentLayout layout() {
+  SegmentLayout getLayout() {
     return layout;
   }
 
-  SegmentData data() {
+  SegmentData getData() {
     return data;
   }
 
-  public IdIndex ids() {
+  public IdIndex getIds() {
     return data.ids();
   }
 
-  public IdRange idRange() {
+  public IdRange getIdRange() {
     return idRange;
   }
 

@@ -18,7 +18,7 @@ final class SegmentBuilder {
   SegmentBuilder(StoreSchema schema, long maxHeapBytes) {
     this.schema = schema;
     tables =
-        schema.views().stream()
+        schema.getViews().stream()
             .map(view -> new TableBuilder(view, schema, maxHeapBytes))
             .toArray(TableBuilder[]::new);
   }

@@ -32,6 +32,7 @@ record SegmentData(
           new Table(
               schema.getFragment(table.fragmentIndex()), table, count, importPosition, sections);
     }
-    return new SegmentData(sections.memory(), sections.size(), ids, importPositions, tables);
+    return new SegmentData(
+        sections.getMemory(), sections.getByteCount(), ids, importPositions, tables);
   }
 }

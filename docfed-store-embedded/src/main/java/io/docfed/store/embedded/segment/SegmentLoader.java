@@ -56,7 +56,7 @@ final class SegmentLoader {
   }
 
   private static void loadPages(Segment segment) throws IOException {
-    MemorySegment mapping = segment.data().memory().segment();
+    MemorySegment mapping = segment.getData().memory().segment();
     if (mapping.byteSize() < Segment.MIN_RANDOM_ACCESS_BYTES || mapping.isLoaded()) {
       return;
     }

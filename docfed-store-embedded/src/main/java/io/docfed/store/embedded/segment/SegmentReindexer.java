@@ -23,7 +23,7 @@ public final class SegmentReindexer {
   public SegmentReindexer(StoreSchema schema, Segment segment) {
     this.schema = schema;
     this.segment = segment;
-    layout = segment.layout();
+    layout = segment.getLayout();
   }
 
   /** Returns whether the segment's configuration is outdated, but its columns still suit. */
@@ -58,12 +58,12 @@ public final class SegmentReindexer {
           for (SegmentLayout.TableLayout tableLayout : layout.tables()) {
             Table source = getTable(tableLayout);
             Table target = Objects.requireNonNull(data.tables()[tableLayout.fragmentIndex()]);
-            copyBytes(sourceOffset, source.indexesStart(), data.memory(), targetOffset);
-            sourceOffset = source.indexesEnd();
-            targetOffset = target.indexesEnd();
+            copyBytes(sourceOffset, source.getIndexesStart(), data.memory(), targetOffset);
+            sourceOffset = source.getIndexesEnd();
+            targetOffset = target.getIndexesEnd();
             target.buildIndexes();
           }
-          copyBytes(sourceOffset, segment.data().byteCount(), data.memory(), targetOffset);
+          copyBytes(sourceOffset, segment.getData().byteCount(), data.memory(), targetOffset);
         });
   }
 
@@ -105,8 +105,8 @@ public final class SegmentReindexer {
 
   private static boolean isClustered(Table table, Field field) {
     OrderSample sample = new OrderSample();
-    int stride = Math.ceilDiv(table.rowCount(), OrderSample.CAPACITY);
-    for (long row = 0; row < table.rowCount(); row += stride) {
+    int stride = Math.ceilDiv(table.getRowCount(), OrderSample.CAPACITY);
+    for (long row = 0; row < table.getRowCount(); row += stride) {
       if (table.getColumn(field).get((int) row) instanceof Long value) {
         sample.add(value);
       }
@@ -118,7 +118,7 @@ public final class SegmentReindexer {
     ByteWriter buffer = new ByteWriter();
     for (long offset = start; offset < end; offset += COPY_BYTES) {
       buffer.setSize(0);
-      segment.data().memory().appendTo(buffer, offset, (int) Math.min(COPY_BYTES, end - offset));
+      segment.getData().memory().appendTo(buffer, offset, (int) Math.min(COPY_BYTES, end - offset));
       target.putBytes(targetOffset + offset - start, buffer.array(), 0, buffer.size());
     }
   }

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** What one store holds and indexes, derived from its source's configuration. */
 public record StoreSchema(Schema schema, Source source) {
-  public List<FragmentView> views() {
+  public List<FragmentView> getViews() {
     return source.views();
   }
 
@@ -36,7 +36,7 @@ public record StoreSchema(Schema schema, Source source) {
 
   /** Returns the fields of all views that accept the operator. */
   public List<Field> listFields(FieldFilter.Operator operator) {
-    return views().stream()
+    return getViews().stream()
         .flatMap(view -> view.fields().stream())
         .filter(field -> supports(field, operator))
         .toList();
@@ -51,7 +51,7 @@ public record StoreSchema(Schema schema, Source source) {
    * sums.
    */
   public String getConfiguration() {
-    List<Field> fields = views().stream().flatMap(view -> view.fields().stream()).toList();
+    List<Field> fields = getViews().stream().flatMap(view -> view.fields().stream()).toList();
     Capabilities capabilities = source.capabilities();
     return "rules=%d filters=%s bindings=%s indexes=%s zones=%s sums=%s"
         .formatted(
@@ -60,7 +60,7 @@ public record StoreSchema(Schema schema, Source source) {
             capabilities.scan()
                 ? "none"
                 : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
-            views().stream().map(this::getCompositeIndexes).toList(),
+            getViews().stream().map(this::getCompositeIndexes).toList(),
             fields.stream().filter(this::needsZoneMap).toList(),
             fields.stream().filter(this::needsStoredSum).toList());
   }

@@ -92,8 +92,8 @@ final class StringColumnBuilder implements ColumnBuilder {
     column = target;
     codes =
         target instanceof DictionaryColumn strings
-            ? Objects.requireNonNull(values).writeSorted(strings.dictionary())
-            : heads.writeSorted(((TextColumn) target).heads());
+            ? Objects.requireNonNull(values).writeSorted(strings.getDictionary())
+            : heads.writeSorted(((TextColumn) target).getHeads());
   }
 
   @Override

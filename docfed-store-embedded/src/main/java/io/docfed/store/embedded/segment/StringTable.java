@@ -16,7 +16,7 @@ final class StringTable {
 
   StringTable(SegmentLayout.Strings layout, SectionAllocator sections) {
     size = layout.count();
-    memory = sections.memory();
+    memory = sections.getMemory();
     bytesOffset = sections.allocate(layout.byteCount());
     offsets = sections.allocateArray(size + 1L, layout.byteCount());
     slotMask = Integer.highestOneBit(size | 1) * 4 - 1;

@@ -66,12 +66,12 @@ public final class Table {
     allocateRow(
         fragment, layout, 0, measured, unbacked, new StoredColumn[fragment.fields().size()]);
     columns = new StoredColumn[fragment.fields().size()];
-    Arrays.fill(columns, DictionaryColumn.createAllNull(sections.memory()));
+    Arrays.fill(columns, DictionaryColumn.createAllNull(sections.getMemory()));
     RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());
     rowSection = rows.getSection();
     ordinalDeltas = allocateRow(fragment, layout, importPosition, rows, sections, columns);
 
-    indexesStart = sections.size();
+    indexesStart = sections.getByteCount();
     for (List<SegmentLayout.IndexPart> parts : layout.indexes()) {
       KeyMapping[] mappings =
           parts.stream()
@@ -79,7 +79,7 @@ public final class Table {
               .toArray(KeyMapping[]::new);
       indexes.add(new PostingIndex(mappings, rowCount, sections));
     }
-    indexesEnd = sections.size();
+    indexesEnd = sections.getByteCount();
     sums = new PackedArray[columns.length];
     for (SegmentLayout.Sum sum : layout.sums()) {
       sums[sum.fieldIndex()] =
@@ -117,7 +117,7 @@ public final class Table {
     return ordinalDeltas;
   }
 
-  public int rowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 
@@ -195,7 +195,7 @@ public final class Table {
     return new Row(values);
   }
 
-  public RowSection rowSection() {
+  public RowSection getRowSection() {
     return rowSection;
   }
 
@@ -229,11 +229,11 @@ public final class Table {
   }
 
   /** Returns the offset in the file of the first index. */
-  long indexesStart() {
+  long getIndexesStart() {
     return indexesStart;
   }
 
-  long indexesEnd() {
+  long getIndexesEnd() {
     return indexesEnd;
   }
 
@@ -257,7 +257,7 @@ public final class Table {
     return null;
   }
 
-  List<PostingIndex> indexes() {
+  List<PostingIndex> getIndexes() {
     return indexes;
   }
 
@@ -301,8 +301,8 @@ public final class Table {
   void buildSummaries() {
     for (int fieldIndex = 0; fieldIndex < columns.length; fieldIndex++) {
       if (columns[fieldIndex] instanceof NumberColumn column) {
-        if (column.zoneMap() != null) {
-          column.zoneMap().build(column);
+        if (column.getZoneMap() != null) {
+          column.getZoneMap().build(column);
         }
         PackedArray fieldSums = sums[fieldIndex];
         for (int ordinal = 0; fieldSums != null && ordinal < documentCount; ordinal++) {

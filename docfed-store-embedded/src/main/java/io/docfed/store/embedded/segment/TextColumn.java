@@ -36,7 +36,7 @@ final class TextColumn implements StoredColumn {
     tailsOffset = sections.allocate(inline ? 0 : layout.tailByteCount());
   }
 
-  StringTable heads() {
+  StringTable getHeads() {
     return heads;
   }
 

@@ -77,7 +77,7 @@ public final class WordBatch {
   public void load() {
     pieceCount = 0;
     hasLongString = false;
-    Objects.requireNonNull(table).rowSection().verifyRows(rows, size);
+    Objects.requireNonNull(table).getRowSection().verifyRows(rows, size);
     for (int i = 0; i < fields.size() && !hasLongString; i++) {
       table.getColumn(fields.get(i)).encodeBatch(this);
     }

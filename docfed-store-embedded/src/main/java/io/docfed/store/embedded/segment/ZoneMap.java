@@ -52,8 +52,8 @@ public final class ZoneMap {
       int childBits = level == 0 ? LEAF_BITS : FAN_OUT_BITS;
       int childCount = level == 0 ? rowCount : getZoneCount(level - 1);
       for (int zone = 0; zone < getZoneCount(level); zone++) {
-        long min = column.max();
-        long max = column.min();
+        long min = column.getMax();
+        long max = column.getMin();
         int end = Math.min(childCount, (zone + 1) << childBits);
         for (int child = zone << childBits; child < end; child++) {
           if (level > 0 || !column.isNull(child)) {

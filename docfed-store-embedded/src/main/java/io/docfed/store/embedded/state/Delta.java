@@ -39,7 +39,7 @@ public final class Delta implements DocumentSource {
     idRange = ids.isEmpty() ? IdRange.ALL : ids.getRange();
   }
 
-  public long heapRowCount() {
+  public long getHeapRowCount() {
     return heapRowCount;
   }
 
@@ -109,7 +109,7 @@ public final class Delta implements DocumentSource {
   }
 
   @Override
-  public IdRange idRange() {
+  public IdRange getIdRange() {
     return idRange;
   }
 

@@ -16,7 +16,7 @@ public sealed interface DocumentSource permits SegmentView, Delta {
   int size();
 
   /** Returns the range of a non-empty source's ids. */
-  IdRange idRange();
+  IdRange getIdRange();
 
   DocumentId getId(int ordinal);
 
@@ -30,7 +30,7 @@ public sealed interface DocumentSource permits SegmentView, Delta {
 
   /**
    * Writes to ordinals those of the ids from..to that this source has, live or not, and returns the
-   * new count. The ids lie within {@link #idRange}.
+   * new count. The ids lie within {@link #getIdRange}.
    *
    * @param count how many elements of ordinals are in use; to - from more must fit
    */
@@ -78,8 +78,8 @@ public sealed interface DocumentSource permits SegmentView, Delta {
   default void copyDocument(int ordinal, StoreSchema schema, SegmentWriter writer)
       throws IOException {
     writer.beginDocument(getId(ordinal), getImportPosition(ordinal));
-    for (int viewNumber = 0; viewNumber < schema.views().size(); viewNumber++) {
-      FragmentView view = schema.views().get(viewNumber);
+    for (int viewNumber = 0; viewNumber < schema.getViews().size(); viewNumber++) {
+      FragmentView view = schema.getViews().get(viewNumber);
       RowCursor cursor = getRows(ordinal, view.fragment().index()).openCursor();
       while (cursor.advance()) {
         cursor.encode(view.fields(), writer.beginRow(viewNumber));

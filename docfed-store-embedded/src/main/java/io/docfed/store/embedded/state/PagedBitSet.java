@@ -35,7 +35,7 @@ public final class PagedBitSet {
     return new PagedBitSet(pages, cardinality);
   }
 
-  public int cardinality() {
+  public int getCardinality() {
     return cardinality;
   }
 

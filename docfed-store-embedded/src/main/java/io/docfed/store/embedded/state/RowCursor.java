@@ -44,12 +44,12 @@ public final class RowCursor {
   }
 
   /** Returns the current row if it is on the heap. */
-  public @Nullable Row addedRow() {
+  public @Nullable Row getAddedRow() {
     return addedRow;
   }
 
   /** Returns the current row's number in the table, if {@link #addedRow} is null. */
-  public int storedRow() {
+  public int getStoredRow() {
     return storedRow;
   }
 

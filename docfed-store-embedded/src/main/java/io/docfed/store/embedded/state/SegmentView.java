@@ -18,14 +18,14 @@ import java.util.stream.IntStream;
  */
 public record SegmentView(Segment segment, PagedBitSet shadowed) implements DocumentSource {
   public static final Comparator<SegmentView> BY_FIRST_ID =
-      Comparator.comparing(view -> Objects.requireNonNull(view.idRange().start()));
+      Comparator.comparing(view -> Objects.requireNonNull(view.getIdRange().start()));
 
   public static SegmentView of(Segment segment) {
     return new SegmentView(segment, PagedBitSet.of(segment.getDocumentCount(), Map.of()));
   }
 
   public double getLiveFraction() {
-    return 1 - (double) shadowed.cardinality() / size();
+    return 1 - (double) shadowed.getCardinality() / size();
   }
 
   public SegmentView shadow(int... ordinals) {
@@ -34,7 +34,7 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
 
   /** Shadows those of the ids that are live here. */
   public SegmentView shadow(IdList ids) {
-    IdList candidates = ids.within(idRange());
+    IdList candidates = ids.within(getIdRange());
     return shadow(
         IntStream.range(0, candidates.size())
             .map(i -> findOrdinal(candidates, i))
@@ -49,10 +49,10 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
 
   /** Returns the ordinals of the documents here whose ids are live in other. */
   public IntStream streamCommonOrdinals(SegmentView other) {
-    int start = findStart(other.idRange());
-    int end = findEnd(other.idRange());
-    int otherStart = other.findStart(idRange());
-    int otherEnd = other.findEnd(idRange());
+    int start = findStart(other.getIdRange());
+    int end = findEnd(other.getIdRange());
+    int otherStart = other.findStart(getIdRange());
+    int otherEnd = other.findEnd(getIdRange());
     if (otherEnd - otherStart < end - start) {
       return IntStream.range(otherStart, otherEnd)
           .filter(other::isLive)
@@ -75,19 +75,19 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
 
   @Override
   public int findOrdinal(IdList ids, int index) {
-    return segment.ids().find(ids, index);
+    return segment.getIds().find(ids, index);
   }
 
   @Override
   public int findOrdinals(IdList ids, int from, int to, int[] ordinals, int count) {
-    return segment.ids() instanceof IdIndex.Numeric numbers && numbers.hasBitmap()
+    return segment.getIds() instanceof IdIndex.Numeric numbers && numbers.hasBitmap()
         ? numbers.findAll(ids, from, to, ordinals, count)
         : DocumentSource.super.findOrdinals(ids, from, to, ordinals, count);
   }
 
   @Override
   public IdList getIds(int[] ordinals, int count) {
-    return segment.ids() instanceof IdIndex.Numeric numbers
+    return segment.getIds() instanceof IdIndex.Numeric numbers
         ? numbers.getAll(ordinals, count)
         : DocumentSource.super.getIds(ordinals, count);
   }
@@ -103,28 +103,28 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
   }
 
   @Override
-  public IdRange idRange() {
-    return segment.idRange();
+  public IdRange getIdRange() {
+    return segment.getIdRange();
   }
 
   @Override
   public DocumentId getId(int ordinal) {
-    return segment.ids().get(ordinal);
+    return segment.getIds().get(ordinal);
   }
 
   @Override
   public void addIdTo(IdList.Builder builder, int ordinal) {
-    segment.ids().addTo(builder, ordinal);
+    segment.getIds().addTo(builder, ordinal);
   }
 
   @Override
   public int findLowerBound(DocumentId id) {
-    return segment.ids().findLowerBound(id);
+    return segment.getIds().findLowerBound(id);
   }
 
   @Override
   public boolean isLive(int ordinal) {
-    return shadowed.cardinality() == 0 || !shadowed.contains(ordinal);
+    return shadowed.getCardinality() == 0 || !shadowed.contains(ordinal);
   }
 
   @Override

@@ -53,7 +53,7 @@ class ReleasedFormatTest {
     assertThat(matcher.estimateMatchCount(ROW_COUNT)).isLessThan(2.0 * found.size());
     for (int row = 0; row < ROW_COUNT; row++) {
       assertThat(table.readRow(row)).isEqualTo(createRow(row));
-      assertThat(segment.ids().get(table.getOrdinal(row)))
+      assertThat(segment.getIds().get(table.getOrdinal(row)))
           .isEqualTo(DocumentId.of(7L * (row - row % 3)));
     }
     segment.release();

@@ -17,7 +17,7 @@ final class CodedColumn extends TextColumn {
 
   CodedColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
-    sortedValues = mapping.codes().values().stream().distinct().sorted(Values::compare).toList();
+    sortedValues = mapping.getCodes().values().stream().distinct().sorted(Values::compare).toList();
   }
 
   @Override
@@ -34,7 +34,7 @@ final class CodedColumn extends TextColumn {
   @Override
   List<String> listLiterals(List<Object> storedValues) {
     Set<Object> values = Set.copyOf(storedValues);
-    return mapping.codes().entrySet().stream()
+    return mapping.getCodes().entrySet().stream()
         .filter(code -> values.contains(code.getValue()))
         .map(code -> super.findLiteral(code.getKey()))
         .filter(Objects::nonNull)
@@ -52,13 +52,13 @@ final class CodedColumn extends TextColumn {
   @Override
   public Sql getSortKey(String alias) {
     List<String> ranks =
-        mapping.codes().values().stream()
+        mapping.getCodes().values().stream()
             .map(value -> String.valueOf(sortedValues.indexOf(value) + 1))
             .toList();
     return Sql.of(
         "({})[array_position({}, {} COLLATE \"C\")]",
         Sql.bindArray(ranks, "integer"),
-        Sql.bindArray(List.copyOf(mapping.codes().keySet()), "text"),
+        Sql.bindArray(List.copyOf(mapping.getCodes().keySet()), "text"),
         getValue(alias));
   }
 
@@ -97,7 +97,9 @@ final class CodedColumn extends TextColumn {
   private Sql matchBetweenCodes(Connection connection, String alias) throws SQLException {
     String type = column.isInteger() ? "bigint" : column.sqlType();
     List<String> literals =
-        mapping.codes().keySet().stream().filter(code -> super.findLiteral(code) != null).toList();
+        mapping.getCodes().keySet().stream()
+            .filter(code -> super.findLiteral(code) != null)
+            .toList();
     List<String> sortedCodes =
         Sql.of(
                 "SELECT code FROM unnest({}) code ORDER BY code{}",

@@ -18,7 +18,7 @@ final class FormattedDateColumn extends TextColumn {
 
   FormattedDateColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
-    format = Objects.requireNonNull(mapping.dateFormat());
+    format = Objects.requireNonNull(mapping.getDateFormat());
     if (column.isInteger()
         ? !format.getPattern().equals("YYYYMMDD")
         : !column.hasType("text", "varchar", "bpchar")) {

@@ -26,10 +26,10 @@ public abstract class MappedColumn implements SqlField {
 
   /** Throws SOURCE_ERROR if the column's type cannot hold the field. */
   static MappedColumn create(FieldMapping mapping, CatalogColumn column) {
-    DataType type = mapping.field().type();
+    DataType type = mapping.getField().type();
     if (mapping.hasCodes()) {
       return new CodedColumn(mapping, column);
-    } else if (mapping.dateFormat() != null) {
+    } else if (mapping.getDateFormat() != null) {
       return new FormattedDateColumn(mapping, column);
     } else if (type.isText()) {
       return column.hasType("uuid")
@@ -188,7 +188,7 @@ public abstract class MappedColumn implements SqlField {
    * column cannot hold is null.
    */
   public Sql bindIds(IdList ids) {
-    if (column.isInteger() && !ids.isText() && !mapping.field().type().isText()) {
+    if (column.isInteger() && !ids.isText() && !mapping.getField().type().isText()) {
       long[] numbers = new long[ids.size()];
       Arrays.setAll(numbers, ids::getLong);
       return Sql.bind(numbers, "bigint[]");
@@ -217,7 +217,7 @@ public abstract class MappedColumn implements SqlField {
   public String toSideTableId(String expression) {
     return "("
         + expression
-        + (mapping.field().type().isText() ? ")::text COLLATE \"C\"" : ")::bigint");
+        + (mapping.getField().type().isText() ? ")::text COLLATE \"C\"" : ")::bigint");
   }
 
   /** Wraps the sum of an expression, so that a required value that is null makes it NaN. */
@@ -232,7 +232,7 @@ public abstract class MappedColumn implements SqlField {
 
   /** Returns whether the column allows null although the field does not. */
   public boolean canLackValue() {
-    return column.nullable() && !mapping.field().nullable();
+    return column.nullable() && !mapping.getField().nullable();
   }
 
   static Sql compareBounds(

@@ -67,8 +67,8 @@ public final class MappedTable {
         columns.add(bindColumn(field, documentTable != null));
       }
       fields.put(
-          field.field(),
-          field.isConstant() ? new ComputedField.Constant(field.constant()) : columns.getLast());
+          field.getField(),
+          field.isConstant() ? new ComputedField.Constant(field.getConstant()) : columns.getLast());
     }
     fields.put(
         Schema.VERSION_FIELD,
@@ -98,14 +98,14 @@ public final class MappedTable {
   }
 
   private MappedColumn bindColumn(FieldMapping field, boolean isWritten) {
-    CatalogColumn column = catalog.columns().get(field.name());
+    CatalogColumn column = catalog.columns().get(field.getName());
     if (column == null) {
       throw field.createError(
           "table %s has no column \"%s\"%s"
               .formatted(
                   mapping.name(),
-                  field.name(),
-                  Suggestions.forName(field.name(), catalog.columns().keySet())));
+                  field.getName(),
+                  Suggestions.forName(field.getName(), catalog.columns().keySet())));
     }
     MappedColumn mapped = MappedColumn.create(field, column);
     if (isWritten && !mapped.isWritable()) {
@@ -139,7 +139,7 @@ public final class MappedTable {
   }
 
   public boolean isHeader() {
-    return mapping.fragment().isHeader();
+    return mapping.getFragment().isHeader();
   }
 
   public MappedColumn getIdentity() {
@@ -174,10 +174,10 @@ public final class MappedTable {
     List<@Nullable String> literals = new ArrayList<>(columns.size() + 1);
     literals.add(identity.formatValue(mapping.toExternalId(id).storedValue()));
     for (FieldMapping field : mapping.fields()) {
-      Object value = row.get(field.field());
-      if (getField(field.field()) instanceof MappedColumn column) {
+      Object value = row.get(field.getField());
+      if (getField(field.getField()) instanceof MappedColumn column) {
         literals.add(column.formatValue(value));
-      } else if (!Objects.equals(value, field.constant())) {
+      } else if (!Objects.equals(value, field.getConstant())) {
         throw field.createWriteError(value, "the field is constant there");
       }
     }
@@ -261,7 +261,7 @@ public final class MappedTable {
   }
 
   public Row readRow(List<Field> selected, ResultSet row, int firstIndex) throws SQLException {
-    @Nullable Object[] values = new Object[mapping.fragment().fields().size()];
+    @Nullable Object[] values = new Object[mapping.getFragment().fields().size()];
     int index = firstIndex;
     for (Field field : selected) {
       values[field.index()] = readValue(field, row, index++);
@@ -279,14 +279,14 @@ public final class MappedTable {
           Sql.of(
               "CASE WHEN {} IS NULL THEN {} ELSE {} END",
               column.getReference("t"),
-              !column.mapping.field().nullable(),
+              !column.mapping.getField().nullable(),
               column.matchInvalidValue("t")));
     }
     checkNoRow(
         connection,
         relation,
         Sql.or(conditions),
-        Lists.transform(mapping.fields(), FieldMapping::field));
+        Lists.transform(mapping.fields(), FieldMapping::getField));
     checkKeys(connection, Sql.TRUE);
   }
 
@@ -311,8 +311,8 @@ public final class MappedTable {
   }
 
   private DocumentId getSmallestExternalId() {
-    return mapping.identity().field().type().isText()
-        ? Objects.requireNonNull(new DocumentId.Text("").successor())
+    return mapping.identity().getField().type().isText()
+        ? Objects.requireNonNull(new DocumentId.Text("").getSuccessor())
         : DocumentId.of(0);
   }
 

@@ -34,7 +34,7 @@ final class NumberColumn extends MappedColumn {
     super(mapping, column);
     isInteger = column.isInteger();
     isFloat = column.hasType("float4", "float8");
-    factor = mapping.unit().scaleByPowerOfTen(mapping.field().type().scale());
+    factor = mapping.getUnit().scaleByPowerOfTen(mapping.getField().type().scale());
     holdsStoredValues = isInteger && factor.compareTo(BigDecimal.ONE) == 0;
   }
 
@@ -174,7 +174,7 @@ final class NumberColumn extends MappedColumn {
   /** PostgreSQL orders NaN above all numbers. */
   @Override
   public Sql matchOutOfRange(String alias) {
-    DataType type = mapping.field().type();
+    DataType type = mapping.getField().type();
     long max =
         switch (type.kind()) {
           case INTEGER -> Integer.MAX_VALUE;
@@ -224,7 +224,7 @@ final class NumberColumn extends MappedColumn {
   public @Nullable Object readValue(ResultSet row, int index) throws SQLException {
     if (holdsStoredValues) {
       long value = row.getLong(index);
-      if (!row.wasNull() && ValueParser.isInRange(mapping.field().type(), value)) {
+      if (!row.wasNull() && ValueParser.isInRange(mapping.getField().type(), value)) {
         return value;
       }
     }

@@ -34,7 +34,7 @@ final class TemporalColumn extends MappedColumn {
 
   TemporalColumn(FieldMapping mapping, CatalogColumn column) {
     super(mapping, column);
-    type = mapping.field().type();
+    type = mapping.getField().type();
     zone = column.hasType("timestamp") ? mapping.requireTimeZone().normalized() : ZoneOffset.UTC;
     minValue = type.toStoredScale(FIRST_DATE).longValueExact();
     maxValue = type.toStoredScale(LAST_DATE).longValueExact();

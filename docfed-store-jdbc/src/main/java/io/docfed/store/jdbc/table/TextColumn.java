@@ -132,7 +132,8 @@ class TextColumn extends MappedColumn {
   @Override
   public void encodeValue(ResultSet row, int index, Field field, ByteWriter output)
       throws SQLException {
-    byte[] bytes = mapping.hasCodes() || mapping.dateFormat() != null ? null : row.getBytes(index);
+    byte[] bytes =
+        mapping.hasCodes() || mapping.getDateFormat() != null ? null : row.getBytes(index);
     if (bytes == null || bytes.length > Values.MAX_STRING_BYTES) {
       super.encodeValue(row, index, field, output);
     } else {
