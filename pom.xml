@@ -18,8 +18,11 @@
     <module>docfed-model</module>
     <module>docfed-rpc</module>
     <module>docfed-planner</module>
+    <module>docfed-storage</module>
+    <module>docfed-commit-log-client</module>
     <module>docfed-commit-log</module>
     <module>docfed-source</module>
+    <module>docfed-source-node</module>
     <module>docfed-store-embedded</module>
     <module>docfed-store-jdbc</module>
     <module>docfed-store-mongodb</module>

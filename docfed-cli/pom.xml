@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-benchmark</artifactId>
       <version>${project.version}</version>
     </dependency>

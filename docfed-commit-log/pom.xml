@@ -7,12 +7,17 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>docfed-commit-log</artifactId>
-  <description>The replicated commit log and its client.</description>
+  <description>The commit log node: the state machine, replicated by Raft.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-rpc</artifactId>
+      <artifactId>docfed-commit-log-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -44,4 +49,24 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Publishes the in-memory log. Dependants need the jar even when tests are skipped. -->
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -17,12 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-source</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.docfed</groupId>
-      <artifactId>docfed-store-embedded</artifactId>
+      <artifactId>docfed-source-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -34,6 +29,10 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>
@@ -42,6 +41,25 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-store-embedded</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -7,16 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>docfed-source</artifactId>
-  <description>The wrapper: store interface, capability check, versioning and catch-up.</description>
+  <description>The store interface, mappings and the conformance suite.</description>
 
   <dependencies>
     <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-commit-log</artifactId>
+      <artifactId>docfed-model</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -2,8 +2,8 @@ package io.docfed.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.Archive;
-import io.docfed.commitlog.state.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.commitlog.state.MemoryKeyValueStore;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.commitlog.state.MemoryKeyValueStore;
@@ -35,7 +35,7 @@ class CommitLogTest {
 
   private final AtomicLong clockMillis = new AtomicLong();
   private final CommitLog log =
-      CommitLogs.createInMemory(TestAmendments.FEDERATION, clockMillis::get);
+      InMemoryCommitLogs.create(TestAmendments.FEDERATION, clockMillis::get);
 
   @Test
   void rejectsOnlyTheAmendmentWhoseDocumentChangedAfterItsSnapshot() {

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.search.ViewAccess;
@@ -99,7 +99,7 @@ final class TestCluster implements AutoCloseable {
   final ApiClient admin;
   private final Path directory;
   private final Closer resources = Closer.create();
-  private final CommitLog log = CommitLogs.createInMemory(federation);
+  private final CommitLog log = InMemoryCommitLogs.create(federation);
   private final RemoteSources sources;
   private final List<Peer> sourcePeers;
   private int mediatorCount;

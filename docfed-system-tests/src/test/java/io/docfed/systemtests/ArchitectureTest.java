@@ -28,6 +28,7 @@ class ArchitectureTest {
           "store",
           "source",
           "commitlog",
+          "storage",
           "planner",
           "rpc",
           "model");

@@ -1,8 +1,8 @@
 package io.docfed.cli.backup;
 
 import io.docfed.cli.io.CommandException;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.Shard;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
-import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.docfed.cli.node;
 
 import io.docfed.cli.io.CommandException;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -2,7 +2,6 @@ package io.docfed.cli.source;
 
 import com.google.common.collect.Maps;
 import io.docfed.benchmark.customs.CustomsStores;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
@@ -10,6 +9,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.storage.DurableFiles;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.store.jdbc.PostgresStoreProvider;
 import java.io.IOException;

@@ -6,16 +6,15 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
-import io.docfed.commitlog.protocol.QueryServer;
-import io.docfed.commitlog.protocol.RecoveryGate;
+import io.docfed.commitlog.protocol.Query;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -116,10 +115,7 @@ public final class CommitLogNode implements AutoCloseable {
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
       Future<?> _ =
           timer.scheduleAtFixedRate(
-              stateMachine.getQueryServer()::endPolls,
-              0,
-              QueryServer.POLL_MILLIS,
-              TimeUnit.MILLISECONDS);
+              stateMachine.getQueryServer()::endPolls, 0, Query.POLL_MILLIS, TimeUnit.MILLISECONDS);
       Routes routes = new Routes();
       member.addRoutes(routes);
       network.addRoutes(routes, node);

@@ -2,7 +2,7 @@ package io.docfed.commitlog.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

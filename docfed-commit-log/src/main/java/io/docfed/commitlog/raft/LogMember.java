@@ -7,18 +7,17 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.protocol.HeadUpdate;
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.MemberReport;
 import io.docfed.commitlog.protocol.Methods;
-import io.docfed.commitlog.protocol.RecoveryGate;
 import io.docfed.commitlog.state.Archive;
-import io.docfed.commitlog.state.Codecs;
-import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.state.ArchiveAnswers;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import java.nio.ByteBuffer;
@@ -108,7 +107,7 @@ final class LogMember {
       return new MemberReport(term, null);
     }
     LogPosition known = LogPosition.read(new ByteReader(call.getPayload()));
-    return new MemberReport(term, HeadUpdate.compute(archive, known));
+    return new MemberReport(term, ArchiveAnswers.computeHeadUpdate(archive, known));
   }
 
   private void proposeCommand(ServerCall call) {

@@ -11,18 +11,16 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.common.io.MoreFiles;
 import io.docfed.commitlog.Decision;
-import io.docfed.commitlog.io.DurableFiles;
-import io.docfed.commitlog.protocol.QueryServer;
-import io.docfed.commitlog.protocol.RecoveryGate;
+import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.DecisionCodec;
 import io.docfed.commitlog.state.Archive;
-import io.docfed.commitlog.state.Codecs;
-import io.docfed.commitlog.state.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.ServerCall;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -128,7 +126,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     Decision decision =
         stateMachine.apply(entry.getIndex(), EntryTime.read(input), Command.read(input));
     if (entry.done() instanceof Proposal proposal) {
-      proposal.call().respond(Codecs.encodeDecision(decision));
+      proposal.call().respond(DecisionCodec.encodeDecision(decision));
     }
   }
 

@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
-import io.docfed.commitlog.protocol.RecoveryGate;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.io.IOException;

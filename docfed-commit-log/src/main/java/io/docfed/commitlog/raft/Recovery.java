@@ -1,7 +1,6 @@
 package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.protocol.Methods;
-import io.docfed.commitlog.protocol.RecoveryGate;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.rpc.Lane;

@@ -1,10 +1,10 @@
 package io.docfed.commitlog.raft;
 
 import com.google.common.io.MoreFiles;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.commitlog.state.KeyValueStore;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.util.ArrayList;

@@ -3,6 +3,8 @@ package io.docfed.commitlog.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.protocol.Command;
+import io.docfed.model.io.Codecs;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.IdRange;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.docfed.commitlog.state;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,6 +3,7 @@ package io.docfed.commitlog.state;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;

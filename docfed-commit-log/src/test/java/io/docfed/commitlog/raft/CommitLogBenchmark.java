@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.TestAmendments;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.Deadline;
+import io.docfed.storage.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.util.Describer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.protocol.LogNodeStatus;
-import io.docfed.commitlog.protocol.RecoveryGate;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

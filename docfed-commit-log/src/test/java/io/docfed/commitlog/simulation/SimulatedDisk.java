@@ -1,6 +1,6 @@
 package io.docfed.commitlog.simulation;
 
-import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.KeyValueStore;
 import io.docfed.commitlog.state.MemoryKeyValueStore;

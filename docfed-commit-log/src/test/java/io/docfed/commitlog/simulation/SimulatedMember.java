@@ -2,13 +2,14 @@ package io.docfed.commitlog.simulation;
 
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.HeadUpdate;
 import io.docfed.commitlog.protocol.MemberReport;
-import io.docfed.commitlog.protocol.RecoveryGate;
-import io.docfed.commitlog.protocol.RecoveryGate.LogEnd;
-import io.docfed.commitlog.protocol.RecoveryGate.Probe;
+import io.docfed.commitlog.raft.RecoveryGate;
+import io.docfed.commitlog.raft.RecoveryGate.LogEnd;
+import io.docfed.commitlog.raft.RecoveryGate.Probe;
 import io.docfed.commitlog.state.Archive;
-import io.docfed.commitlog.state.Command;
+import io.docfed.commitlog.state.ArchiveAnswers;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.io.ByteReader;
@@ -76,7 +77,7 @@ final class SimulatedMember extends World.Host {
 
   void readHead(LogPosition known, Consumer<MemberReport> reply) {
     if (gate.isOpen()) {
-      HeadUpdate head = isLeading() ? HeadUpdate.compute(getArchive(), known) : null;
+      HeadUpdate head = isLeading() ? ArchiveAnswers.computeHeadUpdate(getArchive(), known) : null;
       reply.accept(MemberReport.decode(new MemberReport(getTerm(), head).encode()));
     }
   }

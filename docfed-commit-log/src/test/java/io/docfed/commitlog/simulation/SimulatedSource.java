@@ -4,12 +4,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.HeadUpdate;
 import io.docfed.commitlog.protocol.Query;
-import io.docfed.commitlog.state.Codecs;
-import io.docfed.commitlog.state.CommitRecord;
+import io.docfed.commitlog.state.ArchiveAnswers;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +62,9 @@ final class SimulatedSource extends World.Host {
           member,
           reply -> {
             if (member.isLeading()) {
-              reply.accept(Codecs.encode(output -> query.writeAnswer(member.getArchive(), output)));
+              reply.accept(
+                  Codecs.encode(
+                      output -> ArchiveAnswers.writeAnswer(query, member.getArchive(), output)));
             }
           },
           answer -> applyPage(query.after(), query.readAnswer(new ByteReader(answer))));

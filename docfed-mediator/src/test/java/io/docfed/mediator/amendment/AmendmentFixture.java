@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.access.Principal;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -79,7 +79,7 @@ abstract class AmendmentFixture {
 
   AmendmentFixture(Federation federation) {
     this.federation = federation;
-    log = CommitLogs.createInMemory(federation);
+    log = InMemoryCommitLogs.create(federation);
     sources = new ReplayingSources(log);
     reader = VersionOverlay.wrap(federation, sources, log);
     coordinator = createCoordinator(AmendmentCoordinator.Peers.NONE);

@@ -4,7 +4,7 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -37,7 +37,7 @@ final class StagingShards implements ShardWriter, SourceClient {
   volatile Runnable beforeFinish = () -> {};
 
   StagingShards(Federation federation) {
-    log = CommitLogs.createInMemory(federation);
+    log = InMemoryCommitLogs.create(federation);
   }
 
   int countStagedImports() {

@@ -1,6 +1,6 @@
 package io.docfed.server.request;
 
-import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.storage.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

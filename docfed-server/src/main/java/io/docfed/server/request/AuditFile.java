@@ -1,8 +1,8 @@
 package io.docfed.server.request;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -2,7 +2,6 @@ package io.docfed.store.embedded;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Sets;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
@@ -15,6 +14,7 @@ import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
+import io.docfed.storage.DurableFiles;
 import io.docfed.store.embedded.search.Fetcher;
 import io.docfed.store.embedded.search.ReadContext;
 import io.docfed.store.embedded.search.Sampler;

@@ -1,7 +1,7 @@
 package io.docfed.store.embedded;
 
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.id.DocumentId;
+import io.docfed.storage.DurableFiles;
 import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.segment.SegmentReindexer;

@@ -1,6 +1,6 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.commitlog.io.DurableFiles;
+import io.docfed.storage.DurableFiles;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.io.IOException;

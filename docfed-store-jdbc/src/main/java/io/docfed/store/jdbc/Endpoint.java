@@ -1,7 +1,7 @@
 package io.docfed.store.jdbc;
 
 import com.google.common.base.Splitter;
-import io.docfed.rpc.Hosts;
+import io.docfed.source.store.Hosts;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -32,8 +32,8 @@ enum AmendmentStep {
   BEFORE_COMMIT("mediator", "commitlog.client.CommitLogClient", "commitAmendments", false),
   BEFORE_LOG_APPEND("commit-log", "commitlog.raft.LogMember", "proposeCommand", false),
   BEFORE_LOG_APPLY("commit-log", "commitlog.raft.RaftStateMachine", "applyEntry", false),
-  BEFORE_LOG_RESPONSE("commit-log", "commitlog.state.Codecs", "encodeDecision", false),
-  AFTER_COMMIT("mediator", "commitlog.state.Codecs", "decodeDecision", false),
+  BEFORE_LOG_RESPONSE("commit-log", "commitlog.protocol.DecisionCodec", "encodeDecision", false),
+  AFTER_COMMIT("mediator", "commitlog.protocol.DecisionCodec", "decodeDecision", false),
   BEFORE_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", false),
   AFTER_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", true);
 

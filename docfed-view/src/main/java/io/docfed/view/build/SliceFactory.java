@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
 import io.docfed.commitlog.LogHead;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.IdRange;
 import io.docfed.source.client.SourceClient;
+import io.docfed.storage.DurableFiles;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.SliceDescriptor;
 import io.docfed.view.storage.StoredView;

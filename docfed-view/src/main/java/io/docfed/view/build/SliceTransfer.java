@@ -2,7 +2,6 @@ package io.docfed.view.build;
 
 import static java.util.Objects.requireNonNull;
 
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -16,6 +15,7 @@ import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.storage.DurableFiles;
 import io.docfed.view.storage.StoredView;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.docfed.view.node;
 
-import io.docfed.commitlog.state.Codecs;
 import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.docfed.view.node;
 
-import io.docfed.commitlog.state.Codecs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -8,6 +7,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.DataType;
 import io.docfed.rpc.Topology;
 import io.docfed.view.build.IdDistribution;

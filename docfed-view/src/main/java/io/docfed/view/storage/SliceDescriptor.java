@@ -1,10 +1,10 @@
 package io.docfed.view.storage;
 
 import com.google.common.hash.Hashing;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

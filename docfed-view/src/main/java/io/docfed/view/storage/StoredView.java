@@ -1,10 +1,10 @@
 package io.docfed.view.storage;
 
 import com.google.common.collect.Lists;
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.storage.DurableFiles;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.ViewRead;
 import io.docfed.view.ViewReader;

@@ -15,7 +15,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.ShardChange;
-import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -88,7 +88,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
 
   SimulatedSources(Federation federation, Path directory) {
     this.federation = federation;
-    log = CommitLogs.createInMemory(federation, clockMillis::get);
+    log = InMemoryCommitLogs.create(federation, clockMillis::get);
     for (Shard shard : federation.shards()) {
       stores.add(
           new EmbeddedStoreProvider()

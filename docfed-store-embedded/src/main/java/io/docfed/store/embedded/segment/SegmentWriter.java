@@ -1,10 +1,10 @@
 package io.docfed.store.embedded.segment;
 
-import io.docfed.commitlog.io.DurableFiles;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.docfed</groupId>
+    <artifactId>docfed</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>docfed-commit-log-client</artifactId>
+  <description>The interface, client and wire format of the commit log.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

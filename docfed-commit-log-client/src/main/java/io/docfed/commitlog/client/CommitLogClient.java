@@ -1,0 +1,364 @@
+package io.docfed.commitlog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.LogDivergedException;
+import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of {@link CommitLog}, composed from commands, queries and head reads. */
+final class CommitLogClient implements CommitLog {
+  private final HeadTracker tracker;
+  private final LogConnection connection;
+  private volatile Query.Metadata.Content metadata = new Query.Metadata.Content(0, Map.of());
+  private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
+  private volatile long checkedMetadataVersion;
+
+  CommitLogClient(HeadTracker tracker, LogConnection connection) {
+    this.tracker = tracker;
+    this.connection = connection;
+  }
+
+  @Override
+  public LogHead readHead(Deadline deadline) {
+    LogHead head = connection.readHead(deadline);
+    Consumer<Map<String, byte[]>> check = metadataCheck;
+    if (check != null && head.metadataVersion() > checkedMetadataVersion) {
+      check.accept(readMetadata(head, deadline).entries());
+      checkedMetadataVersion = head.metadataVersion();
+    }
+    return head;
+  }
+
+  @Override
+  public void setMetadataCheck(Consumer<Map<String, byte[]>> check) {
+    metadataCheck = check;
+    checkedMetadataVersion = 0;
+  }
+
+  @Override
+  public Snapshot resolveSnapshot(long number, Deadline deadline) {
+    LogHead head = readHead(deadline);
+    if (number == head.snapshot().number()) {
+      return head.snapshot();
+    }
+    if (number < 0) {
+      throw createUnknownSnapshotError(number, head);
+    }
+    if (number < head.horizon()) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "snapshot %d has expired: the oldest readable one is %d"
+              .formatted(number, head.horizon()));
+    }
+    Query.ShardHeads.Answer heads =
+        connection.query(
+            new Query.ShardHeads(number), Math.min(number, head.snapshot().number()), deadline);
+    if (heads.isSkipped()) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "snapshot %d has expired: the cluster was restored from a backup that precedes it"
+              .formatted(number));
+    }
+    if (number > head.snapshot().number()) {
+      throw createUnknownSnapshotError(number, head);
+    }
+    return tracker.createSnapshot(number, heads.lastCommitByShard());
+  }
+
+  private static DocfedException createUnknownSnapshotError(long number, LogHead head) {
+    return new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "snapshot %d does not exist: the newest is %d".formatted(number, head.snapshot().number()));
+  }
+
+  @Override
+  public LogPosition getKnownPosition() {
+    return tracker.getHead().position();
+  }
+
+  @Override
+  public boolean containsPosition(LogPosition position, Deadline deadline) {
+    LogPosition known = getKnownPosition();
+    if (known.number() < position.number()) {
+      known = readHead(deadline).position();
+    }
+    return known.equals(position)
+        || (known.number() >= position.number()
+            && connection.query(new Query.ContainsPosition(position), position.number(), deadline));
+  }
+
+  @Override
+  public CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline) {
+    return readPage(new Query.Commits(shardName, IdRange.ALL, after), deadline);
+  }
+
+  @Override
+  public CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline) {
+    return readPage(new Query.Commits(null, range, after), deadline);
+  }
+
+  private CommitPage readPage(Query.Commits query, Deadline deadline) {
+    LogPosition after = query.after();
+    Query.Commits.Page page = connection.query(query, 0, deadline);
+    if (page.headNumber() < after.number()) {
+      // A deposed leader is behind too: only a quorum read can show that the log itself is.
+      long headNumber = readHead(deadline).snapshot().number();
+      if (headNumber < after.number()) {
+        throw new LogDivergedException(after, headNumber);
+      }
+      page = connection.query(query, after.number(), deadline);
+    }
+    if (page.end() == null) {
+      throw new LogDivergedException(after, page.headNumber());
+    }
+    return new CommitPage(
+        page.records().stream().map(this::toCommit).toList(),
+        page.end(),
+        page.horizon(),
+        page.headNumber());
+  }
+
+  @Override
+  public ChangePart uploadChunk(long readSnapshot, ShardChange change, Deadline deadline) {
+    ChangePart.Chunk chunk =
+        new ChangePart.Chunk(
+            change.shardName(), readSnapshot, UUID.randomUUID().getLeastSignificantBits());
+    // If the upload is rejected, so is the commit that refers to it.
+    connection.propose(new Command.Upload(chunk, ChangePart.encode(change).bytes()), deadline);
+    return chunk;
+  }
+
+  @Override
+  public Decision commitAmendments(AmendmentBatch batch, Deadline deadline) {
+    checkArgument(!batch.members().isEmpty(), "the batch for %s is empty", batch.documentId());
+    return connection.propose(new Command.Amend(batch), deadline);
+  }
+
+  @Override
+  public long commitImport(
+      String importId,
+      long checkedSnapshot,
+      Map<String, byte[]> manifestsByShard,
+      IdRange idBounds,
+      Predicate<DocumentId> isImported,
+      Deadline deadline) {
+    LogPosition checked = LogPosition.unverified(checkedSnapshot);
+    while (true) {
+      Command command = new Command.Import(importId, checked.number(), manifestsByShard, idBounds);
+      Decision decision = connection.propose(command, deadline);
+      if (decision instanceof Decision.Accepted(long number)) {
+        return number;
+      }
+      if (decision instanceof Decision.Duplicate duplicate) {
+        return duplicate.number();
+      }
+      CommitPage page;
+      do {
+        page = readCommits(null, checked, deadline);
+        for (Commit commit : page.commits()) {
+          if (commit instanceof Commit.Import other && other.importId().equals(importId)) {
+            return other.number();
+          }
+          checkCompatibleWithImport(commit, isImported);
+        }
+        checked = page.position();
+      } while (checked.number() < page.headNumber());
+    }
+  }
+
+  private static void checkCompatibleWithImport(Commit commit, Predicate<DocumentId> isImported) {
+    if (!(commit instanceof Commit.Amendment amendment)) {
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT,
+          "another import committed during this one, or a source was attached, as snapshot "
+              + commit.number());
+    }
+    if (amendment.info().kind() == AmendmentInfo.Kind.CREATE
+        && isImported.test(amendment.documentId())) {
+      throw new DocfedException(
+          ErrorCode.ALREADY_EXISTS,
+          "document " + amendment.documentId() + " was created during the import");
+    }
+  }
+
+  @Override
+  public Commit.@Nullable Amendment findAmendment(String amendmentId, Deadline deadline) {
+    return findAmendment(amendmentId, readHead(deadline).snapshot().number(), deadline);
+  }
+
+  private Commit.@Nullable Amendment findAmendment(
+      String amendmentId, long minimumNumber, Deadline deadline) {
+    List<CommitRecord> records =
+        connection.query(new Query.AmendmentById(amendmentId), minimumNumber, deadline);
+    return records.isEmpty() ? null : (Commit.Amendment) toCommit(records.getFirst());
+  }
+
+  @Override
+  public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId, Deadline deadline) {
+    // A commit is final wherever it is found, so this first look needs no quorum.
+    Commit.Amendment committed = findAmendment(amendmentId, 0, deadline);
+    if (committed == null
+        && connection.propose(new Command.Abort(amendmentId), deadline)
+            instanceof Decision.Duplicate duplicate) {
+      return findAmendment(amendmentId, duplicate.number(), deadline);
+    }
+    return committed;
+  }
+
+  @Override
+  public List<Commit.Amendment> readHistory(
+      DocumentId id, long beforeNumber, int limit, Deadline deadline) {
+    Query.History query = new Query.History(id, Math.max(beforeNumber, 0), limit);
+    return connection.query(query, readHead(deadline).snapshot().number(), deadline).stream()
+        .map(record -> (Commit.Amendment) toCommit(record))
+        .toList();
+  }
+
+  @Override
+  public long[] readVersions(IdList ids, long snapshot, Deadline deadline) {
+    return connection.query(new Query.DocumentVersions(ids, snapshot), snapshot, deadline);
+  }
+
+  @Override
+  public void putMetadata(String key, byte @Nullable [] value, Deadline deadline) {
+    connection.propose(new Command.PutMetadata(key, value), deadline);
+  }
+
+  @Override
+  public void updateMetadata(
+      Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor, Deadline deadline) {
+    long updateId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+    Command command;
+    do {
+      deadline.check();
+      Query.Metadata.Content content = readMetadata(readHead(deadline), deadline);
+      command =
+          new Command.UpdateMetadata(updateId, content.version(), editor.apply(content.entries()));
+    } while (connection.propose(command, deadline) instanceof Decision.Conflict);
+  }
+
+  @Override
+  public Map<String, byte[]> readMetadata(Deadline deadline) {
+    return readMetadata(readHead(deadline), deadline).entries();
+  }
+
+  @Override
+  public Map<String, byte[]> getKnownMetadata() {
+    return metadata.entries();
+  }
+
+  private Query.Metadata.Content readMetadata(LogHead minimumHead, Deadline deadline) {
+    LogHead head = minimumHead;
+    Query.Metadata.Content content = metadata;
+    while (content.version() < head.metadataVersion()) {
+      deadline.check();
+      content = connection.query(new Query.Metadata(), head.snapshot().number(), deadline);
+      if (content.version() >= head.metadataVersion()) {
+        publishMetadata(content);
+      } else {
+        head = connection.readHead(deadline);
+      }
+    }
+    return content;
+  }
+
+  /** Concurrent readers may finish in any order. */
+  private synchronized void publishMetadata(Query.Metadata.Content content) {
+    if (content.version() > metadata.version()) {
+      metadata = content;
+    }
+  }
+
+  private Commit toCommit(CommitRecord record) {
+    Instant time = Instant.ofEpochMilli(record.wallMillis());
+    long number = record.position().number();
+    return switch (record.body()) {
+      case CommitRecord.Import body ->
+          new Commit.Import(
+              record.position(), time, body.importId(), body.manifestsByShard(), body.idBounds());
+      case CommitRecord.Amendment body ->
+          new Commit.Amendment(
+              record.position(),
+              time,
+              body.documentId(),
+              body.info(),
+              Iterables.transform(body.parts(), part -> loadChange(part, number)),
+              ChangePart.findUploadId(body.parts()));
+    };
+  }
+
+  @Override
+  public DocumentChange readChange(ChangePart part, Deadline deadline) {
+    return readChange(part, 0, deadline);
+  }
+
+  private DocumentChange readChange(ChangePart part, long minimumNumber, Deadline deadline) {
+    byte[] bytes =
+        part instanceof ChangePart.Inline inline
+            ? inline.bytes()
+            : connection.query(new Query.ChunkContent(part), minimumNumber, deadline);
+    return DocumentChange.read(new ByteReader(bytes));
+  }
+
+  private ShardChange loadChange(ChangePart part, long number) {
+    DocumentChange change = readChange(part, number, Deadline.unlimited());
+    List<RowChange> rows = new ArrayList<>(change.rows());
+    rows.replaceAll(
+        row ->
+            row.fragmentIndex() != Schema.HEADER_INDEX
+                ? row
+                : new RowChange(
+                    Schema.HEADER_INDEX,
+                    assignVersion(row.before(), number - 1),
+                    assignVersion(row.after(), number)));
+    return new ShardChange(part.shardName(), new DocumentChange(change.id(), rows));
+  }
+
+  private static @Nullable Row assignVersion(@Nullable Row header, long version) {
+    return header != null
+            && header.get(Schema.VERSION_FIELD) instanceof Long stored
+            && stored == ShardChange.UNASSIGNED_VERSION
+        ? header.with(Schema.VERSION_FIELD, version)
+        : header;
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

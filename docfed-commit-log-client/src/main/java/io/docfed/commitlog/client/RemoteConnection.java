@@ -1,0 +1,148 @@
+package io.docfed.commitlog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.LogDivergedException;
+import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.DecisionCodec;
+import io.docfed.commitlog.protocol.Methods;
+import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.io.ByteReader;
+import io.docfed.rpc.ClientCall;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
+import io.docfed.rpc.PeerUnavailableException;
+import io.docfed.rpc.ResponseListener;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the leader of a replicated log, and follows it through elections. */
+final class RemoteConnection implements LogConnection {
+  /** How long an operation is retried. It covers several elections. */
+  static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A paused leader never answers, so a call that takes this long looks for a newer one. */
+  private static final long LEADER_CHECK_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS + 150);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final List<Peer> members;
+  private final QuorumReader reader;
+
+  RemoteConnection(List<Peer> members, HeadTracker tracker) {
+    checkArgument(!members.isEmpty(), "the topology has no commit-log node");
+    this.members = members;
+    reader = new QuorumReader(members, tracker);
+  }
+
+  @Override
+  public LogHead readHead(Deadline deadline) {
+    return readHead(deadline, System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos());
+  }
+
+  private LogHead readHead(Deadline deadline, long expiryNanos) {
+    LogHead head = reader.readHead(deadline, expiryNanos);
+    if (head == null) {
+      throw createUnavailableException("no leader was confirmed by a majority");
+    }
+    return head;
+  }
+
+  @Override
+  public Decision propose(Command command, Deadline deadline) {
+    Lane lane = command instanceof Command.Upload ? Lane.BULK : Lane.INTERACTIVE;
+    return DecisionCodec.decodeDecision(
+        callLeader(lane, Methods.PROPOSE, command.encode(), deadline));
+  }
+
+  @Override
+  public <R> R query(Query<R> query, long minimumNumber, Deadline deadline) {
+    Lane lane = query instanceof Query.ChunkContent ? Lane.BULK : Lane.INTERACTIVE;
+    byte[] request = query.encodeRequest(minimumNumber);
+    return query.readAnswer(new ByteReader(callLeader(lane, Methods.QUERY, request, deadline)));
+  }
+
+  private byte[] callLeader(Lane lane, int method, byte[] request, Deadline deadline) {
+    long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
+    if (reader.getLeaderIndex() < 0) {
+      readHead(deadline, expiryNanos);
+    }
+    while (true) {
+      int leaderIndex = reader.getLeaderIndex();
+      CompletableFuture<byte[]> response = new CompletableFuture<>();
+      ClientCall call =
+          members
+              .get(leaderIndex)
+              .send(lane, method, request, deadline, ResponseListener.completing(response));
+      String reason = "its leader did not answer";
+      try {
+        while (reader.getLeaderIndex() == leaderIndex && System.nanoTime() - expiryNanos < 0) {
+          byte[] payload = poll(response, LEADER_CHECK_NANOS, deadline);
+          if (payload != null) {
+            return payload;
+          }
+          readHead(deadline, expiryNanos);
+        }
+      } catch (DocfedException e) {
+        if (!isRetryable(e)) {
+          throw e;
+        }
+        reason = e.getMessage();
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+        readHead(deadline, expiryNanos);
+      } finally {
+        if (!response.isDone()) {
+          call.cancel();
+        }
+      }
+      if (System.nanoTime() - expiryNanos >= 0) {
+        throw createUnavailableException(reason);
+      }
+    }
+  }
+
+  private static boolean isRetryable(DocfedException failure) {
+    return failure instanceof PeerUnavailableException
+        || failure.code() == ErrorCode.OVERLOADED
+        || (failure.code() == ErrorCode.COMMIT_LOG_UNAVAILABLE
+            && !(failure instanceof LogDivergedException));
+  }
+
+  /** Returns the future's value, or null after timeoutNanos. Leaves the future to other waiters. */
+  static <T> @Nullable T poll(CompletableFuture<T> future, long timeoutNanos, Deadline deadline) {
+    try {
+      return future.get(Math.min(timeoutNanos, deadline.remainingNanos()), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      deadline.check();
+      return null;
+    } catch (ExecutionException e) {
+      throw (DocfedException) requireNonNull(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw deadline.toException();
+    }
+  }
+
+  private static DocfedException createUnavailableException(String reason) {
+    return new DocfedException(
+        ErrorCode.COMMIT_LOG_UNAVAILABLE, "the commit log is unavailable: " + reason);
+  }
+
+  @Override
+  public void close() {
+    members.forEach(Peer::close);
+  }
+}

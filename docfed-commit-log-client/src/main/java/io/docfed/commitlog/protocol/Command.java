@@ -1,0 +1,134 @@
+package io.docfed.commitlog.protocol;
+
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A write to the log. A client may send one any number of times. */
+public sealed interface Command {
+  /** Commits a batch of amendments. */
+  record Amend(AmendmentBatch batch) implements Command {}
+
+  /** Stores a chunk for a later {@link Amend}. */
+  record Upload(ChangePart.Chunk chunk, byte[] bytes) implements Command {}
+
+  /** Commits an import, unless a document was created or imported after checkedSnapshot. */
+  record Import(
+      String importId, long checkedSnapshot, Map<String, byte[]> manifestsByShard, IdRange idBounds)
+      implements Command {}
+
+  /** Raises the epoch of an amendment id that has not committed. */
+  record Abort(String amendmentId) implements Command {}
+
+  /** Sets or, with a null value, removes a metadata entry. */
+  record PutMetadata(String key, byte @Nullable [] value) implements Command {}
+
+  /** Sets or removes metadata entries, unless the metadata has changed since readVersion. */
+  record UpdateMetadata(long updateId, long readVersion, Map<String, Optional<byte[]>> changes)
+      implements Command {}
+
+  default byte[] encode() {
+    ByteWriter output = new ByteWriter(512);
+    switch (this) {
+      case Amend(AmendmentBatch batch) -> {
+        output.writeByte(0);
+        batch.documentId().write(output);
+        output.writeVarLong(batch.readSnapshot());
+        Codecs.writeList(output, batch.members(), Command::writeMember);
+      }
+      case Upload(ChangePart.Chunk chunk, byte[] bytes) -> {
+        output.writeByte(1);
+        chunk.write(output);
+        output.writeByteArray(bytes);
+      }
+      case Import(
+              String importId,
+              long checkedSnapshot,
+              Map<String, byte[]> manifests,
+              IdRange idBounds) -> {
+        output.writeByte(idBounds.isAll() ? 2 : 6);
+        output.writeString(importId);
+        output.writeVarLong(checkedSnapshot);
+        Codecs.writeMap(output, manifests, ByteWriter::writeByteArray);
+        if (!idBounds.isAll()) {
+          idBounds.write(output);
+        }
+      }
+      case Abort(String amendmentId) -> {
+        output.writeByte(3);
+        output.writeString(amendmentId);
+      }
+      case PutMetadata put -> {
+        output.writeByte(4);
+        output.writeString(put.key());
+        writeValue(output, Optional.ofNullable(put.value()));
+      }
+      case UpdateMetadata update -> {
+        output.writeByte(5);
+        output.writeVarLong(update.updateId());
+        output.writeVarLong(update.readVersion());
+        Codecs.writeMap(output, update.changes(), Command::writeValue);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  /** Throws IllegalArgumentException for malformed input. */
+  static Command read(ByteReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case 0 ->
+          new Amend(
+              new AmendmentBatch(
+                  DocumentId.read(input),
+                  input.readVarLong(),
+                  Codecs.readList(input, Command::readMember)));
+      case 1 -> {
+        if (!(ChangePart.read(input) instanceof ChangePart.Chunk chunk)) {
+          throw new IllegalArgumentException("an upload must name a chunk");
+        }
+        yield new Upload(chunk, input.readByteArray());
+      }
+      case 2, 6 ->
+          new Import(
+              input.readString(),
+              input.readVarLong(),
+              Codecs.readMap(input, ByteReader::readByteArray),
+              tag == 2 ? IdRange.ALL : IdRange.read(input));
+      case 3 -> new Abort(input.readString());
+      case 4 -> new PutMetadata(input.readString(), readValue(input).orElse(null));
+      case 5 ->
+          new UpdateMetadata(
+              input.readVarLong(), input.readVarLong(), Codecs.readMap(input, Command::readValue));
+      default -> throw new IllegalArgumentException("unknown command tag " + tag);
+    };
+  }
+
+  private static void writeValue(ByteWriter output, Optional<byte[]> value) {
+    output.writeBoolean(value.isPresent());
+    value.ifPresent(output::writeByteArray);
+  }
+
+  private static Optional<byte[]> readValue(ByteReader input) {
+    return input.readBoolean() ? Optional.of(input.readByteArray()) : Optional.empty();
+  }
+
+  private static void writeMember(AmendmentBatch.Member member, ByteWriter output) {
+    member.info().write(output);
+    output.writeVarLong(member.epoch());
+    Codecs.writeList(output, member.parts(), ChangePart::write);
+  }
+
+  private static AmendmentBatch.Member readMember(ByteReader input) {
+    return new AmendmentBatch.Member(
+        AmendmentInfo.read(input), input.readVarLong(), Codecs.readList(input, ChangePart::read));
+  }
+}

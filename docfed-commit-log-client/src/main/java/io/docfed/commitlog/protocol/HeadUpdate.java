@@ -1,0 +1,46 @@
+package io.docfed.commitlog.protocol;
+
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A leader's newest state, relative to the position that the client already has.
+ *
+ * @param containsKnown whether the log contains that position
+ * @param changedShards the last commits above that position, by shard name
+ * @param changedIds the id bounds of the last consecutive commits above that position
+ */
+public record HeadUpdate(
+    boolean containsKnown,
+    LogPosition position,
+    long horizon,
+    long epoch,
+    long metadataVersion,
+    Map<String, Long> changedShards,
+    List<IdRange> changedIds) {
+  void write(ByteWriter output) {
+    output.writeBoolean(containsKnown);
+    position.write(output);
+    output.writeVarLong(horizon);
+    output.writeVarLong(epoch);
+    output.writeVarLong(metadataVersion);
+    Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
+    Codecs.writeList(output, changedIds, IdRange::write);
+  }
+
+  static HeadUpdate read(ByteReader input) {
+    return new HeadUpdate(
+        input.readBoolean(),
+        LogPosition.read(input),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        Codecs.readMap(input, ByteReader::readVarLong),
+        input.remaining() > 0 ? Codecs.readList(input, IdRange::read) : List.of());
+  }
+}

@@ -1,0 +1,27 @@
+package io.docfed.commitlog.protocol;
+
+/** The commit log's RPC method numbers. */
+public final class Methods {
+  /** A {@link LogPosition} in, a {@link MemberReport} out. Any member answers. */
+  public static final int READ_HEAD = 1;
+
+  /** A {@link Command} in, a {@link Decision} out. Only the leader answers. */
+  public static final int PROPOSE = 2;
+
+  /** A {@link Query} in, its answer out. Only the leader answers. */
+  public static final int QUERY = 3;
+
+  /** Nothing in, a recovery probe out. Any member answers, also while it recovers. */
+  public static final int PROBE = 4;
+
+  /** Nothing in, a {@link LogNodeStatus} out. Any member answers. */
+  public static final int STATUS = 5;
+
+  /** The least commit number and metadata version in, a stream of a ZIP file's bytes out. */
+  public static final int BACKUP = 6;
+
+  /** The first of the numbers that carry Raft's own messages. */
+  public static final int FIRST_RAFT_METHOD = 20;
+
+  private Methods() {}
+}

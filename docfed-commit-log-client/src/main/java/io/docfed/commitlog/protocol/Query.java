@@ -1,0 +1,196 @@
+package io.docfed.commitlog.protocol;
+
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A read of committed data, with an answer of type R. */
+public sealed interface Query<R> {
+  /**
+   * The longest that a {@link Commits} query waits. Its client detects a silent leader after that.
+   */
+  long POLL_MILLIS = 500;
+
+  void write(ByteWriter output);
+
+  R readAnswer(ByteReader input);
+
+  /** Encodes this query for a node that has applied commit minimumNumber. */
+  default byte[] encodeRequest(long minimumNumber) {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(minimumNumber);
+    write(output);
+    return output.toByteArray();
+  }
+
+  static Query<?> read(ByteReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case 0 ->
+          new Commits(
+              input.readBoolean() ? input.readString() : null,
+              IdRange.ALL,
+              LogPosition.read(input));
+      case 1 -> new ShardHeads(input.readVarLong());
+      case 2 -> new AmendmentById(input.readString());
+      case 3 -> new History(DocumentId.read(input), input.readVarLong(), input.readVarInt());
+      case 4 -> new ChunkContent(ChangePart.read(input));
+      case 5 -> new Metadata();
+      case 6 -> new ContainsPosition(LogPosition.read(input));
+      case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
+      case 16 -> new Commits(null, IdRange.read(input), LogPosition.read(input));
+      default -> throw new IllegalArgumentException("unknown query tag " + tag);
+    };
+  }
+
+  /** The records after a position at one shard, or else those that may change the range. */
+  record Commits(@Nullable String shardName, IdRange range, LogPosition after)
+      implements Query<Commits.Page> {
+    /** The answer. Its end is null if the log does not contain the requested position. */
+    public record Page(
+        long headNumber, long horizon, List<CommitRecord> records, @Nullable LogPosition end) {}
+
+    @Override
+    public void write(ByteWriter output) {
+      if (range.isAll()) {
+        output.writeByte(0);
+        output.writeBoolean(shardName != null);
+        if (shardName != null) {
+          output.writeString(shardName);
+        }
+      } else {
+        output.writeByte(16);
+        range.write(output);
+      }
+      after.write(output);
+    }
+
+    @Override
+    public Page readAnswer(ByteReader input) {
+      long headNumber = input.readVarLong();
+      long horizon = input.readVarLong();
+      return input.readBoolean()
+          ? new Page(headNumber, horizon, readRecords(input), LogPosition.read(input))
+          : new Page(headNumber, horizon, List.of(), null);
+    }
+  }
+
+  /** Each shard's last commit up to number. */
+  record ShardHeads(long number) implements Query<ShardHeads.Answer> {
+    /** The answer. If isSkipped, a restore has excluded the number from the log. */
+    public record Answer(Map<String, Long> lastCommitByShard, boolean isSkipped) {}
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(1);
+      output.writeVarLong(number);
+    }
+
+    @Override
+    public Answer readAnswer(ByteReader input) {
+      return new Answer(Codecs.readMap(input, ByteReader::readVarLong), input.readBoolean());
+    }
+  }
+
+  /** Whether the log has the position's commit, with the same checksum. */
+  record ContainsPosition(LogPosition position) implements Query<Boolean> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(6);
+      position.write(output);
+    }
+
+    @Override
+    public Boolean readAnswer(ByteReader input) {
+      return input.readBoolean();
+    }
+  }
+
+  /** The record of amendmentId, or none. */
+  record AmendmentById(String amendmentId) implements Query<List<CommitRecord>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(2);
+      output.writeString(amendmentId);
+    }
+
+    @Override
+    public List<CommitRecord> readAnswer(ByteReader input) {
+      return readRecords(input);
+    }
+  }
+
+  /** A document's records below beforeNumber, newest first. */
+  record History(DocumentId id, long beforeNumber, int limit) implements Query<List<CommitRecord>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(3);
+      id.write(output);
+      output.writeVarLong(beforeNumber);
+      output.writeVarLong(limit);
+    }
+
+    @Override
+    public List<CommitRecord> readAnswer(ByteReader input) {
+      return readRecords(input);
+    }
+  }
+
+  /** For each id, the document's last amendment up to snapshot, or 0. */
+  record DocumentVersions(IdList ids, long snapshot) implements Query<long[]> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(20);
+      ids.write(output);
+      output.writeVarLong(snapshot);
+    }
+
+    @Override
+    public long[] readAnswer(ByteReader input) {
+      return LongStream.generate(input::readVarLong).limit(ids.size()).toArray();
+    }
+  }
+
+  /** The encoded document change of an uploaded chunk. */
+  record ChunkContent(ChangePart part) implements Query<byte[]> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(4);
+      part.write(output);
+    }
+
+    @Override
+    public byte[] readAnswer(ByteReader input) {
+      return input.readByteArray();
+    }
+  }
+
+  /** The metadata map. */
+  record Metadata() implements Query<Metadata.Content> {
+    /** The entries, which are at least as new as version. */
+    public record Content(long version, Map<String, byte[]> entries) {}
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(5);
+    }
+
+    @Override
+    public Content readAnswer(ByteReader input) {
+      return new Content(input.readVarLong(), Codecs.readMap(input, ByteReader::readByteArray));
+    }
+  }
+
+  private static List<CommitRecord> readRecords(ByteReader input) {
+    return Codecs.readList(input, reader -> CommitRecord.decode(reader.readByteArray()));
+  }
+}

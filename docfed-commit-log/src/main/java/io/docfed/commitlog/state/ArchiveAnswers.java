@@ -1,0 +1,133 @@
+package io.docfed.commitlog.state;
+
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.commitlog.protocol.HeadUpdate;
+import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the reads of clients from an {@link Archive}. */
+public final class ArchiveAnswers {
+  /** An answer ends with the record that passes this size. */
+  private static final int MAX_ANSWER_BYTES = 1 << 20;
+
+  private static final int MAX_PAGE_RECORDS = 2048;
+  private static final int MAX_HISTORY_RECORDS = 1024;
+  private static final int MAX_CHANGED_ID_COUNT = 256;
+
+  private ArchiveAnswers() {}
+
+  public static HeadUpdate computeHeadUpdate(Archive archive, LogPosition known) {
+    LogState state = archive.getState();
+    Map<String, Long> changedShards = new HashMap<>();
+    if (state.getPosition().number() > known.number()) {
+      state
+          .getLastCommitByShard()
+          .forEach(
+              (shardName, lastCommit) -> {
+                if (lastCommit > known.number()) {
+                  changedShards.put(shardName, lastCommit);
+                }
+              });
+    }
+    return new HeadUpdate(
+        archive.contains(known),
+        state.getPosition(),
+        state.getHorizon(),
+        state.getEpoch(),
+        state.getMetadataVersion(),
+        changedShards,
+        archive.listChangedIds(
+            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)));
+  }
+
+  /** Writes what {@link Query#readAnswer} reads. */
+  public static void writeAnswer(Query<?> query, Archive archive, ByteWriter output) {
+    LogState state = archive.getState();
+    switch (query) {
+      case Query.Commits commits -> writePage(commits, archive, output);
+      case Query.ShardHeads(long number) -> {
+        Codecs.writeMap(output, archive.resolveSnapshot(number), ByteWriter::writeVarLong);
+        output.writeBoolean(state.isSkipped(number));
+      }
+      case Query.ContainsPosition(LogPosition position) ->
+          output.writeBoolean(archive.contains(position));
+      case Query.AmendmentById(String amendmentId) -> {
+        long number = archive.findAmendment(amendmentId);
+        writeRecords(loadRecords(archive, number == 0 ? List.of() : List.of(number), null), output);
+      }
+      case Query.History(DocumentId id, long beforeNumber, int limit) -> {
+        List<Long> numbers =
+            archive.listHistory(id, beforeNumber, Math.min(limit, MAX_HISTORY_RECORDS));
+        writeRecords(loadRecords(archive, numbers, null), output);
+      }
+      case Query.DocumentVersions(IdList ids, long snapshot) ->
+          ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));
+      case Query.ChunkContent(ChangePart part) -> {
+        byte[] bytes = part instanceof ChangePart.Chunk chunk ? archive.findChunk(chunk) : null;
+        if (bytes == null) {
+          throw new DocfedException(ErrorCode.SNAPSHOT_EXPIRED, part + " is not in the archive");
+        }
+        output.writeByteArray(bytes);
+      }
+      case Query.Metadata() -> {
+        output.writeVarLong(state.getMetadataVersion());
+        Codecs.writeMap(output, archive.readMetadata(), ByteWriter::writeByteArray);
+      }
+    }
+  }
+
+  private static void writePage(Query.Commits query, Archive archive, ByteWriter output) {
+    LogPosition head = archive.getState().getPosition();
+    output.writeVarLong(head.number());
+    output.writeVarLong(archive.getState().getHorizon());
+    boolean containsPosition = archive.contains(query.after());
+    output.writeBoolean(containsPosition);
+    if (containsPosition) {
+      List<Long> numbers =
+          archive.listCommits(query.shardName(), query.after().number(), MAX_PAGE_RECORDS);
+      List<Long> selected =
+          numbers.stream().filter(number -> archive.changesRange(number, query.range())).toList();
+      List<byte[]> records = loadRecords(archive, selected, query.shardName());
+      writeRecords(records, output);
+      LogPosition end =
+          records.size() < selected.size()
+              ? LogPosition.read(new ByteReader(records.getLast()))
+              : numbers.size() < MAX_PAGE_RECORDS
+                  ? head
+                  : archive.readRecord(numbers.getLast()).position();
+      end.write(output);
+    }
+  }
+
+  private static List<byte[]> loadRecords(
+      Archive archive, List<Long> numbers, @Nullable String shardName) {
+    List<byte[]> records = new ArrayList<>();
+    long byteCount = 0;
+    for (int i = 0; i < numbers.size() && byteCount < MAX_ANSWER_BYTES; i++) {
+      CommitRecord whole = archive.readRecord(numbers.get(i));
+      CommitRecord.Body body =
+          shardName == null ? whole.body() : whole.body().selectShard(shardName);
+      byte[] bytes = new CommitRecord(whole.position(), whole.wallMillis(), body).encode();
+      byteCount += bytes.length;
+      records.add(bytes);
+    }
+    return records;
+  }
+
+  private static void writeRecords(List<byte[]> records, ByteWriter output) {
+    Codecs.writeList(output, records, (record, writer) -> writer.writeByteArray(record));
+  }
+}

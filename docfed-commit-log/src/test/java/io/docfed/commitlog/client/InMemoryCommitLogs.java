@@ -1,0 +1,22 @@
+package io.docfed.commitlog.client;
+
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.catalog.Federation;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Creates logs on this process's heap, with the real client, state machine and encodings. */
+public final class InMemoryCommitLogs {
+  private InMemoryCommitLogs() {}
+
+  /** Closing the log has no effect, so several components can share it. */
+  public static CommitLog create(Federation federation) {
+    return create(federation, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  /** As {@link #create(Federation)}, with the monotonic clock that moves the horizon. */
+  public static CommitLog create(Federation federation, LongSupplier monotonicMillis) {
+    HeadTracker tracker = new HeadTracker(federation, true);
+    return new CommitLogClient(tracker, new LocalConnection(tracker, monotonicMillis));
+  }
+}

@@ -1,0 +1,46 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.docfed</groupId>
+    <artifactId>docfed</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>docfed-source-node</artifactId>
+  <description>The source node (capability check, versioning and catch-up) and its client.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-source</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
+      <artifactId>docfed-commit-log</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,128 @@
+package io.docfed.source.client;
+
+import io.docfed.commitlog.ChangePart;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.subquery.SourceCosts;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import io.docfed.source.wire.SourceMethods;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The client of all source nodes in a cluster. */
+public final class RemoteSources implements SourceClient, ShardWriter, AutoCloseable {
+  private final List<ReplicaSet> replicaSets;
+  private final Map<String, CostEstimator> costEstimators = new HashMap<>();
+
+  /** Its thread starts with the first call to a shard that has several replicas. */
+  private final Timer hedgeTimer =
+      new HashedWheelTimer(new DefaultThreadFactory("hedge-timer", true), 4, TimeUnit.MILLISECONDS);
+
+  public RemoteSources(Federation federation, Topology topology, Transport transport) {
+    replicaSets =
+        federation.shards().stream()
+            .map(
+                shard ->
+                    new ReplicaSet(
+                        shard,
+                        topology,
+                        transport,
+                        costEstimators.computeIfAbsent(
+                            shard.source().name(), _ -> new CostEstimator())))
+            .toList();
+  }
+
+  @Override
+  public <R> CompletableFuture<Response<R>> send(
+      Shard shard, Subquery<R> subquery, CallOptions options) {
+    SubqueryCall<R> call = new SubqueryCall<>(replicaSets.get(shard.index()), subquery, options);
+    call.start(hedgeTimer);
+    return call;
+  }
+
+  @Override
+  public SourceCosts getCosts(Source source) {
+    CostEstimator estimator = costEstimators.get(source.name());
+    return estimator == null ? SourceCosts.DEFAULT : estimator.getCosts();
+  }
+
+  @Override
+  public boolean isReachable(Shard shard) {
+    for (Replica replica : replicaSets.get(shard.index()).replicas) {
+      if (replica.isBelievedReady()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> prepare(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
+    changes.forEach(change -> change.write(request));
+    ReplicaSet replicaSet = replicaSets.get(shard.index());
+    Lane lane = request.size() > 64 << 10 ? Lane.BULK : Lane.INTERACTIVE;
+    QuorumWrite write = new QuorumWrite(replicaSet);
+    write.send(replicaSet.replicas, lane, SourceMethods.PREPARE, request.toByteArray(), deadline);
+    return write.quorumReached;
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
+    id.write(request);
+    Codecs.writeList(request, parts, ChangePart::write);
+    ReplicaSet replicaSet = replicaSets.get(shard.index());
+    QuorumWrite write = new QuorumWrite(replicaSet);
+    long startNanos = System.nanoTime();
+    write.send(
+        replicaSet.replicas,
+        Lane.BULK,
+        SourceMethods.PREPARE_UPLOADED,
+        request.toByteArray(),
+        deadline);
+    return write
+        .quorumReached
+        .thenCompose(
+            _ ->
+                write.allAnswered.completeOnTimeout(
+                    List.of(), System.nanoTime() - startNanos, TimeUnit.NANOSECONDS))
+        .thenAccept(_ -> {});
+  }
+
+  private static ByteWriter beginPrepareRequest(Shard shard, Snapshot snapshot) {
+    ByteWriter request = new ByteWriter(512);
+    request.writeVarLong(snapshot.number());
+    request.writeVarLong(snapshot.getLastCommit(shard));
+    return request;
+  }
+
+  @Override
+  public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
+    return new RemoteImport(replicaSets.get(shard.index()), importId, deadline);
+  }
+
+  @Override
+  public void close() {
+    replicaSets.forEach(set -> set.replicas.forEach(replica -> replica.peer.close()));
+    hedgeTimer.stop();
+  }
+}

@@ -1,0 +1,208 @@
+package io.docfed.source.node;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.value.Row;
+import io.docfed.rpc.ServerCall;
+import io.docfed.source.wire.WriteAcknowledgement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checks prepared changes and saves them as intents. One thread takes all waiting requests at once,
+ * so that they share a flush of the disk.
+ */
+final class PrepareService implements Runnable, AutoCloseable {
+  private static final int MAX_QUEUE_SIZE = 4096;
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** Each takes a core for seconds, which subqueries must not miss. */
+  private static final int UPLOAD_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+
+  private final Shard shard;
+  private final CommitLog log;
+  private final NodeState state;
+  private final ShardStorage storage;
+  private final BlockingQueue<ServerCall> queue = new LinkedBlockingQueue<>(MAX_QUEUE_SIZE);
+  private final ExecutorService uploadExecutor =
+      Executors.newFixedThreadPool(
+          UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
+  private volatile boolean closed;
+
+  PrepareService(Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
+    this.log = log;
+    this.shard = shard;
+    this.state = state;
+    this.storage = storage;
+  }
+
+  /** Runs on the event loop. */
+  void submit(ServerCall call) {
+    runWhenCurrent(call, () -> enqueue(call));
+  }
+
+  /** Runs on the event loop. */
+  void submitUploaded(ServerCall call) {
+    runWhenCurrent(
+        call, () -> uploadExecutor.execute(() -> call.runHandler(this::prepareUploaded)));
+  }
+
+  /** A node that lags must not acknowledge, as its disk may be an old one. */
+  private void runWhenCurrent(ServerCall call, Runnable action) {
+    state.checkReady();
+    ByteReader input = new ByteReader(call.getPayload());
+    input.readVarLong();
+    long lastCommit = input.readVarLong();
+    state.getVisibility().checkAmendable(lastCommit);
+    state.runAfterCommit(lastCommit, call.getDeadline(), action, call::fail);
+  }
+
+  private void enqueue(ServerCall call) {
+    if (!queue.offer(call)) {
+      throw new DocfedException(
+          ErrorCode.OVERLOADED, "too many amendments wait for the disk of " + shard);
+    }
+  }
+
+  @Override
+  public void run() {
+    while (!closed) {
+      List<ServerCall> batch = new ArrayList<>();
+      try {
+        ServerCall first = queue.poll(10, TimeUnit.SECONDS);
+        if (first == null) {
+          continue;
+        }
+        batch.add(first);
+        queue.drainTo(batch, MAX_BATCH_SIZE);
+        state.checkReady();
+        storage.checkFreeSpace();
+        storage.run(data -> saveBatch(data, batch));
+      } catch (InterruptedException e) {
+        return;
+      } catch (RuntimeException e) {
+        DocfedException failure = state.classifyStoreFailure(e);
+        batch.forEach(call -> call.fail(failure));
+      }
+    }
+  }
+
+  /** Makes {@link #run} return. An interrupt would close the store's file channels. */
+  @Override
+  public void close() {
+    closed = true;
+    uploadExecutor.shutdown();
+  }
+
+  private void saveBatch(ShardData data, List<ServerCall> batch) {
+    List<Intents.Intent> intents = new ArrayList<>();
+    Map<String, byte[]> puts = new HashMap<>();
+    Map<ServerCall, WriteAcknowledgement> accepted = new LinkedHashMap<>();
+    for (ServerCall call : batch) {
+      call.runHandler(
+          _ -> {
+            call.getDeadline().check();
+            ByteReader input = new ByteReader(call.getPayload());
+            long snapshot = input.readVarLong();
+            input.readVarLong();
+            boolean reservesValues = false;
+            while (input.remaining() > 0) {
+              DocumentChange change = checkChange(DocumentChange.read(input));
+              intents.add(data.intents.checkAndEncode(snapshot, change, puts));
+              reservesValues |= !intents.getLast().constraintValues().isEmpty();
+            }
+            accepted.put(call, WriteAcknowledgement.of(reservesValues));
+          });
+    }
+    if (!intents.isEmpty()) {
+      data.intents.save(intents, puts);
+    }
+    accepted.forEach((call, acknowledgement) -> call.respond(acknowledgement.encode()));
+  }
+
+  private void prepareUploaded(ServerCall call) {
+    ByteReader input = new ByteReader(call.getPayload());
+    long snapshot = input.readVarLong();
+    input.readVarLong();
+    DocumentId id = DocumentId.read(input);
+    List<ChangePart> parts = Codecs.readList(input, ChangePart::read);
+    Iterable<DocumentChange> changes =
+        Iterables.transform(
+            parts,
+            part -> {
+              call.getDeadline().check();
+              state.checkReady();
+              storage.checkFreeSpace();
+              return checkChange(log.readChange(part, call.getDeadline()));
+            });
+    try {
+      boolean reservesValues =
+          storage.call(
+              data ->
+                  !data.documents.tryPrepare(ChangePart.findUploadId(parts), id, snapshot, changes)
+                      && saveIntents(data, snapshot, changes));
+      call.respond(WriteAcknowledgement.of(reservesValues).encode());
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
+  }
+
+  /** Returns whether the changes reserve constraint values. */
+  private static boolean saveIntents(
+      ShardData data, long snapshot, Iterable<DocumentChange> changes) {
+    boolean reservesValues = false;
+    for (DocumentChange change : changes) {
+      Map<String, byte[]> puts = new HashMap<>();
+      Intents.Intent intent = data.intents.checkAndEncode(snapshot, change, puts);
+      data.intents.save(List.of(intent), puts);
+      reservesValues |= !intent.constraintValues().isEmpty();
+    }
+    return reservesValues;
+  }
+
+  /** Returns its argument. */
+  private DocumentChange checkChange(DocumentChange change) {
+    Source source = shard.source();
+    if (source.readOnly()) {
+      throw new DocfedException(ErrorCode.INVALID_REQUEST, "source " + source + " is read-only");
+    }
+    if (!shard.covers(change.id())) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "document %s does not belong to shard %s".formatted(change.id(), shard));
+    }
+    for (RowChange row : change.rows()) {
+      Row after = row.after();
+      if (source.views().stream()
+          .noneMatch(
+              view ->
+                  view.fragment().index() == row.fragmentIndex()
+                      && (after == null || view.coversRow(after)))) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_ERROR,
+            "a row of document %s is outside the view of source %s".formatted(change.id(), source));
+      }
+    }
+    state.getVisibility().checkChange(change);
+    return change;
+  }
+}

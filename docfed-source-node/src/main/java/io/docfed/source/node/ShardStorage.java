@@ -1,0 +1,213 @@
+package io.docfed.source.node;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.schema.Schema;
+import io.docfed.rpc.ResponseStream;
+import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DocumentDecoder;
+import io.docfed.storage.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The data directory of a source node. Its store is never closed or replaced while in use. */
+public final class ShardStorage implements AutoCloseable {
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
+  private final Schema schema;
+  private final Shard shard;
+  private final Path directory;
+  private final Path storeDirectory;
+  private final Path previousDirectory;
+  private final Path transferDirectory;
+  private final StampedLock gate = new StampedLock();
+  private volatile @Nullable ShardData data;
+
+  /** Uses {@code directory}, which the caller has locked, without opening the store yet. */
+  public ShardStorage(Schema schema, Shard shard, Path directory) {
+    this.schema = schema;
+    this.shard = shard;
+    this.directory = directory;
+    storeDirectory = directory.resolve("store");
+    previousDirectory = directory.resolve("store.previous");
+    transferDirectory = directory.resolve("transfer");
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Runs {@code action} on the open store, or throws SOURCE_UNREACHABLE if there is none. */
+  @CanIgnoreReturnValue
+  <T> T call(Function<ShardData, T> action) {
+    long stamp = gate.tryReadLock();
+    try {
+      ShardData current = data;
+      if (stamp == 0 || current == null) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_UNREACHABLE, "the store of " + shard + " is closed");
+      }
+      return action.apply(current);
+    } finally {
+      if (stamp != 0) {
+        gate.unlockRead(stamp);
+      }
+    }
+  }
+
+  void run(Consumer<ShardData> action) {
+    call(
+        current -> {
+          action.accept(current);
+          return true;
+        });
+  }
+
+  /** Returns the open store for reading its counters only. */
+  @Nullable ShardData peekData() {
+    return data;
+  }
+
+  /** Opens the store, after closing it if it is open. */
+  void reopen() {
+    closeStore();
+    try {
+      Files.createDirectories(storeDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    data = ShardData.open(schema, shard, storeDirectory);
+  }
+
+  private void closeStore() {
+    ShardData current = data;
+    data = null;
+    Lock exclusive = gate.asWriteLock();
+    exclusive.lock();
+    try {
+      if (current != null) {
+        current.close();
+      }
+    } finally {
+      exclusive.unlock();
+    }
+  }
+
+  /** Refuses new data before the disk is so full that committed changes could not be applied. */
+  void checkFreeSpace() {
+    long freeBytes = directory.toFile().getUsableSpace();
+    if (freeBytes < MIN_FREE_BYTES) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_UNREACHABLE,
+          "the disk of %s is full: %d bytes are free, and writes need %d"
+              .formatted(shard, freeBytes, MIN_FREE_BYTES));
+    }
+  }
+
+  /**
+   * Replaces the store with a copy of the shard. The old files stay until the node is ready.
+   *
+   * @param position where the log continues after the copy
+   * @param chunks the copy's documents, as a {@link DocumentEncoder} wrote them
+   */
+  public void replaceWithCopy(LogPosition position, Iterator<byte[]> chunks) throws IOException {
+    retireStore();
+    reopen();
+    run(current -> loadCopy(current, position, chunks));
+  }
+
+  /**
+   * Replaces the store with a {@link DirectoryTransfer} of a replica's, and leaves it closed. That
+   * has the replica's journal too, and so opens as the replica would after a crash.
+   */
+  void replaceWithFiles(ResponseStream stream) throws IOException, InterruptedException {
+    Path copy = createTransferPath();
+    try {
+      DirectoryTransfer.receiveFiles(stream, copy);
+      StoreProvider.forSource(shard.source()).verifyFiles(copy);
+      retireStore();
+      Files.move(copy, storeDirectory);
+      DurableFiles.syncFile(directory);
+    } finally {
+      DurableFiles.deleteDirectory(copy);
+    }
+  }
+
+  private void retireStore() throws IOException {
+    closeStore();
+    if (Files.exists(storeDirectory) && !Files.exists(previousDirectory)) {
+      Files.move(storeDirectory, previousDirectory);
+    }
+    DurableFiles.deleteDirectory(storeDirectory);
+  }
+
+  /** Returns an unused path on the store's file system. */
+  Path createTransferPath() {
+    return transferDirectory.resolve(UUID.randomUUID().toString());
+  }
+
+  /** Deletes the files of the transfers that an earlier process did not finish. */
+  void deleteTransfers() throws IOException {
+    DurableFiles.deleteDirectory(transferDirectory);
+  }
+
+  private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {
+    // An external database holds its owner's documents even at position 0.
+    if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.unlimited())) {
+      throw createNotEmptyError(shard);
+    }
+    String importId = "copy-" + position.number();
+    current.store.discardImport(importId);
+    try (BulkLoad load = current.store.beginLoad(importId)) {
+      DocumentDecoder decoder = new DocumentDecoder(schema, shard.source(), load);
+      chunks.forEachRemaining(decoder::readChunk);
+      decoder.finish();
+    }
+    current.versions.attachCopy(
+        position.number(),
+        importId,
+        Adoption.addCopyMarker(ShardData.advanceTo(position, List.of())));
+  }
+
+  /** Throws unless the shard's external database, if any, can take a copy. Changes nothing. */
+  public static void checkCopyTarget(Schema schema, Shard shard) {
+    StoreProvider provider = StoreProvider.forSource(shard.source());
+    var _ = provider.checkSource(schema, shard, false);
+    if (!provider.isDatabaseEmpty(schema, shard)) {
+      throw createNotEmptyError(shard);
+    }
+  }
+
+  private static DocfedException createNotEmptyError(Shard shard) {
+    return new DocfedException(
+        ErrorCode.SOURCE_ERROR,
+        "the database of "
+            + shard
+            + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
+  }
+
+  void deletePreviousStore() throws IOException {
+    DurableFiles.deleteDirectory(previousDirectory);
+  }
+
+  @Override
+  public void close() {
+    closeStore();
+  }
+}
