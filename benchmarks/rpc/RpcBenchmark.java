@@ -33,7 +33,7 @@ public final class RpcBenchmark {
   private static final int SERVER_COUNT = Integer.getInteger("servers", 33);
   private static final int[] ROUND_SIZES = {2, 5, 18};
   private static final int RESPONSE_BYTES = Integer.getInteger("responseBytes", 1000);
-  private static final int SECONDS = 4;
+  private static final int DURATION_SECONDS = 4;
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
@@ -105,7 +105,7 @@ public final class RpcBenchmark {
 
   private static String measure(String label, List<Peer> peers, List<Process> servers, int rate)
       throws InterruptedException {
-    long[] latencies = new long[rate * SECONDS];
+    long[] latencies = new long[rate * DURATION_SECONDS];
     CountDownLatch finished = new CountDownLatch(latencies.length);
     long clientNanos = -getCpuNanos(ProcessHandle.current());
     long serverNanos = -servers.stream().mapToLong(server -> getCpuNanos(server.toHandle())).sum();

@@ -40,7 +40,7 @@ final class RocksRowBenchmark {
             int end = value.length;
             if (input.readVarInt() > MAX_ROWS) {
               for (int row = 0; row < MAX_ROWS; row++) { RowCodec.skip(input, fragment.fields()); }
-              end = input.position();
+              end = input.getPosition();
             }
             output.writeBytes(value, 0, end);
           }
@@ -72,7 +72,7 @@ final class RocksRowBenchmark {
         ByteWriter value = new ByteWriter();
         value.writeVarLong(document.getRows(view.fragment()).size());
         document.getRows(view.fragment()).forEach(row -> RowCodec.write(value, view.fields(), row));
-        writer.put(encodeKey((Long) document.id().storedValue()), value.toByteArray());
+        writer.put(encodeKey((Long) document.id().getStoredValue()), value.toByteArray());
       }
       writer.finish();
     }
@@ -83,7 +83,7 @@ final class RocksRowBenchmark {
     long[] nanos = new long[SUBQUERY_COUNT];
     long checksum = 0;
     for (int i = 0; i < nanos.length; i++) {
-      List<byte[]> keys = ids.get().toList().stream().map(id -> encodeKey((Long) id.storedValue())).toList();
+      List<byte[]> keys = ids.get().toList().stream().map(id -> encodeKey((Long) id.getStoredValue())).toList();
       long start = System.nanoTime();
       checksum += evaluator.applyAsLong(database.multiGetAsList(keys));
       nanos[i] = System.nanoTime() - start;

@@ -34,7 +34,7 @@ public sealed interface Commit {
       long uploadId)
       implements Commit {
     /** Returns whether iterating over changes reads from the log. */
-    public boolean chunked() {
+    public boolean isChunked() {
       return uploadId != 0;
     }
   }

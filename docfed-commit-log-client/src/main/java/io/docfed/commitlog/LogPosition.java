@@ -11,10 +11,10 @@ public record LogPosition(long number, long checksum) {
   private static final long NO_CHECKSUM = 0;
 
   /** The position before the first commit. */
-  public static final LogPosition START = unverified(0);
+  public static final LogPosition START = createUnverified(0);
 
   /** Returns a position that matches any log that has this commit number. */
-  public static LogPosition unverified(long number) {
+  public static LogPosition createUnverified(long number) {
     return new LogPosition(number, NO_CHECKSUM);
   }
 

@@ -43,7 +43,7 @@ class CommitGapTest {
       long firstNumber = numbers.getLast();
       commitImport(year);
       assertThat(numbers.getLast()).isEqualTo(firstNumber + 1).isLessThan(1L << 53);
-      assertThat(machine.getArchive().contains(LogPosition.unverified(lostNumber))).isFalse();
+      assertThat(machine.getArchive().contains(LogPosition.createUnverified(lostNumber))).isFalse();
     }
 
     machine.reload();

@@ -63,7 +63,8 @@ class CommitLogTest {
       }
     }
     List<Long> numbers = new ArrayList<>();
-    for (LogPosition position = LogPosition.unverified(afterNumber); position.number() < 5000; ) {
+    for (LogPosition position = LogPosition.createUnverified(afterNumber);
+        position.number() < 5000; ) {
       CommitPage page = log.readCommits("east", position, NO_DEADLINE);
       page.commits().forEach(commit -> numbers.add(commit.number()));
       position = page.position();
@@ -138,7 +139,7 @@ class CommitLogTest {
   }
 
   @Test
-  void abortFencesEarlierAttemptsForGoodButNotLaterOnes() {
+  void abortFencesEarlierAttemptsPermanentlyButNotLaterOnes() {
     long earlyEpoch = log.readHead(NO_DEADLINE).epoch();
     assertThat(log.abortUnlessCommitted("id", NO_DEADLINE)).isNull();
     AmendmentBatch early =

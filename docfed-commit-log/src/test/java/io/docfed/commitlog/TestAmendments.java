@@ -77,7 +77,7 @@ public final class TestAmendments {
                     new Source(
                         name,
                         List.of(FragmentView.of(schema.header())),
-                        Capabilities.unrestricted(List.of()),
+                        Capabilities.createUnrestricted(List.of()),
                         false,
                         1,
                         1,

@@ -69,7 +69,12 @@ public final class Mediator implements AutoCloseable {
 
     amendments =
         new AmendmentCoordinator(
-            federation, reader, sources.writer(), commitLog, peers, sources.views()::guessLocation);
+            federation,
+            reader,
+            sources.writer(),
+            commitLog,
+            peers,
+            sources.views()::predictLocation);
   }
 
   public Federation getFederation() {

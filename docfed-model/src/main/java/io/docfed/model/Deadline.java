@@ -36,12 +36,12 @@ public final class Deadline {
     return new Deadline(MAX_TIMEOUT_NANOS);
   }
 
-  public long remainingNanos() {
+  public long getRemainingNanos() {
     return cancelled ? 0 : Math.max(0, expiryNanos - System.nanoTime());
   }
 
   public boolean isExpired() {
-    return remainingNanos() == 0;
+    return getRemainingNanos() == 0;
   }
 
   public boolean isCancelled() {
@@ -98,7 +98,7 @@ public final class Deadline {
       addCancelListener(canceller);
     }
     try {
-      return future.get(remainingNanos(), TimeUnit.NANOSECONDS);
+      return future.get(getRemainingNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof DocfedException failure
           ? failure

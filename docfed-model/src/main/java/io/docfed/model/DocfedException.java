@@ -29,7 +29,7 @@ public class DocfedException extends RuntimeException {
     this.unreachableSources = List.copyOf(unreachableSources);
   }
 
-  public static DocfedException sourceUnreachable(Collection<String> sources, String reason) {
+  public static DocfedException createSourceUnreachable(Collection<String> sources, String reason) {
     List<String> names = List.copyOf(new TreeSet<>(sources));
     return new DocfedException(
         ErrorCode.SOURCE_UNREACHABLE,

@@ -8,7 +8,7 @@ public final class OutdatedMediatorException extends DocfedException {
 
   public OutdatedMediatorException(Collection<String> sourceNames) {
     this(
-        sourceUnreachable(
+        createSourceUnreachable(
             sourceNames,
             "its view or one of its ranges is not in this mediator's federation file: restart the mediator with the current one"));
   }

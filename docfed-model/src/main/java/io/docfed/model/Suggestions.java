@@ -12,7 +12,7 @@ public final class Suggestions {
   private Suggestions() {}
 
   /** Returns {@code ; did you mean "x"?} to append to a message, or "" if no candidate is near. */
-  public static String forName(String name, Collection<String> candidates) {
+  public static String suggestName(String name, Collection<String> candidates) {
     LevenshteinDistance distance =
         new LevenshteinDistance(Math.min(MAX_DISTANCE, 1 + name.length() / 4));
     String lowerCaseName = name.toLowerCase(Locale.ROOT);

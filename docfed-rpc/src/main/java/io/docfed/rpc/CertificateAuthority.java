@@ -35,7 +35,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * issue another certificate that the cluster trusts.
  */
 public final class CertificateAuthority {
-  private static final Duration VALIDITY = Duration.ofDays(825);
+  private static final Duration VALIDITY_PERIOD = Duration.ofDays(825);
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
   private static final int SERIAL_BITS = 127;
   private static final X500Name NAME = new X500Name("CN=docfed cluster authority");
@@ -99,7 +99,7 @@ public final class CertificateAuthority {
             NAME,
             new BigInteger(SERIAL_BITS, random),
             Date.from(now.minus(CLOCK_TOLERANCE)),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(now.plus(VALIDITY_PERIOD)),
             subject,
             key)
         .addExtension(

@@ -134,7 +134,7 @@ final class ClientConnection extends FramedConnection {
     awaitingFrame = true;
     byte[] payload = call.payload;
     call.payload = Frames.EMPTY;
-    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(call.deadline.remainingNanos());
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(call.deadline.getRemainingNanos());
     beginFrame(Frames.REQUEST, call.id, Frames.REQUEST_PREFIX_BYTES + payload.length)
         .writeShort(call.method)
         .writeInt(Math.clamp(timeoutMillis, 0, Frames.NO_TIMEOUT))
@@ -267,7 +267,7 @@ final class ClientConnection extends FramedConnection {
       timerScheduled = true;
       outbox
           .getEventLoop()
-          .schedule(this::handleTimer, SilenceTimeout.TICK_MILLIS, TimeUnit.MILLISECONDS);
+          .schedule(this::handleTimer, InactivityTimeout.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -278,11 +278,11 @@ final class ClientConnection extends FramedConnection {
     if (failureReason != null || (authenticated && idle)) {
       return;
     }
-    if (SilenceTimeout.isExceeded(++silentTicks, link.lane, !authenticated)) {
-      abort("no answer for " + silentTicks * SilenceTimeout.TICK_MILLIS + " ms", true);
+    if (InactivityTimeout.isExceeded(++silentTicks, link.lane, !authenticated)) {
+      abort("no answer for " + silentTicks * InactivityTimeout.TICK_MILLIS + " ms", true);
       return;
     }
-    if (authenticated && silentTicks == SilenceTimeout.PING_TICKS) {
+    if (authenticated && silentTicks == InactivityTimeout.PING_TICKS) {
       writeFrame(Frames.PING, 0, Frames.EMPTY);
     }
     listCalls().forEach(this::scheduleExpiry);
@@ -293,8 +293,8 @@ final class ClientConnection extends FramedConnection {
   /** Gives the call a timer of its own if its deadline comes before the next tick. Few do. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task does nothing once the call has ended.
   private void scheduleExpiry(ClientCall call) {
-    long remainingNanos = call.deadline.remainingNanos();
-    if (remainingNanos <= TimeUnit.MILLISECONDS.toNanos(SilenceTimeout.TICK_MILLIS)) {
+    long remainingNanos = call.deadline.getRemainingNanos();
+    if (remainingNanos <= TimeUnit.MILLISECONDS.toNanos(InactivityTimeout.TICK_MILLIS)) {
       outbox.getEventLoop().schedule(() -> expireCall(call), remainingNanos, TimeUnit.NANOSECONDS);
     }
   }

@@ -22,7 +22,7 @@ final class Link {
   private final Topology.Node node;
   private final Outbox outbox;
   private volatile @Nullable ClientConnection connection;
-  private volatile @Nullable String silenceReason;
+  private volatile @Nullable String timeoutReason;
   private volatile boolean failed;
   private volatile long attemptNanos;
   private boolean closed;
@@ -35,7 +35,7 @@ final class Link {
   }
 
   void startCall(ClientCall call) {
-    String reason = silenceReason;
+    String reason = timeoutReason;
     ClientConnection current = connection;
     if (reason == null && current == null) {
       current = connect();
@@ -78,7 +78,7 @@ final class Link {
     if (failed) {
       LOG.info("Node {} is reachable", node.name());
     }
-    silenceReason = null;
+    timeoutReason = null;
     failed = false;
   }
 
@@ -87,7 +87,7 @@ final class Link {
       LOG.warn("Node {} is unreachable: {}", node.name(), reason);
     }
     failed = true;
-    silenceReason = silent ? reason : null;
+    timeoutReason = silent ? reason : null;
     connection = null;
     if (silent) {
       connect();

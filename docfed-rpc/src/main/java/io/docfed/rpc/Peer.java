@@ -58,7 +58,7 @@ public final class Peer implements AutoCloseable {
    */
   public byte[] call(Lane lane, int method, byte[] payload, Deadline deadline) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    ResponseListener listener = ResponseListener.completing(response);
+    ResponseListener listener = ResponseListener.createCompleting(response);
     ClientCall call = send(lane, method, payload, deadline, listener);
     Runnable canceller =
         () -> {

@@ -21,7 +21,7 @@ public interface ResponseListener {
   default void onItem(byte[] item) {}
 
   /** Returns a listener that completes the future with the call's outcome. */
-  static ResponseListener completing(CompletableFuture<byte[]> response) {
+  static ResponseListener createCompleting(CompletableFuture<byte[]> response) {
     return new ResponseListener() {
       @Override
       public void onResponse(byte[] payload) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** Zstandard at the settings of journal/compression.md, with reused contexts. Thread-safe. */
 public final class ZstdCodec {
-  private static final int LEVEL = 1;
+  private static final int COMPRESSION_LEVEL = 1;
 
   /** Bounds the context that a slow client's stream holds to about 600 KiB. */
   private static final int WINDOW_LOG = 17;
@@ -36,19 +36,21 @@ public final class ZstdCodec {
         }
       };
 
-  private static final boolean AVAILABLE = loadLibrary();
+  private static final boolean IS_AVAILABLE = loadLibrary();
 
   private ZstdCodec() {}
 
   /** Returns false if the native library cannot be loaded. */
   public static boolean isAvailable() {
-    return AVAILABLE;
+    return IS_AVAILABLE;
   }
 
   /** Returns a context for one frame, which the caller passes to {@link #releaseCompressor}. */
   public static ZstdCompressCtx acquireCompressor() {
     ZstdCompressCtx idle = IDLE_COMPRESSORS.pollFirst();
-    return (idle == null ? new ZstdCompressCtx() : idle).setLevel(LEVEL).setWindowLog(WINDOW_LOG);
+    return (idle == null ? new ZstdCompressCtx() : idle)
+        .setLevel(COMPRESSION_LEVEL)
+        .setWindowLog(WINDOW_LOG);
   }
 
   public static void releaseCompressor(ZstdCompressCtx context) {

@@ -61,7 +61,7 @@ class MutualTlsTest {
   }
 
   @Test
-  void secretAloneIsNotEnough() throws Exception {
+  void refusesSecretWithoutCertificate() throws Exception {
     Credentials trusted = createCredentials(authority, HOST);
     Credentials foreign = createCredentials(new CertificateAuthority(), HOST);
     assertRefused(Credentials.ofSecret(TransportTest.SECRET), trusted);

@@ -219,9 +219,10 @@ class TransportTest {
   @Test
   void deadlineCancelsTheCallAtALiveServer() throws InterruptedException {
     assertThat(call(ECHO)).isEqualTo(MESSAGE);
-    Deadline afterSilenceTimeout = Deadline.after(Duration.ofMillis(1500));
+    Deadline afterInactivityTimeout = Deadline.after(Duration.ofMillis(1500));
     assertFails(
-        () -> peer.call(Lane.INTERACTIVE, HANG, MESSAGE, afterSilenceTimeout), ErrorCode.TIMEOUT);
+        () -> peer.call(Lane.INTERACTIVE, HANG, MESSAGE, afterInactivityTimeout),
+        ErrorCode.TIMEOUT);
     cancelled.await();
     assertThat(peer.isAvailable()).isTrue();
   }
@@ -252,9 +253,9 @@ class TransportTest {
 
   @Test
   void closingAStreamStopsItsProducer() throws InterruptedException {
-    byte[] endless = Ints.toByteArray(Integer.MAX_VALUE);
+    byte[] infiniteStream = Ints.toByteArray(Integer.MAX_VALUE);
     try (ResponseStream stream =
-        peer.openStream(Lane.BULK, STREAM, endless, Deadline.unlimited())) {
+        peer.openStream(Lane.BULK, STREAM, infiniteStream, Deadline.unlimited())) {
       assertThat(stream.readItem()).hasSize(ITEM_BYTES);
     }
     cancelled.await();
@@ -279,7 +280,7 @@ class TransportTest {
   }
 
   @Test
-  void silentServerIsUnavailableUntilItAnswersAgain() throws InterruptedException {
+  void unresponsiveServerIsUnavailableUntilItResponds() throws InterruptedException {
     assertThatThrownBy(() -> call(BLOCK_EVENT_LOOP)).isInstanceOf(PeerUnavailableException.class);
     assertThat(peer.isAvailable()).isFalse();
     assertFails(() -> call(ECHO), ErrorCode.SOURCE_UNREACHABLE);
@@ -292,8 +293,9 @@ class TransportTest {
 
   @Test
   void anotherSecretOrNodeNameIsRefused() {
-    try (Transport stranger = new Transport(Credentials.ofSecret("another-secret-value"), 1)) {
-      peer = stranger.connect(node);
+    try (Transport untrustedClient =
+        new Transport(Credentials.ofSecret("another-secret-value"), 1)) {
+      peer = untrustedClient.connect(node);
       assertThatThrownBy(() -> call(ECHO)).hasMessageContaining("cluster secret");
     }
     peer =

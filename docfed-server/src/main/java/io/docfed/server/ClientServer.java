@@ -206,7 +206,7 @@ public final class ClientServer implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(options.drainGrace());
     }
     listeners.stopAccepting();
-    awaitQuietConnections();
+    awaitIdleConnections();
     if (!awaitIdle(DRAIN_TIMEOUT)) {
       LOG.warn("cancelling {} requests that outlasted the drain", tracker.getActiveCount());
     }
@@ -217,7 +217,7 @@ public final class ClientServer implements AutoCloseable {
    * Closing an idle connection races with its client's next request, while an answer closes it
    * safely. So connections stay open for as long as some of them are still being used.
    */
-  private void awaitQuietConnections() {
+  private void awaitIdleConnections() {
     Deadline deadline = Deadline.after(options.drainGrace().multipliedBy(MAX_DRAIN_GRACE_FACTOR));
     int previousCount = Integer.MAX_VALUE;
     for (int count;

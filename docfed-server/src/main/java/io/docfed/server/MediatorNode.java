@@ -116,11 +116,11 @@ public final class MediatorNode implements AutoCloseable {
     return server.isHealthy();
   }
 
-  public Mediator mediator() {
+  public Mediator getMediator() {
     return mediator;
   }
 
-  public ClientServer server() {
+  public ClientServer getServer() {
     return server;
   }
 

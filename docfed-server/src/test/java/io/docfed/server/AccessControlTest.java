@@ -222,7 +222,7 @@ class AccessControlTest extends ClusterTestBase {
   }
 
   @Test
-  void auditsWhoAskedWhatWithoutTokens() throws IOException {
+  void auditsUserAndStatementWithoutTokens() throws IOException {
     String token = cluster.createUser("audited", "{\"role\": \"analyst\"}");
     ApiClient client = new ApiClient(cluster.server, token);
     String queryId = client.search().headers().firstValue("docfed-query-id").orElseThrow();

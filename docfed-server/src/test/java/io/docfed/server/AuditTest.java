@@ -31,7 +31,7 @@ class AuditTest extends ClusterTestBase {
       "/* " + "x".repeat(600_000) + " */ SELECT count(*) AS audited_tail FROM orders";
 
   @Test
-  void writesRecordBeforeAnswerAndNeverCutsItsText() throws IOException {
+  void writesRecordBeforeAnswerAndNeverTruncatesItsText() throws IOException {
     Path file = cluster.getMediatorDirectory(0).resolve("audit/audit.jsonl");
     for (int i = 0; i < 20; i++) {
       String queryId = getQueryId(admin.search());

@@ -30,7 +30,7 @@ abstract class ClusterTestBase {
 
   @AfterEach
   void checkForLeaks() {
-    cluster.faults.heal();
+    cluster.faults.clearFaults();
     cluster.awaitIdle();
   }
 

@@ -62,7 +62,7 @@ class DecoderFuzzTest extends ClusterTestBase {
   }
 
   @AfterEach
-  void checkThatNothingFailedInternally() {
+  void assertNoInternalErrors() {
     cluster.awaitIdle();
     rootLogger.detachAppender(events);
     assertThat(events.list)
@@ -109,7 +109,7 @@ class DecoderFuzzTest extends ClusterTestBase {
   }
 
   @Test
-  void httpRequests() throws IOException {
+  void mutatedHttpRequestsCauseNoInternalError() throws IOException {
     JsonNode cursor =
         admin.query("SELECT order_id FROM orders", "page_size", 1).getOk().path("next_cursor");
     String amendment =
@@ -151,7 +151,7 @@ class DecoderFuzzTest extends ClusterTestBase {
   }
 
   @Test
-  void postgresMessages() throws IOException {
+  void mutatedPostgresMessagesCauseNoInternalError() throws IOException {
     String login =
         createFrame("", "\0\3\0\0user\0x\0database\0docfed\0options\0-c allow_partial=on\0\0")
             + createFrame("p", TestCluster.ADMIN_TOKEN + "\0");

@@ -14,11 +14,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Makes the subqueries of one source fail or hang. */
 final class FaultySources implements SourceClient {
   private final SourceClient delegate;
-  private final Set<CompletableFuture<?>> hanging = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<?>> blockedCalls = ConcurrentHashMap.newKeySet();
   private final Queue<String> calledSources = new ConcurrentLinkedQueue<>();
   private final Set<String> scannedSources = ConcurrentHashMap.newKeySet();
   private volatile String failingSource = "";
-  private volatile String hangingSource = "";
+  private volatile String blockedSource = "";
 
   FaultySources(SourceClient delegate) {
     this.delegate = delegate;
@@ -28,18 +28,18 @@ final class FaultySources implements SourceClient {
     failingSource = source;
   }
 
-  void hang(String source) {
-    hangingSource = source;
+  void blockSource(String source) {
+    blockedSource = source;
   }
 
-  void heal() {
+  void clearFaults() {
     failingSource = "";
-    hangingSource = "";
-    List.copyOf(hanging)
+    blockedSource = "";
+    List.copyOf(blockedCalls)
         .forEach(
             call ->
                 call.completeExceptionally(
-                    DocfedException.sourceUnreachable(List.of("hung"), "test")));
+                    DocfedException.createSourceUnreachable(List.of("hung"), "test")));
   }
 
   /** Returns the source of each subquery that the action sends, sorted. */
@@ -57,9 +57,9 @@ final class FaultySources implements SourceClient {
   }
 
   /** Returns the number of hanging subqueries that have not been cancelled. */
-  int getHangingCount() {
-    hanging.removeIf(CompletableFuture::isDone);
-    return hanging.size();
+  int getBlockedCallCount() {
+    blockedCalls.removeIf(CompletableFuture::isDone);
+    return blockedCalls.size();
   }
 
   @Override
@@ -74,10 +74,10 @@ final class FaultySources implements SourceClient {
     }
     if (source.equals(failingSource)) {
       return CompletableFuture.failedFuture(
-          DocfedException.sourceUnreachable(List.of(source), "test"));
-    } else if (source.equals(hangingSource) && !(subquery instanceof Subquery.Statistics)) {
+          DocfedException.createSourceUnreachable(List.of(source), "test"));
+    } else if (source.equals(blockedSource) && !(subquery instanceof Subquery.Statistics)) {
       CompletableFuture<Response<R>> call = new CompletableFuture<>();
-      hanging.add(call);
+      blockedCalls.add(call);
       return call;
     }
     return delegate.send(shard, subquery, options);

@@ -84,7 +84,7 @@ class HttpApiTest extends ClusterTestBase {
   }
 
   @Test
-  void namesTheFieldOrPositionOfBadInput() {
+  void namesTheFieldOrPositionOfInvalidInput() {
     admin
         .post("/v1/query", "{\n\"sql\": }")
         .assertError(ErrorCode.INVALID_REQUEST, "line 2, column 8");

@@ -43,7 +43,7 @@ class HttpTransportTest extends ClusterTestBase {
   }
 
   @Test
-  void asksForABodyOnlyIfItWouldBeAccepted() throws IOException {
+  void sendsContinueOnlyIfTheBodyWouldBeAccepted() throws IOException {
     String request = formatRequest("POST /v1/query", "Expect: 100-continue\r\n" + CLOSE, "{}");
     assertThat(readToEnd(send(cluster.server, request)))
         .containsSubsequence("100 Continue", "400 Bad Request");
@@ -113,36 +113,36 @@ class HttpTransportTest extends ClusterTestBase {
 
   @Test
   void aDisconnectCancelsTheSubqueries() throws IOException {
-    cluster.faults.hang("warehouse");
+    cluster.faults.blockSource("warehouse");
     try (Socket _ = send(cluster.server, GET_LARGE_ORDER)) {
-      await().until(() -> cluster.faults.getHangingCount() > 0);
+      await().until(() -> cluster.faults.getBlockedCallCount() > 0);
     }
-    await().untilAsserted(() -> assertThat(cluster.faults.getHangingCount()).isZero());
+    await().untilAsserted(() -> assertThat(cluster.faults.getBlockedCallCount()).isZero());
   }
 
   @Test
   void aTimeoutCancelsTheSubqueries() {
-    cluster.faults.hang("warehouse");
+    cluster.faults.blockSource("warehouse");
     admin
         .query("SELECT * FROM orders", "timeout_ms", 200)
         .assertError(ErrorCode.TIMEOUT, "timeout");
-    await().untilAsserted(() -> assertThat(cluster.faults.getHangingCount()).isZero());
+    await().untilAsserted(() -> assertThat(cluster.faults.getBlockedCallCount()).isZero());
   }
 
   @Test
   void onlyItsOwnerOrAnAdministratorSeesAndCancelsAQuery() {
     ApiClient owner =
         new ApiClient(cluster.server, cluster.createUser("owner", "{\"role\": \"analyst\"}"));
-    ApiClient stranger =
+    ApiClient otherUser =
         new ApiClient(cluster.server, cluster.createUser("stranger", "{\"role\": \"officer\"}"));
-    cluster.faults.hang("quality");
+    cluster.faults.blockSource("quality");
     CompletableFuture<ApiClient.Answer> answer = owner.searchInBackground();
-    await().until(() -> cluster.faults.getHangingCount() > 0);
+    await().until(() -> cluster.faults.getBlockedCallCount() > 0);
     JsonNode query = admin.get("/v1/queries").getOk().at("/queries/0");
     assertThat(query.path("text").asText()).isEqualTo(TestCluster.SEARCH);
     String path = "/v1/queries/" + query.path("query_id").asText();
-    assertThat(stranger.get("/v1/queries").getOk().path("queries")).isEmpty();
-    stranger.send("DELETE", path, "").assertError(ErrorCode.NOT_FOUND, "");
+    assertThat(otherUser.get("/v1/queries").getOk().path("queries")).isEmpty();
+    otherUser.send("DELETE", path, "").assertError(ErrorCode.NOT_FOUND, "");
     owner.send("DELETE", path, "").getOk();
     answer.join().assertError(ErrorCode.TIMEOUT, "cancelled");
   }

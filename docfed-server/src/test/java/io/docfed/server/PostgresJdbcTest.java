@@ -211,7 +211,7 @@ class PostgresJdbcTest extends JdbcTestBase {
 
   @Test
   void cancellationAndTimeoutsReachTheSources() throws SQLException {
-    cluster.faults.hang("warehouse");
+    cluster.faults.blockSource("warehouse");
     Statement statement = connection.createStatement();
     CompletableFuture<Void> failure =
         CompletableFuture.runAsync(
@@ -219,12 +219,12 @@ class PostgresJdbcTest extends JdbcTestBase {
                 assertThatThrownBy(() -> statement.execute("SELECT * FROM orders"))
                     .hasMessageContaining("cancelled"),
             Thread::startVirtualThread);
-    await().until(() -> cluster.faults.getHangingCount() > 0);
+    await().until(() -> cluster.faults.getBlockedCallCount() > 0);
     statement.cancel();
     failure.join();
     execute("SET statement_timeout = '200ms'");
     assertFails("SELECT * FROM orders", "57014", "timeout");
-    await().until(() -> cluster.faults.getHangingCount() == 0);
+    await().until(() -> cluster.faults.getBlockedCallCount() == 0);
     assertThat(connection.isValid(30)).isTrue();
   }
 

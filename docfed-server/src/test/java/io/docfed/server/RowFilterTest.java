@@ -21,11 +21,11 @@ class RowFilterTest extends ClusterTestBase {
 
   @Test
   void runningQueryHasNoCountsAndNoLane() {
-    cluster.faults.hang("north");
+    cluster.faults.blockSource("north");
     CompletableFuture<ApiClient.Answer> answer =
         CompletableFuture.supplyAsync(
             () -> officer.query("SELECT total FROM orders"), Thread::startVirtualThread);
-    await().until(() -> cluster.faults.getHangingCount() > 0);
+    await().until(() -> cluster.faults.getBlockedCallCount() > 0);
     JsonNode filtered = officer.get("/v1/queries").getOk().at("/queries/0");
     JsonNode unfiltered = admin.get("/v1/queries").getOk().at("/queries/0");
     officer.send("DELETE", "/v1/queries/" + filtered.path("query_id").asText(), "").getOk();

@@ -264,7 +264,7 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    faults.heal();
+    faults.clearFaults();
     resources.close();
   }
 }

@@ -47,7 +47,7 @@ class CancellationTest {
   }
 
   @AfterEach
-  void waitUntilNothingRuns() {
+  void waitUntilIdle() {
     Polling.waitUntil(
         "no find is blocked", () -> BlockingStoreProvider.BLOCKED_FIND_COUNT.get() == 0);
     Polling.waitUntil("the mediator runs no query", () -> listQueries().isEmpty());

@@ -192,12 +192,13 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void importWithABadLineNamesItAndImportsNothing() throws Exception {
-    for (DossierBuilder bad :
+  void importWithAnInvalidLineNamesItAndImportsNothing() throws Exception {
+    for (DossierBuilder invalid :
         List.of(createDossier(5001).set("port", "P99"), createDossier(5000), createDossier(3))) {
       Commands.Result result =
           cluster.runCommand(
-              "import", writeDossiers("bad.jsonl", Stream.of(createDossier(5000), bad)).toString());
+              "import",
+              writeDossiers("bad.jsonl", Stream.of(createDossier(5000), invalid)).toString());
       assertThat(result.exitCode()).isEqualTo(1);
       assertThat(result.standardError()).contains("line 2");
       client.getDocument("dossiers", 5000).requireError(404, "NOT_FOUND");

@@ -128,7 +128,8 @@ class FederationEditTest {
     ClusterConfig config = ClusterConfig.load(federation.getClusterFile().path());
     try (ClusterConnection connection = new ClusterConnection(config);
         CommitLog log =
-            CommitLogs.connect(config.federation(), config.topology(), connection.getTransport())) {
+            CommitLogs.connect(
+                config.federation(), config.getTopology(), connection.getTransport())) {
       long checkedSnapshot = log.readSnapshot(Deadline.unlimited()).number();
       restartNodes(SOUTH_NODE, "mediator-1", "mediator-2");
       waitUntilAttached();

@@ -193,7 +193,7 @@ class OwnerRowsTest {
   }
 
   @Test
-  void commitsOneOfTheAmendmentsThatTakeAUniqueValue() throws Exception {
+  void commitsOneOfTheAmendmentsThatWriteTheSameUniqueValue() throws Exception {
     server.execute(
         "south",
         "INSERT INTO orders VALUES (5, 'S', '5'); CREATE TABLE invoices (id bigint REFERENCES orders); INSERT INTO invoices VALUES (5)");

@@ -160,12 +160,15 @@ class QueryContractTest {
   @Test
   void onlyHealthNeedsNoToken() {
     for (String token : new String[] {null, "wrong"}) {
-      ApiClient stranger = new ApiClient(client.address(), token);
-      assertThat(stranger.sendGet("/health").status()).isEqualTo(200);
-      stranger.sendQuery("SELECT * FROM dossiers").requireError(401, "UNAUTHENTICATED");
-      stranger.getDocument("dossiers", 1).requireError(401, "UNAUTHENTICATED");
-      stranger.sendGet("/v1/amendments/a").requireError(401, "UNAUTHENTICATED");
-      ApiResponse refusal = stranger.sendAmendment("dossiers", 1, Json.parse("{\"drop\": true}"));
+      ApiClient unauthenticatedClient = new ApiClient(client.address(), token);
+      assertThat(unauthenticatedClient.sendGet("/health").status()).isEqualTo(200);
+      unauthenticatedClient
+          .sendQuery("SELECT * FROM dossiers")
+          .requireError(401, "UNAUTHENTICATED");
+      unauthenticatedClient.getDocument("dossiers", 1).requireError(401, "UNAUTHENTICATED");
+      unauthenticatedClient.sendGet("/v1/amendments/a").requireError(401, "UNAUTHENTICATED");
+      ApiResponse refusal =
+          unauthenticatedClient.sendAmendment("dossiers", 1, Json.parse("{\"drop\": true}"));
       refusal.requireError(401, "UNAUTHENTICATED");
       assertThat(refusal.body().path("status").asText()).isEqualTo("aborted");
     }
@@ -201,7 +204,7 @@ class QueryContractTest {
   }
 
   @Test
-  void stoppedPortIsNamedInRowsAndAggregatesUnlessTheViewsRuleItOut() throws Exception {
+  void stoppedPortIsNamedInRowsAndAggregatesUnlessTheViewsExcludeIt() throws Exception {
     federation.stopSource("port-02");
     for (String select : List.of("*", "count(*) AS n")) {
       ApiResponse refusal = client.sendQuery("SELECT " + select + " FROM dossiers");

@@ -124,7 +124,7 @@ class ScaleFailuresTest {
   }
 
   @Test
-  void amendmentBetweenTheChunksOfOneDossierTearsNothing() throws Exception {
+  void amendmentBetweenTheChunksOfOneDossierCausesNoTornRead() throws Exception {
     InputStream stream = openHugeDossier(true);
     BigDecimal before = readTotals(openHugeDossier(false)).declaredValue;
     BigDecimal after = before.add(BigDecimal.TEN);
@@ -137,7 +137,7 @@ class ScaleFailuresTest {
   }
 
   @Test
-  void amendmentBetweenFilterAndFetchTearsNothing() throws Exception {
+  void amendmentBetweenFilterAndFetchCausesNoTornRead() throws Exception {
     long id = 5 * ID_STEP;
     long labPid = cluster.getPid("lab");
     String sql =
@@ -199,7 +199,7 @@ class ScaleFailuresTest {
   }
 
   @Test
-  void sourceThatDiesDuringStreamingNeverLeavesABodyThatLooksComplete() throws Exception {
+  void sourceCrashDuringStreamingNeverYieldsAWellFormedBody() throws Exception {
     List<InputStream> streams = List.of(openHugeDossier(true), openHugeDossier(false));
     cluster.killNodes(List.of("tariff"));
     try {
@@ -219,14 +219,14 @@ class ScaleFailuresTest {
   }
 
   @Test
-  void portThatDiesBetweenFetchesFailsAPostgresqlQueryByName() throws Exception {
-    assertThat((Throwable) readMrnsWhilePortDies()).hasMessageContaining("port-02");
+  void portCrashBetweenFetchesFailsAPostgresqlQueryAndNamesThePort() throws Exception {
+    assertThat((Throwable) readMrnsWhilePortCrashes()).hasMessageContaining("port-02");
   }
 
   /**
    * Kills port-02 after the first fetch. Checks that each row is an imported MRN, and is distinct.
    */
-  private static @Nullable SQLException readMrnsWhilePortDies() throws Exception {
+  private static @Nullable SQLException readMrnsWhilePortCrashes() throws Exception {
     Set<String> unreadMrns =
         LongStream.concat(
                 LongStream.of(HUGE_ID),

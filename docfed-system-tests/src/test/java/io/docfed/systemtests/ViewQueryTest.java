@@ -214,7 +214,7 @@ class ViewQueryTest {
   }
 
   @Test
-  void asksNoViewWithoutUseViews() throws IOException {
+  void queriesNoViewWithoutUseViews() throws IOException {
     start();
     federation.getViews().sliceStates = _ -> fail("a view was read");
     assertThat(
@@ -224,7 +224,7 @@ class ViewQueryTest {
   }
 
   @Test
-  void asksSourcesOnlyIfUncoveredIdsCanEnterThePage() throws IOException {
+  void queriesSourcesOnlyIfUncoveredIdsCanEnterThePage() throws IOException {
     start();
     federation.getViews().sliceStates =
         index -> index < 2 ? SliceState.UNCOVERED : SliceState.COVERED;
@@ -282,9 +282,9 @@ class ViewQueryTest {
   }
 
   @Test
-  void treatsDeadViewAsUncoveredAndNeverAsPartial() throws IOException {
+  void treatsUnreachableViewAsUncoveredAndNeverAsPartial() throws IOException {
     start();
-    federation.getViews().setShards(ShardState.UNSERVED, ShardState.DEAD);
+    federation.getViews().setShards(ShardState.NO_SHARDS, ShardState.DEAD);
     String sql = "SELECT * FROM orders d WHERE " + FAILED;
     assertThat(getSourcesContacted(executeAndCompare(sql))).contains("lab", "r0");
     federation.stoppedSources.add("lab");

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record ViewRead(List<PinnedSlice> slices, List<IdRange> uncoveredRanges, IdList uncoveredIds)
     implements AutoCloseable {
-  public static ViewRead uncovered(IdRange range) {
+  public static ViewRead createUncovered(IdRange range) {
     return new ViewRead(List.of(), range.isEmpty() ? List.of() : List.of(range), IdList.EMPTY);
   }
 

@@ -67,7 +67,8 @@ final class CentralTuning {
         .entrySet()
         .parallelStream()
         .forEach(
-            kind -> tuneKind(databases, kind.getKey(), kind.getValue().subList(0, TRIAL_COUNT)));
+            kind ->
+                tuneQueryKind(databases, kind.getKey(), kind.getValue().subList(0, TRIAL_COUNT)));
   }
 
   /** Returns the rows as a JSON array. */
@@ -78,7 +79,7 @@ final class CentralTuning {
   /**
    * Times every strategy twice and uses the second pass, when the pages are cached for all of them.
    */
-  private void tuneKind(Databases databases, Kind kind, List<Search> trials) {
+  private void tuneQueryKind(Databases databases, Kind kind, List<Search> trials) {
     try (PostgresSession session = new PostgresSession(databases, false, TRIAL_TIMEOUT)) {
       long bestNanos = Long.MAX_VALUE;
       strategies.put(kind, STRATEGIES.getFirst());

@@ -49,7 +49,7 @@ record OpenSearchClient(OpenSearchConnection connection, CustomsGenerator data)
 
   /** The index is sorted by descending id, so a search in that order ends at its last row. */
   private static String formatOutput(Search search) {
-    String page = "\"size\":" + Search.LIMIT + ",\"sort\":[";
+    String page = "\"size\":" + Search.RESULT_LIMIT + ",\"sort\":[";
     String byId = "{\"dossier_id\":\"desc\"}]";
     return switch (search.queryClass()) {
       case COUNT_BY_PORT -> PORT_COUNTS;

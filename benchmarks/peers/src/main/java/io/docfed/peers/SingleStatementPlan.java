@@ -41,7 +41,7 @@ final class SingleStatementPlan {
     String table = search.queryClass() == QueryClass.TRADER_HISTORY ? "party_dossiers" : "dossiers";
     var headers =
         new PeerSession.HeaderSearch(
-            table, filter, search.queryClass().getOrderField(), Search.LIMIT, null, true);
+            table, filter, search.queryClass().getOrderField(), Search.RESULT_LIMIT, null, true);
     return session
         .queryRows(
             "SELECT row_to_json(o)::text FROM (SELECT t.*, "

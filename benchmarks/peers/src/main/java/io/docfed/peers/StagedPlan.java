@@ -56,9 +56,11 @@ final class StagedPlan {
           assembleDossiers(searchByIds(findFailedAndUnpaid(), CARRIER, null));
       case LOOKUP ->
           assembleDossiers(
-              searchHeaders("dossiers", Conditions.formatLookup(search), Search.LIMIT, false));
+              searchHeaders(
+                  "dossiers", Conditions.formatLookup(search), Search.RESULT_LIMIT, false));
       case TRADER_HISTORY ->
-          assembleDossiers(searchHeaders("party_dossiers", TRADER + window, Search.LIMIT, true));
+          assembleDossiers(
+              searchHeaders("party_dossiers", TRADER + window, Search.RESULT_LIMIT, true));
       case COMMODITY_UNPAID -> assembleDossiers(findCommodityUnpaid());
       case RARE_INSPECTION ->
           assembleDossiers(
@@ -130,7 +132,7 @@ final class StagedPlan {
                 parameters));
     List<HeaderRow> headers = new ArrayList<>();
     for (int end = ids.length, size = 150;
-        end > 0 && headers.size() < Search.LIMIT;
+        end > 0 && headers.size() < Search.RESULT_LIMIT;
         end -= size, size *= 4) {
       headers.addAll(
           searchByIds(Arrays.copyOfRange(ids, Math.max(0, end - size), end), "true", null));
@@ -156,7 +158,7 @@ final class StagedPlan {
             .forEach(headers::add);
         parameters.setValue("high", batch.getLast().id() - 1);
       }
-    } while (batch.size() == batchSize && headers.size() < Search.LIMIT);
+    } while (batch.size() == batchSize && headers.size() < Search.RESULT_LIMIT);
     return headers;
   }
 
@@ -171,7 +173,7 @@ final class StagedPlan {
     long[] candidates = sortDistinct(findIds(Table.PARTIES, TRADER + window));
     List<Long> matches = new ArrayList<>();
     for (int end = candidates.length, size = 2000;
-        end > 0 && matches.size() < Search.LIMIT;
+        end > 0 && matches.size() < Search.RESULT_LIMIT;
         end -= size, size = Math.min(2 * size, 8000)) {
       bindIds(Arrays.copyOfRange(candidates, Math.max(0, end - size), end));
       session.queryRows(template, parameters).forEach(row -> matches.add(Long.valueOf(row[0])));
@@ -193,7 +195,7 @@ final class StagedPlan {
                 "dossiers",
                 BOUND_IDS + " AND " + filter + window,
                 search.queryClass().getOrderField(),
-                Search.LIMIT,
+                Search.RESULT_LIMIT,
                 port,
                 idCount > MIN_IDS_TO_PUSH_LIMIT),
             parameters);
@@ -208,7 +210,7 @@ final class StagedPlan {
   }
 
   private String assembleDossiers(List<HeaderRow> matches) throws SQLException {
-    List<HeaderRow> headers = matches.subList(0, Math.min(Search.LIMIT, matches.size()));
+    List<HeaderRow> headers = matches.subList(0, Math.min(Search.RESULT_LIMIT, matches.size()));
     if (bindIds(headers.stream().mapToLong(HeaderRow::id).toArray()) == 0) {
       return "[]";
     }

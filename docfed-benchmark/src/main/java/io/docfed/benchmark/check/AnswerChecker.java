@@ -8,7 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.benchmark.check.ObjectReader.Slot;
 import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.customs.CustomsGenerator;
-import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
@@ -37,7 +37,7 @@ public final class AnswerChecker {
   private final Slot complete;
   private final Slot nextCursor;
 
-  private final long[] rowIds = new long[Search.LIMIT];
+  private final long[] rowIds = new long[Search.RESULT_LIMIT];
   private @Nullable Query search;
   private Search.@Nullable Commodity itemFilter;
   private int rowCount;
@@ -61,8 +61,8 @@ public final class AnswerChecker {
   /** Also evaluates {@code soughtItem} on each row, for {@link #getLastDossier}. */
   @CanIgnoreReturnValue
   Summary checkAnswer(
-      Query answeredSearch, Search.@Nullable Commodity soughtItem, byte[] bytes, int length) {
-    itemFilter = soughtItem;
+      Query answeredSearch, Search.@Nullable Commodity targetItem, byte[] bytes, int length) {
+    itemFilter = targetItem;
     search = answeredSearch;
     rowCount = 0;
     JsonScanner scanner = new JsonScanner(bytes, length);
@@ -80,7 +80,7 @@ public final class AnswerChecker {
   }
 
   /** Returns the last row of a page of dossiers. The next check overwrites it. */
-  DossierFacts getLastDossier() {
+  DossierAttributes getLastDossier() {
     return dossier;
   }
 
@@ -97,8 +97,8 @@ public final class AnswerChecker {
 
   private void checkRow(JsonScanner scanner) {
     Query current = Objects.requireNonNull(search);
-    if (rowCount == Search.LIMIT) {
-      throw new WrongAnswerException("the answer has more than %d rows", Search.LIMIT);
+    if (rowCount == Search.RESULT_LIMIT) {
+      throw new WrongAnswerException("the answer has more than %d rows", Search.RESULT_LIMIT);
     }
     if (current.getKind() == QueryClass.COUNT_BY_PORT) {
       checkGroup(scanner);

@@ -14,7 +14,7 @@ import io.docfed.benchmark.customs.Inspection;
 import io.docfed.benchmark.customs.LineItems;
 import io.docfed.benchmark.customs.Party;
 import io.docfed.benchmark.customs.Payment;
-import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.Search;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one dossier after another in constant memory, checks its shape, key order and cross-source
  * sums, and presents the facts of the last one.
  */
-final class DossierReader implements DossierFacts {
+final class DossierReader implements DossierAttributes {
   private final ObjectReader header = new ObjectReader("a dossier");
   private final Slot id = header.addField("dossier_id", INTEGER);
   private final Slot mrn = header.addField("mrn", TEXT);
@@ -42,8 +42,8 @@ final class DossierReader implements DossierFacts {
   private final List<Party> parties = new ArrayList<>();
   private final List<Inspection> inspections = new ArrayList<>();
   private final List<Payment> payments = new ArrayList<>();
-  private Search.@Nullable Commodity soughtCommodity;
-  private boolean hasSoughtCommodity;
+  private Search.@Nullable Commodity targetCommodity;
+  private boolean hasTargetCommodity;
   private int itemCount;
 
   /** The size that {@code _truncated} reports, or 0. */
@@ -77,8 +77,8 @@ final class DossierReader implements DossierFacts {
     parties.clear();
     inspections.clear();
     payments.clear();
-    soughtCommodity = commodity;
-    hasSoughtCommodity = false;
+    targetCommodity = commodity;
+    hasTargetCommodity = false;
     itemCount = 0;
     truncatedSize = 0;
     totalValue = 0;
@@ -112,13 +112,13 @@ final class DossierReader implements DossierFacts {
       LineItems.Totals omitted = items.computeTotals(itemCount);
       totalValue += omitted.value();
       totalDuty += omitted.duty();
-      Search.Commodity sought = soughtCommodity;
-      hasSoughtCommodity |=
-          sought != null
+      Search.Commodity target = targetCommodity;
+      hasTargetCommodity |=
+          target != null
               && items.containsCommodity(
-                  sought.codePrefix(),
-                  sought.origin(),
-                  (lineNumber, value) -> lineNumber > itemCount && value >= sought.minValue());
+                  target.codePrefix(),
+                  target.origin(),
+                  (lineNumber, value) -> lineNumber > itemCount && value >= target.minValue());
     }
   }
 
@@ -150,11 +150,11 @@ final class DossierReader implements DossierFacts {
       checkKeyOrder("line_items", lineNumber.number == ++itemCount);
       totalValue += value.number;
       totalDuty += duty.number;
-      hasSoughtCommodity |=
-          soughtCommodity != null
-              && value.number >= soughtCommodity.minValue()
-              && scanner.startsWith((int) code.number, soughtCommodity.codePrefix())
-              && scanner.startsWith((int) origin.number, soughtCommodity.origin());
+      hasTargetCommodity |=
+          targetCommodity != null
+              && value.number >= targetCommodity.minValue()
+              && scanner.startsWith((int) code.number, targetCommodity.codePrefix())
+              && scanner.startsWith((int) origin.number, targetCommodity.origin());
     };
   }
 
@@ -274,7 +274,7 @@ final class DossierReader implements DossierFacts {
 
   @Override
   public boolean hasCommodity(Search.Commodity commodity) {
-    return hasSoughtCommodity && commodity.equals(soughtCommodity);
+    return hasTargetCommodity && commodity.equals(targetCommodity);
   }
 
   @Override

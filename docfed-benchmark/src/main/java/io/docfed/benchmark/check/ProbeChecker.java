@@ -2,7 +2,7 @@ package io.docfed.benchmark.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.benchmark.customs.CustomsGenerator;
-import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.ProbeGenerator;
 import io.docfed.benchmark.workload.ProbeGenerator.Probe;
 import io.docfed.benchmark.workload.Query;
@@ -87,34 +87,34 @@ public final class ProbeChecker {
     }
     Set<Long> rowIds = new HashSet<>();
     rows.forEach(row -> rowIds.add(row.path("dossier_id").asLong()));
-    DossierFacts lastRow = checker.getLastDossier();
-    boolean isFull = rows.size() == Search.LIMIT;
-    List<DossierFacts> candidates = listMatchesNear(query, probe.witnessId());
+    DossierAttributes lastRow = checker.getLastDossier();
+    boolean isFull = rows.size() == Search.RESULT_LIMIT;
+    List<DossierAttributes> candidates = listMatchesNear(query, probe.expectedId());
     if (isFull) {
       candidates.addAll(listMatchesNear(query, lastRow.getId()));
     }
-    for (DossierFacts candidate : candidates) {
+    for (DossierAttributes candidate : candidates) {
       if (!rowIds.contains(candidate.getId()) && (!isFull || precedes(query, candidate, lastRow))) {
-        DossierFacts current = readDossier(query, candidate.getId(), snapshot);
+        DossierAttributes current = readDossier(query, candidate.getId(), snapshot);
         if (query.matches(current) && (!isFull || precedes(query, current, lastRow))) {
           throw new WrongAnswerException(
               "dossier %d is missing at snapshot %d", candidate.getId(), snapshot);
         }
       }
     }
-    return rowIds.contains(probe.witnessId());
+    return rowIds.contains(probe.expectedId());
   }
 
   /** The matches near the witness are a lower bound of each port's count. */
   private boolean checkCounts(Probe probe, JsonNode rows, long snapshot) throws IOException {
     Map<String, Long> counts = new HashMap<>();
     rows.forEach(row -> counts.put(row.path("port").asText(), row.path("dossier_count").asLong()));
-    List<DossierFacts> candidates = listMatchesNear(probe.query(), probe.witnessId());
+    List<DossierAttributes> candidates = listMatchesNear(probe.query(), probe.expectedId());
     if (findUncounted(candidates, counts).isEmpty()) {
       return true;
     }
-    List<DossierFacts> confirmed = new ArrayList<>();
-    for (DossierFacts candidate : candidates) {
+    List<DossierAttributes> confirmed = new ArrayList<>();
+    for (DossierAttributes candidate : candidates) {
       confirmed.add(readDossier(probe.query(), candidate.getId(), snapshot));
     }
     confirmed.removeIf(dossier -> !probe.query().matches(dossier));
@@ -128,9 +128,9 @@ public final class ProbeChecker {
 
   /** Returns a port that has more of {@code matches} than its count. */
   private static Optional<String> findUncounted(
-      List<DossierFacts> matches, Map<String, Long> counts) {
+      List<DossierAttributes> matches, Map<String, Long> counts) {
     Map<String, Long> remainingCounts = new HashMap<>(counts);
-    for (DossierFacts match : matches) {
+    for (DossierAttributes match : matches) {
       if (remainingCounts.merge(match.getPort(), -1L, Long::sum) < 0) {
         return Optional.of(match.getPort());
       }
@@ -138,8 +138,8 @@ public final class ProbeChecker {
     return Optional.empty();
   }
 
-  private List<DossierFacts> listMatchesNear(Query query, long id) {
-    List<DossierFacts> matches = new ArrayList<>();
+  private List<DossierAttributes> listMatchesNear(Query query, long id) {
+    List<DossierAttributes> matches = new ArrayList<>();
     LongStream.rangeClosed(
             Math.max(1, id - NEIGHBOR_COUNT), Math.min(data.getDossierCount(), id + NEIGHBOR_COUNT))
         .mapToObj(neighborId -> new RevisedDossier(data, neighborId, Revision.NONE))
@@ -148,13 +148,13 @@ public final class ProbeChecker {
     return matches;
   }
 
-  private static boolean precedes(Query query, DossierFacts first, DossierFacts second) {
+  private static boolean precedes(Query query, DossierAttributes first, DossierAttributes second) {
     int comparison = Long.compare(query.getSortKey(first), query.getSortKey(second));
     return comparison > 0 || (comparison == 0 && first.getId() > second.getId());
   }
 
   /** The workload drops no dossier, so the lookup's own check fails if there is none. */
-  private DossierFacts readDossier(Query query, long id, long snapshot) throws IOException {
+  private DossierAttributes readDossier(Query query, long id, long snapshot) throws IOException {
     Search lookup = Search.createLookup(id);
     byte[] body = sender.sendQuery(lookup, false, snapshot);
     AnswerChecker checker = new AnswerChecker(data);

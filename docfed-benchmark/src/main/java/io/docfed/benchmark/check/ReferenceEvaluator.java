@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.customs.Dossier;
 import io.docfed.benchmark.customs.DossierJson;
-import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.RevisedDossier;
@@ -94,10 +94,10 @@ public final class ReferenceEvaluator {
         search,
         snapshot,
         deadline,
-        () -> best.size() < Search.LIMIT ? 1 : computeMinCompetitiveId(search, best.first()),
+        () -> best.size() < Search.RESULT_LIMIT ? 1 : computeMinCompetitiveId(search, best.first()),
         dossier -> {
           best.add(new Match(search.getSortKey(dossier), dossier.getId()));
-          if (best.size() > Search.LIMIT) {
+          if (best.size() > Search.RESULT_LIMIT) {
             best.pollFirst();
           }
         });
@@ -105,12 +105,12 @@ public final class ReferenceEvaluator {
     return rows;
   }
 
-  private long computeMinCompetitiveId(Query search, Match worst) {
+  private long computeMinCompetitiveId(Query search, Match lastMatch) {
     return switch (search.getOrder()) {
       case LODGED_DESCENDING ->
-          Math.min(data.getDossierCount(), data.computeMinId(worst.sortKey()));
+          Math.min(data.getDossierCount(), data.computeMinId(lastMatch.sortKey()));
       case LODGED_ASCENDING, VALUE_DESCENDING -> 1;
-      case ID_DESCENDING -> worst.id();
+      case ID_DESCENDING -> lastMatch.id();
     };
   }
 
@@ -120,7 +120,7 @@ public final class ReferenceEvaluator {
       long snapshot,
       Deadline deadline,
       LongSupplier minIdSupplier,
-      Consumer<DossierFacts> visitor) {
+      Consumer<DossierAttributes> visitor) {
     Search.Window window = search.getLodgedWindow();
     long minId =
         window == null ? 1 : Math.min(data.getDossierCount(), data.computeMinId(window.start()));

@@ -13,7 +13,7 @@ public final class AliasTable {
     for (double weight : weights) {
       totalWeight += weight;
     }
-    double[] masses = new double[size];
+    double[] scaledWeights = new double[size];
     int[] underfull = new int[size];
     int[] overfull = new int[size];
     int underfullCount = 0;
@@ -21,8 +21,8 @@ public final class AliasTable {
     entries = new long[size];
     for (int index = 0; index < size; index++) {
       entries[index] = index;
-      masses[index] = weights[index] * size / totalWeight;
-      if (masses[index] < 1) {
+      scaledWeights[index] = weights[index] * size / totalWeight;
+      if (scaledWeights[index] < 1) {
         underfull[underfullCount++] = index;
       } else {
         overfull[overfullCount++] = index;
@@ -31,9 +31,9 @@ public final class AliasTable {
     while (underfullCount > 0 && overfullCount > 0) {
       int index = underfull[--underfullCount];
       int alias = overfull[overfullCount - 1];
-      entries[index] = ((long) (masses[index] * 0x1.0p32) << 32) | alias;
-      masses[alias] = Math.max(0, masses[alias] - (1 - masses[index]));
-      if (masses[alias] < 1) {
+      entries[index] = ((long) (scaledWeights[index] * 0x1.0p32) << 32) | alias;
+      scaledWeights[alias] = Math.max(0, scaledWeights[alias] - (1 - scaledWeights[index]));
+      if (scaledWeights[alias] < 1) {
         overfullCount--;
         underfull[underfullCount++] = alias;
       }

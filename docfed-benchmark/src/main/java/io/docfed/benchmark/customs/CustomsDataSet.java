@@ -35,7 +35,7 @@ public final class CustomsDataSet implements DocumentGenerator {
   }
 
   @Override
-  public String name() {
+  public String getName() {
     return NAME;
   }
 

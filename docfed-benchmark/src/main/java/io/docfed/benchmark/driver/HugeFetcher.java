@@ -146,15 +146,15 @@ final class HugeFetcher implements AutoCloseable {
   /** Limits a body's rate and duration, and reports its first byte. */
   private static final class PacedInput extends FilterInputStream {
     private final long startTime = System.nanoTime();
-    private final long deadline;
+    private final long deadlineNanos;
     private final double bytesPerSecond;
     private final Runnable firstByteListener;
     private long byteCount;
 
     PacedInput(
-        InputStream input, long deadline, double bytesPerSecond, Runnable firstByteListener) {
+        InputStream input, long deadlineNanos, double bytesPerSecond, Runnable firstByteListener) {
       super(input);
-      this.deadline = deadline;
+      this.deadlineNanos = deadlineNanos;
       this.bytesPerSecond = bytesPerSecond;
       this.firstByteListener = firstByteListener;
     }
@@ -162,8 +162,9 @@ final class HugeFetcher implements AutoCloseable {
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
       sleepUntil(
-          startTime + Math.min(deadline - startTime, (long) (byteCount * 1e9 / bytesPerSecond)));
-      if (System.nanoTime() - deadline >= 0) {
+          startTime
+              + Math.min(deadlineNanos - startTime, (long) (byteCount * 1e9 / bytesPerSecond)));
+      if (System.nanoTime() - deadlineNanos >= 0) {
         throw new SocketTimeoutException("the deadline passed after " + byteCount + " bytes");
       }
       int count = in.read(bytes, offset, length);

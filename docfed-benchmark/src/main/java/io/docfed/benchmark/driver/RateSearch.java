@@ -12,7 +12,7 @@ public final class RateSearch {
     RunReport runAtRate(double rate) throws IOException, InterruptedException;
   }
 
-  private static final double PRECISION = 1.05;
+  private static final double RELATIVE_PRECISION = 1.05;
 
   private RateSearch() {}
 
@@ -33,7 +33,9 @@ public final class RateSearch {
     double passedRate = 0;
     double failedRate = Double.POSITIVE_INFINITY;
     double rate = firstRate;
-    for (int count = 0; count < maxTrialCount && failedRate > passedRate * PRECISION; count++) {
+    for (int count = 0;
+        count < maxTrialCount && failedRate > passedRate * RELATIVE_PRECISION;
+        count++) {
       RunReport run = trial.runAtRate(rate);
       if (run.wrongCount() > 0) {
         break;

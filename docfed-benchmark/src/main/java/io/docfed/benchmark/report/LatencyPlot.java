@@ -24,7 +24,7 @@ public final class LatencyPlot {
 
   /** Spans whole powers of ten. */
   private record Axis(int minExponent, int maxExponent, int startPixel, int endPixel) {
-    static Axis fitValues(double[] values, int startPixel, int endPixel) {
+    static Axis createForValues(double[] values, int startPixel, int endPixel) {
       var range = Arrays.stream(values).map(Math::log10).summaryStatistics();
       return new Axis(
           (int) Math.floor(range.getMin()),
@@ -57,10 +57,10 @@ public final class LatencyPlot {
 
   private LatencyPlot(List<RunReport.Period> points) {
     throughput =
-        Axis.fitValues(
+        Axis.createForValues(
             points.stream().mapToDouble(RunReport.Period::answersPerSecond).toArray(), LEFT, RIGHT);
     latency =
-        Axis.fitValues(
+        Axis.createForValues(
             points.stream().mapToDouble(point -> point.searches().p99()).toArray(), BOTTOM, TOP);
   }
 

@@ -55,8 +55,8 @@ final class PlanExecution {
   ArrayNode runOrderedPlan(List<String> steps) throws IOException {
     List<Long> matches = new ArrayList<>();
     long offset = 0;
-    for (long size = steps.size() == 1 ? Search.LIMIT : FIRST_BATCH_SIZE;
-        matches.size() < Search.LIMIT;
+    for (long size = steps.size() == 1 ? Search.RESULT_LIMIT : FIRST_BATCH_SIZE;
+        matches.size() < Search.RESULT_LIMIT;
         size *= BATCH_GROWTH) {
       List<Long> batch =
           queryIds(
@@ -72,7 +72,7 @@ final class PlanExecution {
         break;
       }
     }
-    return fetchDossiers(matches.subList(0, Math.min(Search.LIMIT, matches.size())));
+    return fetchDossiers(matches.subList(0, Math.min(Search.RESULT_LIMIT, matches.size())));
   }
 
   /**
@@ -93,7 +93,8 @@ final class PlanExecution {
       List<Long> leaders = new ArrayList<>();
       for (List<Long> chunk : Lists.partition(matches, MAX_ID_LIST_SIZE)) {
         leaders.addAll(
-            queryIds(formatIdFilter(chunk) + shape.getOrderClause() + " LIMIT " + Search.LIMIT));
+            queryIds(
+                formatIdFilter(chunk) + shape.getOrderClause() + " LIMIT " + Search.RESULT_LIMIT));
       }
       matches = leaders;
     }
@@ -124,7 +125,7 @@ final class PlanExecution {
                 + formatIdFilter(ids)
                 + shape.getOrderClause()
                 + " LIMIT "
-                + Search.LIMIT);
+                + Search.RESULT_LIMIT);
   }
 
   private List<Long> queryIds(String filter) throws IOException {

@@ -41,7 +41,7 @@ public record ShapeFile(Map<String, String> conditions, Map<String, Shape> shape
             + filter
             + shape.getOrderClause()
             + " LIMIT "
-            + Search.LIMIT;
+            + Search.RESULT_LIMIT;
   }
 
   String getCondition(String name) {

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
  */
 public final class ProbeGenerator {
   /** A query, and a dossier that matched it before any amendment. */
-  public record Probe(Query query, long witnessId) {}
+  public record Probe(Query query, long expectedId) {}
 
   /** The rarest filter, a failed radiological test, matches one dossier in 80,000. */
   private static final long MAX_CANDIDATE_COUNT = 2_000_000;
@@ -51,14 +51,15 @@ public final class ProbeGenerator {
             ? random.nextLong(count)
             : MIN_AGE + drawLength(count, breadth, random);
     for (long step = 0; step < MAX_CANDIDATE_COUNT; step++) {
-      RevisedDossier witness =
+      RevisedDossier expectedDossier =
           new RevisedDossier(data, count - (firstAge + step) % count, Revision.NONE);
-      if (kind == QueryClass.RARE_INSPECTION && !Search.hasFailed(witness, "RADIOLOGICAL")) {
+      if (kind == QueryClass.RARE_INSPECTION
+          && !Search.hasFailed(expectedDossier, "RADIOLOGICAL")) {
         continue;
       }
-      Query query = deriveQuery(kind, witness, hasWindow, breadth, random);
-      if (query.matches(witness)) {
-        return Optional.of(new Probe(raiseThreshold(query, witness), witness.id()));
+      Query query = deriveQuery(kind, expectedDossier, hasWindow, breadth, random);
+      if (query.matches(expectedDossier)) {
+        return Optional.of(new Probe(raiseThreshold(query, expectedDossier), expectedDossier.id()));
       }
     }
     return Optional.empty();
@@ -67,18 +68,18 @@ public final class ProbeGenerator {
   /** Takes the parameters that have many values from {@code witness}, and draws the others. */
   private Query deriveQuery(
       SearchKind kind,
-      RevisedDossier witness,
+      RevisedDossier expectedDossier,
       boolean hasWindow,
       double breadth,
       RandomGenerator random) {
-    List<Party> parties = witness.getParties();
-    LineItems items = data.generateLineItems(witness.id());
+    List<Party> parties = expectedDossier.getParties();
+    LineItems items = data.generateLineItems(expectedDossier.id());
     LineItem item = items.get(random.nextInt(items.size()));
     // Payments are due 30 days after lodging, and inspections follow within 7 days.
     long time =
-        witness.getLodgedAt()
+        expectedDossier.getLodgedAt()
             + (kind == QueryShape.OLDEST_DEBTS ? 30 * DAY_SECONDS : 0)
-            + (kind == QueryShape.LAB_INCONCLUSIVE ? computeInspectionDelay(witness) : 0);
+            + (kind == QueryShape.LAB_INCONCLUSIVE ? computeInspectionDelay(expectedDossier) : 0);
     Search.Window window =
         new Search.Window(
             time + 1 - drawLength(MAX_WINDOW_SECONDS, breadth, random),
@@ -86,36 +87,39 @@ public final class ProbeGenerator {
     Search common =
         new Search(
             kind instanceof QueryClass queryClass ? queryClass : QueryClass.TOP_VALUE,
-            witness.id(),
-            kind == QueryClass.LOOKUP && random.nextBoolean() ? witness.getMrn() : null,
-            witness.getCarrier(),
-            witness.getPort(),
+            expectedDossier.id(),
+            kind == QueryClass.LOOKUP && random.nextBoolean() ? expectedDossier.getMrn() : null,
+            expectedDossier.getCarrier(),
+            expectedDossier.getPort(),
             Integer.parseInt(parties.get(random.nextInt(parties.size())).traderId().substring(1))
                 - 1,
-            witness.getTransportMode(),
+            expectedDossier.getTransportMode(),
             new Search.Commodity(
                 item.hsCode().substring(0, random.nextBoolean() ? 4 : 6), item.originCountry()),
             0,
             hasWindow || kind instanceof QueryShape ? window : null);
     return kind instanceof QueryShape shape
         ? searches.drawShapeSearch(
-            shape, common, Objects.requireNonNullElse(witness.getContainerNumber(), ""), random)
+            shape,
+            common,
+            Objects.requireNonNullElse(expectedDossier.getContainerNumber(), ""),
+            random)
         : common;
   }
 
-  private static long computeInspectionDelay(DossierFacts witness) {
-    return witness.getInspections().isEmpty()
+  private static long computeInspectionDelay(DossierAttributes expectedDossier) {
+    return expectedDossier.getInspections().isEmpty()
         ? 0
-        : witness.getInspections().getFirst().inspectedAt() - witness.getLodgedAt();
+        : expectedDossier.getInspections().getFirst().inspectedAt() - expectedDossier.getLodgedAt();
   }
 
   /** Returns the highest threshold that the witness passes, which also tests the boundary. */
-  private static Query raiseThreshold(Query query, DossierFacts witness) {
+  private static Query raiseThreshold(Query query, DossierAttributes expectedDossier) {
     long passed = 0;
     long failed = MAX_THRESHOLD + 1;
     while (failed - passed > 1) {
       long middle = (passed + failed) / 2;
-      if (query.withThreshold(middle).matches(witness)) {
+      if (query.withThreshold(middle).matches(expectedDossier)) {
         passed = middle;
       } else {
         failed = middle;

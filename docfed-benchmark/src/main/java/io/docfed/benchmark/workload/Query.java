@@ -17,7 +17,7 @@ public sealed interface Query permits Search, ShapeSearch {
   Object getParameter(String name);
 
   /** Evaluates the filter without SQL or engine code. */
-  boolean matches(DossierFacts dossier);
+  boolean matches(DossierAttributes dossier);
 
   SortOrder getOrder();
 
@@ -30,7 +30,7 @@ public sealed interface Query permits Search, ShapeSearch {
   /** Returns the same query with another {@code :threshold}, in whole currency units. */
   Query withThreshold(long threshold);
 
-  default long getSortKey(DossierFacts dossier) {
+  default long getSortKey(DossierAttributes dossier) {
     return getOrder().getSortKey(dossier);
   }
 

@@ -25,7 +25,7 @@ public enum QueryShape implements SearchKind {
       SortOrder.LODGED_DESCENDING,
       "EXISTS (SELECT 1 FROM d.parties t WHERE t.trader_id = :trader AND t.role = 'IMPORTER')"
           + " AND EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code LIKE :pattern)"),
-  COSTLY_COMMODITY(
+  HIGH_VALUE_COMMODITY(
       SortOrder.VALUE_DESCENDING,
       "EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code LIKE :pattern AND l.item_value > :threshold) AND "
           + Search.WINDOW),

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A generated dossier under a revision. Each fact is computed when it is read. */
 public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
-    implements DossierFacts {
+    implements DossierAttributes {
   @Override
   public long getId() {
     return id;
@@ -135,7 +135,7 @@ public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
   public boolean hasPaymentStatus(String status) {
     return revision.settlement() == null
         ? data.hasPaymentStatus(id, status)
-        : DossierFacts.super.hasPaymentStatus(status);
+        : DossierAttributes.super.hasPaymentStatus(status);
   }
 
   public Dossier toDossier() {

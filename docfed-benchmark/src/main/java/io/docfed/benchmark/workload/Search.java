@@ -27,7 +27,7 @@ public record Search(
     long threshold,
     @Nullable Window window)
     implements Query {
-  public static final int LIMIT = 50;
+  public static final int RESULT_LIMIT = 50;
   public static final int MAX_COLLECTION_SIZE = 500;
 
   static final String WINDOW = "d.lodged_at >= :start AND d.lodged_at < :end";
@@ -88,7 +88,7 @@ public record Search(
 
   /** Reads the cheapest facts first. */
   @Override
-  public boolean matches(DossierFacts dossier) {
+  public boolean matches(DossierAttributes dossier) {
     return matchesClassFilter(dossier)
         && (window == null || window.contains(dossier.getLodgedAt()));
   }
@@ -136,7 +136,7 @@ public record Search(
         : getOrder().buildPageSql(buildFilter());
   }
 
-  private boolean matchesClassFilter(DossierFacts dossier) {
+  private boolean matchesClassFilter(DossierAttributes dossier) {
     long cents = threshold * 100;
     return switch (queryClass) {
       case CARRIER_FAILED_UNPAID ->
@@ -165,7 +165,7 @@ public record Search(
     };
   }
 
-  static boolean hasFailed(DossierFacts dossier, @Nullable String testType) {
+  static boolean hasFailed(DossierAttributes dossier, @Nullable String testType) {
     List<Inspection> inspections = dossier.getInspections();
     for (int index = 0; index < inspections.size(); index++) {
       Inspection inspection = inspections.get(index);
@@ -177,7 +177,7 @@ public record Search(
   }
 
   private static boolean hasPaymentOver(
-      DossierFacts dossier, String status, @Nullable String taxType, long cents) {
+      DossierAttributes dossier, String status, @Nullable String taxType, long cents) {
     return dossier.hasPaymentStatus(status)
         && dossier.getPayments().stream()
             .anyMatch(
@@ -187,7 +187,7 @@ public record Search(
                         && (taxType == null || payment.taxType().equals(taxType)));
   }
 
-  private static long sumPaidDuty(DossierFacts dossier) {
+  private static long sumPaidDuty(DossierAttributes dossier) {
     return dossier.getPayments().stream()
         .filter(payment -> payment.status().equals("PAID") && payment.taxType().equals("DUTY"))
         .mapToLong(Payment::amount)

@@ -51,7 +51,7 @@ public record ShapeSearch(
   }
 
   @Override
-  public boolean matches(DossierFacts dossier) {
+  public boolean matches(DossierAttributes dossier) {
     Search.Window window = getLodgedWindow();
     return (window == null || window.contains(dossier.getLodgedAt()))
         && matchesShapeFilter(dossier);
@@ -72,7 +72,7 @@ public record ShapeSearch(
     String prefix = common.commodity().codePrefix();
     return switch (shape) {
       case IMPORTER_CHAPTER -> new Search.Commodity(prefix.substring(0, 2), "");
-      case COSTLY_COMMODITY -> new Search.Commodity(prefix, "", common.threshold() * 100 + 1);
+      case HIGH_VALUE_COMMODITY -> new Search.Commodity(prefix, "", common.threshold() * 100 + 1);
       default -> null;
     };
   }
@@ -94,7 +94,7 @@ public record ShapeSearch(
     return Objects.requireNonNull(common.window());
   }
 
-  private boolean matchesShapeFilter(DossierFacts dossier) {
+  private boolean matchesShapeFilter(DossierAttributes dossier) {
     long cents = common.threshold() * 100;
     String origin = common.commodity().origin();
     return switch (shape) {
@@ -119,7 +119,7 @@ public record ShapeSearch(
                           && inspection.result().equals("INCONCLUSIVE")
                           && getWindow().contains(inspection.inspectedAt()));
       case IMPORTER_CHAPTER -> hasParty(dossier, "IMPORTER") && hasItem(dossier);
-      case COSTLY_COMMODITY -> hasItem(dossier);
+      case HIGH_VALUE_COMMODITY -> hasItem(dossier);
       case CARRIERS_DISPUTED ->
           (dossier.getCarrier().equals(common.carrier())
                   || dossier.getCarrier().equals(otherCarrier))
@@ -133,11 +133,11 @@ public record ShapeSearch(
     };
   }
 
-  private boolean hasItem(DossierFacts dossier) {
+  private boolean hasItem(DossierAttributes dossier) {
     return dossier.hasCommodity(Objects.requireNonNull(getItemFilter()));
   }
 
-  private boolean hasParty(DossierFacts dossier, String role) {
+  private boolean hasParty(DossierAttributes dossier, String role) {
     return dossier.hasTrader(common.traderIndex())
         && dossier.getParties().stream()
             .anyMatch(
@@ -146,7 +146,7 @@ public record ShapeSearch(
                         && party.traderId().equals(CodeLists.formatTraderId(common.traderIndex())));
   }
 
-  private boolean hasUnpaidTax(DossierFacts dossier, Predicate<Payment> condition) {
+  private boolean hasUnpaidTax(DossierAttributes dossier, Predicate<Payment> condition) {
     return dossier.hasPaymentStatus("UNPAID")
         && dossier.getPayments().stream()
             .anyMatch(

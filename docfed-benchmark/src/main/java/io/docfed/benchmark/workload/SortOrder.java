@@ -14,7 +14,7 @@ public enum SortOrder {
   }
 
   /** Returns a key that is larger for earlier rows. */
-  public long getSortKey(DossierFacts dossier) {
+  public long getSortKey(DossierAttributes dossier) {
     return switch (this) {
       case ID_DESCENDING -> dossier.getId();
       case LODGED_DESCENDING -> dossier.getLodgedAt();
@@ -29,6 +29,6 @@ public enum SortOrder {
         + " ORDER BY "
         + clause
         + " LIMIT "
-        + Search.LIMIT;
+        + Search.RESULT_LIMIT;
   }
 }

@@ -120,7 +120,7 @@ class AnswerCheckerTest {
   }
 
   @Test
-  void skipsComparisonThatOutlastsTheTimeBudget() {
+  void skipsComparisonThatExceedsTheTimeBudget() {
     CustomsGenerator data = new CustomsGenerator(1, 3_000_000_000L);
     SearchGenerator searches = new SearchGenerator(data, true);
     SplittableRandom random = new SplittableRandom(1);
@@ -151,7 +151,7 @@ class AnswerCheckerTest {
 
   private Search findFullPageSearch() {
     return Stream.generate(() -> searches.drawSearch(QueryClass.NEVER_INSPECTED, random))
-        .filter(search -> REFERENCE.evaluateSearch(search, 0).size() == Search.LIMIT)
+        .filter(search -> REFERENCE.evaluateSearch(search, 0).size() == Search.RESULT_LIMIT)
         .findFirst()
         .orElseThrow();
   }

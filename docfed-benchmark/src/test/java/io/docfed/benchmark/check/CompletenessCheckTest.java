@@ -29,14 +29,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs both checks against a cluster whose amendments they do not know, with seeded faults. */
 class CompletenessCheckTest {
-  private static final int COUNT = 20_000;
+  private static final int DOSSIER_COUNT = 20_000;
   private static final long SNAPSHOT = 20_000;
   private static final int PROBE_COUNT = 6;
 
   /** The first seed whose data set has a failed radiological test. */
   private static final CustomsGenerator DATA =
       LongStream.iterate(1, seed -> seed + 1)
-          .mapToObj(seed -> new CustomsGenerator(seed, COUNT))
+          .mapToObj(seed -> new CustomsGenerator(seed, DOSSIER_COUNT))
           .filter(
               data ->
                   createProbes(data)
@@ -55,7 +55,7 @@ class CompletenessCheckTest {
 
   @ParameterizedTest
   @MethodSource("listKinds")
-  void probesPassRightAnswersAndFindAnAbsentFirstRow(SearchKind kind) {
+  void probesAcceptCorrectAnswersAndDetectAnAbsentFirstRow(SearchKind kind) {
     CheckResult right = runProbes(kind, createSender(_ -> {}));
     assertThat(right.faults()).isEmpty();
     assertThat(right.countChecked()).isEqualTo(PROBE_COUNT);
@@ -91,10 +91,10 @@ class CompletenessCheckTest {
 
   @ParameterizedTest
   @MethodSource("listKinds")
-  void witnessOfThreeBillionDossiersMatches(SearchKind kind) {
+  void expectedDossierMatchesItsProbeAmongThreeBillion(SearchKind kind) {
     CustomsGenerator data = new CustomsGenerator(1, 3_000_000_000L);
     ProbeGenerator.Probe probe = createProbes(data).drawProbe(kind, 1, random).orElseThrow();
-    assertThat(probe.query().matches(new RevisedDossier(data, probe.witnessId(), Revision.NONE)))
+    assertThat(probe.query().matches(new RevisedDossier(data, probe.expectedId(), Revision.NONE)))
         .isTrue();
   }
 
@@ -162,7 +162,7 @@ class CompletenessCheckTest {
   }
 
   private static ReferenceEvaluator createAmendedCluster() {
-    AmendmentGenerator amendments = new AmendmentGenerator(COUNT, COUNT);
+    AmendmentGenerator amendments = new AmendmentGenerator(DOSSIER_COUNT, DOSSIER_COUNT);
     SplittableRandom source = new SplittableRandom(4);
     return new ReferenceEvaluator(
         DATA,

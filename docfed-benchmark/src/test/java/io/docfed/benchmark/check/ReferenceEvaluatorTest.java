@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.workload.Amendment;
 import io.docfed.benchmark.workload.AmendmentGenerator;
-import io.docfed.benchmark.workload.DossierFacts;
+import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.RevisedDossier;
 import io.docfed.benchmark.workload.Revision;
@@ -28,9 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReferenceEvaluatorTest {
-  private static final int COUNT = 20_000;
+  private static final int DOSSIER_COUNT = 20_000;
 
-  private final CustomsGenerator data = new CustomsGenerator(5, COUNT);
+  private final CustomsGenerator data = new CustomsGenerator(5, DOSSIER_COUNT);
   private final SplittableRandom random = new SplittableRandom(2);
 
   /** Applies the request bodies to JSON documents, as the HTTP API defines them. */
@@ -81,14 +81,14 @@ class ReferenceEvaluatorTest {
       if (search.queryClass() != QueryClass.COUNT_BY_PORT) {
         List<Long> expectedIds =
             LongStream.rangeClosed(1, evaluator.getMaxId())
-                .<DossierFacts>mapToObj(id -> new RevisedDossier(data, id, Revision.NONE))
+                .<DossierAttributes>mapToObj(id -> new RevisedDossier(data, id, Revision.NONE))
                 .filter(search::matches)
                 .sorted(
                     Comparator.comparingLong(search::getSortKey)
-                        .thenComparingLong(DossierFacts::getId)
+                        .thenComparingLong(DossierAttributes::getId)
                         .reversed())
-                .limit(Search.LIMIT)
-                .map(DossierFacts::getId)
+                .limit(Search.RESULT_LIMIT)
+                .map(DossierAttributes::getId)
                 .toList();
         assertThat(
                 evaluator
@@ -102,11 +102,11 @@ class ReferenceEvaluatorTest {
   }
 
   @Test
-  void journalCarriesOutcomesToTheNextRun(@TempDir Path directory) throws IOException {
+  void journalPersistsOutcomesForTheNextRun(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("journal.jsonl");
     Amendment committed = new Amendment("a", Amendment.Kind.MOVE, 9, -5);
     Amendment aborted = new Amendment("b", Amendment.Kind.SETTLE, 9, 6);
-    Amendment unknown = new Amendment("c", Amendment.Kind.CREATE, COUNT + 4, 7);
+    Amendment unknown = new Amendment("c", Amendment.Kind.CREATE, DOSSIER_COUNT + 4, 7);
     try (AmendmentJournal journal = new AmendmentJournal(data, file)) {
       List.of(committed, aborted, unknown).forEach(journal::recordSending);
       journal.recordCommit(
@@ -119,15 +119,15 @@ class ReferenceEvaluatorTest {
           .containsExactly(
               new AmendmentJournal.Entry(committed, AmendmentJournal.State.COMMITTED, 12, 3));
       assertThat(journal.listUnknownAmendments()).containsExactly(unknown);
-      assertThat(journal.getLastUsedId()).isEqualTo(COUNT + 4);
+      assertThat(journal.getLastUsedId()).isEqualTo(DOSSIER_COUNT + 4);
       assertThat(journal.getLastSnapshot()).isEqualTo(12);
     }
-    assertThatThrownBy(() -> new AmendmentJournal(new CustomsGenerator(6, COUNT), file))
+    assertThatThrownBy(() -> new AmendmentJournal(new CustomsGenerator(6, DOSSIER_COUNT), file))
         .hasMessageContaining("seed=5");
   }
 
   private List<AmendmentJournal.Entry> drawCommits(int count) {
-    AmendmentGenerator amendments = new AmendmentGenerator(COUNT, COUNT);
+    AmendmentGenerator amendments = new AmendmentGenerator(DOSSIER_COUNT, DOSSIER_COUNT);
     return LongStream.rangeClosed(1, count)
         .mapToObj(
             number ->

@@ -12,16 +12,16 @@ import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 
 class CustomsGeneratorTest {
-  private static final int COUNT = 1_000_000;
+  private static final int DOSSIER_COUNT = 1_000_000;
   private static final Percentage TOLERANCE = withinPercentage(5);
-  private final CustomsGenerator generator = new CustomsGenerator(11, COUNT);
+  private final CustomsGenerator generator = new CustomsGenerator(11, DOSSIER_COUNT);
 
   @Test
   void headersFollowTheSpecifiedDistributions() {
     List<Header> headers = streamIds().mapToObj(generator::generateHeader).toList();
     assertThat(
             headers.stream().map(Header::mrn).filter(mrn -> mrn.length() == 18).distinct().count())
-        .isEqualTo(COUNT);
+        .isEqualTo(DOSSIER_COUNT);
     double[] portShares = ZipfDistribution.computeProbabilities(30, 1.0);
     for (int port = 0; port < 30; port++) {
       String code = CodeLists.PORTS.get(port);
@@ -118,9 +118,9 @@ class CustomsGeneratorTest {
 
   @Test
   void dossiersDependOnlyOnSeedIdAndCount() {
-    assertThat(new CustomsGenerator(11, COUNT).generateDossier(77))
+    assertThat(new CustomsGenerator(11, DOSSIER_COUNT).generateDossier(77))
         .isEqualTo(generator.generateDossier(77));
-    assertThat(new CustomsGenerator(12, COUNT).generateDossier(77))
+    assertThat(new CustomsGenerator(12, DOSSIER_COUNT).generateDossier(77))
         .isNotEqualTo(generator.generateDossier(77));
     assertThatThrownBy(() -> new CustomsGenerator(1, 0)).hasMessageContaining("dossier count");
   }
@@ -138,7 +138,7 @@ class CustomsGeneratorTest {
   }
 
   private static LongStream streamIds() {
-    return LongStream.rangeClosed(1, COUNT);
+    return LongStream.rangeClosed(1, DOSSIER_COUNT);
   }
 
   private static <T> void assertShare(

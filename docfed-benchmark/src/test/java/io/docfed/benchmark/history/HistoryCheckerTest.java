@@ -154,7 +154,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsInsertOfATakenKey() throws IOException {
+  void detectsInsertOfAnExistingKey() throws IOException {
     String request =
         """
         {"amendment_id": "%s", "id": 2, "insert": {"line_items": [{"line_number": 2, "hs_code": "1001"}]}}""";

@@ -73,7 +73,8 @@ public final class BackupCommand implements Callable<Integer> {
     BackupDirectory backup = new BackupDirectory(outputDirectory);
     try (ClusterConnection connection = new ClusterConnection(config);
         CommitLog log =
-            CommitLogs.connect(config.federation(), config.topology(), connection.getTransport())) {
+            CommitLogs.connect(
+                config.federation(), config.getTopology(), connection.getTransport())) {
       List<Shard> shards =
           config.federation().shards().stream()
               .filter(shard -> !shard.source().readOnly())
@@ -132,7 +133,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     ClusterConfig config = connection.getConfig();
     List<Topology.Node> replicas =
-        config.topology().getReplicas(shard.source().name(), shard.number());
+        config.getTopology().getReplicas(shard.source().name(), shard.number());
     Set<String> names = new TreeSet<>();
     List<String> failures = new ArrayList<>();
     for (Topology.Node replica : replicas) {
@@ -155,7 +156,7 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException {
     ClusterConfig config = connection.getConfig();
     CommitLogBackup.write(
-        config.federation(), config.topology(), connection.getTransport(), backup.getLogFile());
+        config.federation(), config.getTopology(), connection.getTransport(), backup.getLogFile());
     long endNumber = log.readHead(Deadline.after(LOG_TIMEOUT)).position().number();
     for (LogPosition position = head.position(); position.number() < endNumber; ) {
       CommitPage page = log.readCommits(null, position, Deadline.after(LOG_TIMEOUT));
@@ -171,7 +172,7 @@ public final class BackupCommand implements Callable<Integer> {
     ClusterConfig config = connection.getConfig();
     List<String> failures = new ArrayList<>();
     for (Topology.Node replica :
-        config.topology().getReplicas(shard.source().name(), shard.number())) {
+        config.getTopology().getReplicas(shard.source().name(), shard.number())) {
       Peer peer = connection.getPeer(config.getNode(replica.name()));
       try (ShardExport export = ShardExport.open(peer, shard, head.snapshot())) {
         ShardBackup.write(

@@ -62,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--all",
       description =
           "Restore all source and commit-log nodes of this machine, after the loss of the commit log.")
-  private boolean all;
+  private boolean restoresAllNodes;
 
   @Option(
       names = "--except",
@@ -83,10 +83,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (all != nodeNames.isEmpty()) {
+    if (restoresAllNodes != nodeNames.isEmpty()) {
       throw new CommandException("give either the names of source nodes or --all");
     }
-    if (!all && !excludedNames.isEmpty()) {
+    if (!restoresAllNodes && !excludedNames.isEmpty()) {
       throw new CommandException("--except needs --all");
     }
     BackupDirectory backup = new BackupDirectory(backupPath);
@@ -98,12 +98,14 @@ public final class RestoreCommand implements Callable<Integer> {
           FederationLoader.load(backup.getFederationFile()),
           FederationLoader.parse(config.federationText()));
       List<NodeConfig> nodes =
-          new ArrayList<>(all ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
+          new ArrayList<>(
+              restoresAllNodes ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
       nodes.removeAll(listNamedNodes(cluster, excludedNames));
       for (NodeConfig node : nodes) {
         directories.put(
             node,
-            NodeDirectory.open(cluster.getDirectory().getNodeDirectory(node.name()), config, node));
+            NodeDirectory.open(
+                cluster.getDirectory().getNodeDirectory(node.getName()), config, node));
       }
       Function<NodeConfig, Path> getPath =
           node -> Objects.requireNonNull(directories.get(node)).getDataDirectory();
@@ -114,7 +116,7 @@ public final class RestoreCommand implements Callable<Integer> {
       // The log comes first: its file is only verified as it is read.
       for (Topology.Role role : List.of(Topology.Role.COMMIT_LOG, Topology.Role.SOURCE)) {
         ParallelTasks.runAll(
-            nodes.stream().filter(node -> node.role() == role).toList(),
+            nodes.stream().filter(node -> node.getRole() == role).toList(),
             THREAD_COUNT,
             node -> {
               restoreNode(config, node, backup, getPath.apply(node));
@@ -122,7 +124,7 @@ public final class RestoreCommand implements Callable<Integer> {
             });
       }
       progress.finish(nodes.size() + " nodes at snapshot " + snapshot + "; start them now");
-      if (all) {
+      if (restoresAllNodes) {
         System.err.println(
             "Only admin.token grants access now. Check docfed user list, run docfed user confirm, and issue new tokens.");
       }
@@ -139,7 +141,7 @@ public final class RestoreCommand implements Callable<Integer> {
     for (NodeConfig node : nodes) {
       if (!isAmendableSource(cluster.getConfig(), node)) {
         throw new CommandException(
-            node.name()
+            node.getName()
                 + " is not a node of an amendable source; one commit-log node recovers from the others unaided");
       }
     }
@@ -152,13 +154,13 @@ public final class RestoreCommand implements Callable<Integer> {
     for (NodeConfig member : config.nodes()) {
       if (isListening(member.node())) {
         throw new CommandException(
-            member.name() + " is running; --all needs the whole cluster stopped");
+            member.getName() + " is running; --all needs the whole cluster stopped");
       }
     }
     return cluster.getLocalNodes().stream()
         .filter(
             node ->
-                node.role() == Topology.Role.COMMIT_LOG
+                node.getRole() == Topology.Role.COMMIT_LOG
                     || isAmendableSource(cluster.getConfig(), node))
         .toList();
   }
@@ -174,13 +176,13 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static boolean isAmendableSource(ClusterConfig config, NodeConfig node) {
-    return node.role() == Topology.Role.SOURCE
+    return node.getRole() == Topology.Role.SOURCE
         && !SourceNode.getShard(config.federation(), node.node()).source().readOnly();
   }
 
   private void checkNode(ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path)
       throws IOException {
-    if (node.role() == Topology.Role.SOURCE) {
+    if (node.getRole() == Topology.Role.SOURCE) {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       Path shardFile = backup.getShardFile(shard);
       if (!Files.exists(shardFile)) {
@@ -224,12 +226,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static void restoreNode(
       ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path) throws IOException {
-    if (node.role() == Topology.Role.SOURCE) {
+    if (node.getRole() == Topology.Role.SOURCE) {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       ShardBackup.restore(backup.getShardFile(shard), config.federation().schema(), shard, path);
     } else {
       CommitLogBackup.restore(
-          backup.getLogFile(), config.topology(), node.name(), path, Accounts::suspendAccess);
+          backup.getLogFile(), config.getTopology(), node.getName(), path, Accounts::suspendAccess);
     }
   }
 }

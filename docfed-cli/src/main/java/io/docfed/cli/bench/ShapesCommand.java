@@ -73,7 +73,7 @@ final class ShapesCommand implements Callable<Integer> {
             });
     List<ShapeBenchmark.Result> timed =
         results.stream().filter(result -> result.failure() == null).toList();
-    String worst =
+    String maxRatioText =
         timed.stream()
             .max(Comparator.comparingDouble(ShapeBenchmark.Result::computeRatio))
             .map(
@@ -85,7 +85,7 @@ final class ShapesCommand implements Callable<Integer> {
             + " shapes, "
             + (results.size() - timed.size())
             + " failed, worst ratio "
-            + worst);
+            + maxRatioText);
     return timed.size() == results.size() ? 0 : 1;
   }
 }

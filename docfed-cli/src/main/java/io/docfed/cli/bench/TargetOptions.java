@@ -76,12 +76,12 @@ final class TargetOptions {
       NodeProcesses processes = new NodeProcesses(directory, config);
       for (NodeConfig node : directory.listLocalNodes(config)) {
         processes
-            .findProcess(node.name())
+            .findProcess(node.getName())
             .ifPresent(
                 process ->
                     pidsByRole
                         .computeIfAbsent(
-                            node.role().name().toLowerCase(Locale.ROOT), _ -> new ArrayList<>())
+                            node.getRole().name().toLowerCase(Locale.ROOT), _ -> new ArrayList<>())
                         .add(process.pid()));
       }
     }

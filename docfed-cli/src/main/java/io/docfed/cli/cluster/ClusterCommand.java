@@ -30,7 +30,7 @@ public final class ClusterCommand {
       nodes.forEach(
           node ->
               System.out.println(
-                  node.name() + (started.contains(node) ? " started" : " is already running")));
+                  node.getName() + (started.contains(node) ? " started" : " is already running")));
     }
   }
 

@@ -75,8 +75,8 @@ public record ClusterImport(LocalCluster cluster) {
     Transport transport = cluster.getConnection().getTransport();
     Progress progress = new Progress("Importing");
     try (RemoteSources sources =
-            new RemoteSources(config.federation(), config.topology(), transport);
-        CommitLog log = CommitLogs.connect(config.federation(), config.topology(), transport)) {
+            new RemoteSources(config.federation(), config.getTopology(), transport);
+        CommitLog log = CommitLogs.connect(config.federation(), config.getTopology(), transport)) {
       Importer.Result result =
           action.run(
               new Importer(
@@ -89,7 +89,7 @@ public record ClusterImport(LocalCluster cluster) {
                   progress::update));
       for (Shard shard : result.shards()) {
         for (Topology.Node replica :
-            config.topology().getReplicas(shard.source().name(), shard.number())) {
+            config.getTopology().getReplicas(shard.source().name(), shard.number())) {
           waitUntilApplied(config.getNode(replica.name()), result.snapshot(), progress);
         }
       }
@@ -115,13 +115,13 @@ public record ClusterImport(LocalCluster cluster) {
         if (status.appliedCommit() >= commit || status.state() == SourceNodeStatus.State.FAILED) {
           return;
         }
-        progress.update("committed, waiting for " + node.name());
+        progress.update("committed, waiting for " + node.getName());
         Thread.sleep(50);
       }
     } catch (DocfedException e) {
       System.err.println(
           "docfed: "
-              + node.name()
+              + node.getName()
               + " has not applied the committed import yet: "
               + e.getMessage());
     }

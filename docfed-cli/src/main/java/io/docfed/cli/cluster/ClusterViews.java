@@ -52,7 +52,7 @@ public record ClusterViews(LocalCluster cluster) {
     List<Map.Entry<MaterializedView, NodeConfig>> placements = new ArrayList<>();
     for (Topology.Role role : List.of(Topology.Role.MEDIATOR, Topology.Role.VIEW)) {
       for (MaterializedView view :
-          ViewLayout.listViews(config.federation(), config.topology(), role)) {
+          ViewLayout.listViews(config.federation(), config.getTopology(), role)) {
         for (NodeConfig node : config.getNodes(role)) {
           placements.add(Map.entry(view, node));
           calls.computeIfAbsent(
@@ -102,13 +102,13 @@ public record ClusterViews(LocalCluster cluster) {
    */
   @Nullable String awaitViews() throws InterruptedException {
     ClusterConfig config = cluster.getConfig();
-    if (config.federation().materializedViews().isEmpty()) {
+    if (config.federation().getMaterializedViews().isEmpty()) {
       return null;
     }
     long snapshot;
     try (CommitLog log =
         CommitLogs.connectAsFollower(
-            config.federation(), config.topology(), cluster.getConnection().getTransport())) {
+            config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
       snapshot = log.readSnapshot(Deadline.unlimited()).number();
     }
     Progress progress = new Progress("Building views");
@@ -136,7 +136,7 @@ public record ClusterViews(LocalCluster cluster) {
           return "view %s on %s: %s"
               .formatted(
                   replica.view(),
-                  replica.node().name(),
+                  replica.node().getName(),
                   status == null
                       ? "the node is down, or has an older federation file"
                       : status.problem());
@@ -157,7 +157,7 @@ public record ClusterViews(LocalCluster cluster) {
   /** After an import, some view nodes may not have learnt their new ranges yet. */
   private static boolean haveOneLayout(List<Replica> replicas) {
     return replicas.stream()
-            .filter(replica -> replica.node().role() == Topology.Role.VIEW)
+            .filter(replica -> replica.node().getRole() == Topology.Role.VIEW)
             .map(Replica::layout)
             .distinct()
             .count()

@@ -35,7 +35,7 @@ final class ClusterWarmUp {
     try (MediatorClient client = cluster.getConfig().createClient(mediator, token)) {
       var _ = client.post("/v1/warm-up", MediatorClient.createObject()).getBodyOrThrow();
     } catch (IOException | CommandException e) {
-      System.err.println("docfed: " + mediator.name() + " did not warm up: " + e.getMessage());
+      System.err.println("docfed: " + mediator.getName() + " did not warm up: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -52,7 +52,7 @@ final class JvmOptions {
                 // disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Djava.library.path=" + extractRocksDbLibrary(directory)));
-    if (node.role() == Topology.Role.MEDIATOR || node.role() == Topology.Role.VIEW) {
+    if (node.getRole() == Topology.Role.MEDIATOR || node.getRole() == Topology.Role.VIEW) {
       options.addAll(
           List.of(
               "-XX:+UseG1GC",
@@ -69,7 +69,7 @@ final class JvmOptions {
         long memoryBytes =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         options.addAll(
-            node.role() == Topology.Role.VIEW
+            node.getRole() == Topology.Role.VIEW
                 ? listViewHeapOptions(memoryBytes, localNodeCount)
                 : List.of("-XX:MaxNewSize=" + memoryBytes / 128));
       }
@@ -116,7 +116,7 @@ final class JvmOptions {
       options.add("-Xmx" + node.heap());
     }
     for (String variable :
-        List.of("DOCFED_NODE_JAVA_OPTIONS", "DOCFED_" + node.role() + "_JAVA_OPTIONS")) {
+        List.of("DOCFED_NODE_JAVA_OPTIONS", "DOCFED_" + node.getRole() + "_JAVA_OPTIONS")) {
       Pattern.compile("\\S+")
           .matcher(System.getenv().getOrDefault(variable, ""))
           .results()

@@ -152,19 +152,19 @@ public final class LocalCluster implements AutoCloseable {
         continue;
       }
       for (NodeConfig other : nodes) {
-        if (localNodes.contains(other) && processes.findProcess(other.name()).isEmpty()) {
-          throw processes.createExitError(other.name());
+        if (localNodes.contains(other) && processes.findProcess(other.getName()).isEmpty()) {
+          throw processes.createExitError(other.getName());
         }
       }
       if (String.valueOf(status.detail()).contains(SourceNodeStatus.ID_CONFLICT_PREFIX)) {
         throw new CommandException(
             "node %s cannot become ready: %s. `docfed config check --values` lists all such conflicts"
-                .formatted(node.name(), status.detail()));
+                .formatted(node.getName(), status.detail()));
       }
       if (deadline.isExpired()) {
         throw new CommandException(
             "node "
-                + node.name()
+                + node.getName()
                 + " is not ready after "
                 + READY_TIMEOUT.toSeconds()
                 + " s: "
@@ -172,7 +172,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       progress.update(
           "waiting for "
-              + node.name()
+              + node.getName()
               + ", node "
               + (readyCount + 1)
               + " of "
@@ -187,7 +187,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops the mediators first, so that their running requests can still reach the other nodes. */
   public void stopAllNodes() throws InterruptedException {
     processes.stopNodes(
-        localNodes.stream().filter(node -> node.role() == Topology.Role.MEDIATOR).toList());
+        localNodes.stream().filter(node -> node.getRole() == Topology.Role.MEDIATOR).toList());
     processes.stopNodes(localNodes);
   }
 
@@ -200,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
   private NodeStatus fetchStatus(NodeConfig node) throws InterruptedException {
     boolean isLocal = localNodes.contains(node);
     Long pid =
-        isLocal ? processes.findProcess(node.name()).map(ProcessHandle::pid).orElse(null) : null;
+        isLocal ? processes.findProcess(node.getName()).map(ProcessHandle::pid).orElse(null) : null;
     if (isLocal && pid == null) {
       return new NodeStatus(node, null, "down", "no process");
     }
@@ -226,15 +226,15 @@ public final class LocalCluster implements AutoCloseable {
     NodeProcesses processes = new NodeProcesses(directory, previous);
     for (NodeConfig node : previous.nodes()) {
       if (nodes.stream().noneMatch(kept -> kept.node().equals(node.node()))
-          && processes.findProcess(node.name()).isPresent()) {
+          && processes.findProcess(node.getName()).isPresent()) {
         throw new CommandException(
             "these options remove or move the running node "
-                + node.name()
+                + node.getName()
                 + "; run `docfed cluster down` first");
       }
     }
     checkPortsAreFree(
-        nodes.stream().filter(node -> processes.findProcess(node.name()).isEmpty()).toList());
+        nodes.stream().filter(node -> processes.findProcess(node.getName()).isEmpty()).toList());
   }
 
   private static void checkPortsAreFree(List<NodeConfig> nodes) throws IOException {
@@ -245,7 +245,7 @@ public final class LocalCluster implements AutoCloseable {
               new InetSocketAddress(InetAddress.getByName(address.getHost()), address.getPort()));
         } catch (BindException e) {
           throw new CommandException(
-              node.name()
+              node.getName()
                   + " cannot listen on "
                   + address
                   + " ("

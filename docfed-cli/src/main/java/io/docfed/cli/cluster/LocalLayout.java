@@ -148,8 +148,8 @@ public record LocalLayout(
     int firstSourcePort = (previous == null ? port : getPort(previous)) + SOURCE_OFFSET;
     int nextSlot = 0;
     for (NodeConfig node : previous == null ? List.<NodeConfig>of() : previous.nodes()) {
-      previousNodes.put(node.name(), node);
-      if (node.role() == Topology.Role.SOURCE) {
+      previousNodes.put(node.getName(), node);
+      if (node.getRole() == Topology.Role.SOURCE) {
         nextSlot = Math.max(nextSlot, node.node().port() - firstSourcePort + 1);
       }
     }
@@ -159,7 +159,7 @@ public record LocalLayout(
     }
     for (Shard shard : federation.shards()) {
       for (int replica = 0; replica < chooseReplicaCount(shard, previous); replica++) {
-        NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).name());
+        NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).getName());
         nodes.add(
             createSourceNode(
                 shard,
@@ -168,7 +168,8 @@ public record LocalLayout(
                 known == null ? nextSlot++ : known.node().port() - firstSourcePort));
       }
     }
-    nodes.addAll(createViewNodes(previous == null ? new Topology(List.of()) : previous.topology()));
+    nodes.addAll(
+        createViewNodes(previous == null ? new Topology(List.of()) : previous.getTopology()));
     int mediators =
         Objects.requireNonNullElse(
             mediatorCount, previous == null ? 1 : previous.getNodes(Topology.Role.MEDIATOR).size());
@@ -178,7 +179,7 @@ public record LocalLayout(
     nodes.replaceAll(
         node ->
             node.heap() == null
-                ? node.withHeap(previousNodes.getOrDefault(node.name(), node).heap())
+                ? node.withHeap(previousNodes.getOrDefault(node.getName(), node).heap())
                 : node);
     return nodes;
   }
@@ -209,7 +210,7 @@ public record LocalLayout(
     int storedCount =
         previous == null
             ? 0
-            : previous.topology().getReplicas(source.name(), shard.number()).size();
+            : previous.getTopology().getReplicas(source.name(), shard.number()).size();
     int declaredCount =
         Objects.requireNonNullElse(shard.getRange().replicaCount(), source.replicaCount());
     return Objects.requireNonNullElse(replicaCount, Math.max(declaredCount, storedCount));

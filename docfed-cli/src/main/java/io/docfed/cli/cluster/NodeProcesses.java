@@ -73,7 +73,7 @@ public final class NodeProcesses {
   public List<NodeConfig> startNodes(List<NodeConfig> nodes, boolean attached) throws IOException {
     try (FileChannel _ = directory.lock()) {
       List<NodeConfig> stopped =
-          nodes.stream().filter(node -> findProcess(node.name()).isEmpty()).toList();
+          nodes.stream().filter(node -> findProcess(node.getName()).isEmpty()).toList();
       for (NodeConfig node : stopped) {
         startProcess(node, attached);
       }
@@ -88,11 +88,11 @@ public final class NodeProcesses {
     for (boolean force : new boolean[] {false, true}) {
       nodes.forEach(
           node ->
-              findProcess(node.name())
+              findProcess(node.getName())
                   .ifPresent(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy));
       Deadline deadline = Deadline.after(STOP_TIMEOUT);
       while (!deadline.isExpired()) {
-        if (nodes.stream().allMatch(node -> findProcess(node.name()).isEmpty())) {
+        if (nodes.stream().allMatch(node -> findProcess(node.getName()).isEmpty())) {
           return;
         }
         Thread.sleep(POLL_MILLIS);
@@ -106,8 +106,8 @@ public final class NodeProcesses {
 
     List<NodeConfig> outdated = new ArrayList<>();
     for (NodeConfig node : nodes) {
-      if (findProcess(node.name()).isPresent()
-          && !Files.readString(getConfigHashFile(node.name()))
+      if (findProcess(node.getName()).isPresent()
+          && !Files.readString(getConfigHashFile(node.getName()))
               .equals(config.computeFingerprint(node))) {
         outdated.add(node);
       }
@@ -146,15 +146,15 @@ public final class NodeProcesses {
             "io.docfed.cli.Main",
             "node",
             "--name",
-            node.name(),
+            node.getName(),
             "--config",
             real.getClusterFile().toString(),
             "--data-dir",
-            real.getNodeDirectory(node.name()).toString()));
+            real.getNodeDirectory(node.getName()).toString()));
     if (attached) {
       command.add("--exit-on-end-of-input");
     }
-    Path logFile = directory.getLogFile(node.name());
+    Path logFile = directory.getLogFile(node.getName());
     DurableFiles.createPrivateDirectory(logFile.resolveSibling(""));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -164,9 +164,9 @@ public final class NodeProcesses {
     // glibc keeps freed memory in up to 8 arenas for each core, in each of the many processes.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     Process process = builder.start();
-    children.put(node.name(), process);
-    Files.writeString(getPidFile(node.name()), process.pid() + "\n");
-    Files.writeString(getConfigHashFile(node.name()), config.computeFingerprint(node));
+    children.put(node.getName(), process);
+    Files.writeString(getPidFile(node.getName()), process.pid() + "\n");
+    Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
   }
 
   private ClusterDirectory getRealDirectory() throws IOException {

@@ -39,7 +39,7 @@ final class ProfileCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       List<NodeConfig> nodes =
           cluster.getLocalNodes().stream()
-              .filter(node -> node.role() == Topology.Role.SOURCE)
+              .filter(node -> node.getRole() == Topology.Role.SOURCE)
               .toList();
       // A process's total would mostly be its import and its compiler, not its queries.
       Map<NodeConfig, Duration> startTimes = Maps.toMap(nodes, node -> readCpuTime(cluster, node));
@@ -57,7 +57,7 @@ final class ProfileCommand implements Callable<Integer> {
           NodeConfig node = entry.getKey();
           if (source.name().equals(node.node().source())) {
             byteCount +=
-                PathUtils.sizeOfDirectory(cluster.getDirectory().getNodeDirectory(node.name()));
+                PathUtils.sizeOfDirectory(cluster.getDirectory().getNodeDirectory(node.getName()));
             cpuTime = cpuTime.plus(entry.getValue());
           }
         }
@@ -75,8 +75,8 @@ final class ProfileCommand implements Callable<Integer> {
   private static Duration readCpuTime(LocalCluster cluster, NodeConfig node) {
     return cluster
         .getProcesses()
-        .findProcess(node.name())
+        .findProcess(node.getName())
         .flatMap(process -> process.info().totalCpuDuration())
-        .orElseThrow(() -> new CommandException("node " + node.name() + " is down"));
+        .orElseThrow(() -> new CommandException("node " + node.getName() + " is down"));
   }
 }

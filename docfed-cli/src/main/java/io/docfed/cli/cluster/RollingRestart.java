@@ -27,19 +27,19 @@ final class RollingRestart {
     List<NodeConfig> unreadyMediators = listUnreadyMediators(cluster, nodes);
     // Taking the first replica of every shard before any second one overlaps their warm-ups.
     Comparator<NodeConfig> order =
-        Comparator.<NodeConfig, Boolean>comparing(node -> node.role() == Topology.Role.MEDIATOR)
-            .thenComparing(node -> node.role() == Topology.Role.VIEW)
+        Comparator.<NodeConfig, Boolean>comparing(node -> node.getRole() == Topology.Role.MEDIATOR)
+            .thenComparing(node -> node.getRole() == Topology.Role.VIEW)
             .thenComparing(node -> !unreadyMediators.contains(node))
             .thenComparingInt(node -> listGroup(cluster, node).indexOf(node));
     for (NodeConfig node : nodes.stream().sorted(order).toList()) {
-      Progress progress = new Progress("Restarting " + node.name());
+      Progress progress = new Progress("Restarting " + node.getName());
       List<NodeConfig> peers =
           listGroup(cluster, node).stream().filter(peer -> !peer.equals(node)).toList();
       for (NodeConfig peer : peers) {
         Deadline warmUpEnd = warmUpEnds.get(peer);
         if (warmUpEnd != null && !warmUpEnd.isExpired()) {
-          progress.update("waiting for " + peer.name() + " to warm up");
-          Thread.sleep(Duration.ofNanos(warmUpEnd.remainingNanos()));
+          progress.update("waiting for " + peer.getName() + " to warm up");
+          Thread.sleep(Duration.ofNanos(warmUpEnd.getRemainingNanos()));
         }
       }
       if (!unreadyMediators.contains(node)) {
@@ -48,7 +48,7 @@ final class RollingRestart {
       cluster.getProcesses().stopNodes(List.of(node));
       cluster.getProcesses().startNodes(List.of(node), false);
       cluster.waitUntilReady(List.of(node), progress);
-      if (node.role() == Topology.Role.SOURCE) {
+      if (node.getRole() == Topology.Role.SOURCE) {
         warmUpEnds.put(node, Deadline.after(REPLICA_WARM_UP_TIME));
       }
       progress.finish("ready");
@@ -58,7 +58,7 @@ final class RollingRestart {
   private static List<NodeConfig> listUnreadyMediators(LocalCluster cluster, List<NodeConfig> nodes)
       throws InterruptedException {
     List<NodeConfig> mediators =
-        nodes.stream().filter(node -> node.role() == Topology.Role.MEDIATOR).toList();
+        nodes.stream().filter(node -> node.getRole() == Topology.Role.MEDIATOR).toList();
     return cluster.fetchStatuses(mediators).stream()
         .filter(status -> !status.isReady())
         .map(NodeStatus::node)
@@ -67,7 +67,7 @@ final class RollingRestart {
 
   /** Returns the node and those that can take over its work. */
   private static List<NodeConfig> listGroup(LocalCluster cluster, NodeConfig node) {
-    return cluster.getConfig().getNodes(node.role()).stream()
+    return cluster.getConfig().getNodes(node.getRole()).stream()
         .filter(
             peer ->
                 Objects.equals(peer.node().source(), node.node().source())

@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Starts a cluster's stopped nodes. Unless {@link #keepRunning} was called, {@link #close} or an
- * interrupt stops every node that did not run before, also those that another command has added.
+ * Starts a cluster's stopped nodes. Unless {@link #disableRollback} was called, {@link #close} or
+ * an interrupt stops every node that did not run before, also those that another command has added.
  */
 public final class Startup implements AutoCloseable {
 
@@ -35,7 +35,7 @@ public final class Startup implements AutoCloseable {
     isNew = cluster.isNew();
     initiallyRunningNames =
         cluster.getLocalNodes().stream()
-            .map(NodeConfig::name)
+            .map(NodeConfig::getName)
             .filter(name -> cluster.getProcesses().findProcess(name).isPresent())
             .collect(Collectors.toSet());
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -50,7 +50,7 @@ public final class Startup implements AutoCloseable {
     if (JvmOptions.isOversubscribed(nodes.size())) {
       // All others wait for the log, and would take its share of the cores meanwhile.
       List<NodeConfig> logNodes =
-          nodes.stream().filter(node -> node.role() == Topology.Role.COMMIT_LOG).toList();
+          nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).toList();
       startProcesses(logNodes, attached);
       cluster.waitUntilReady(logNodes, progress);
     }
@@ -72,7 +72,7 @@ public final class Startup implements AutoCloseable {
     isNew = false;
   }
 
-  public synchronized void keepRunning() {
+  public synchronized void disableRollback() {
     isClosed = true;
   }
 
@@ -89,7 +89,7 @@ public final class Startup implements AutoCloseable {
           .getProcesses()
           .stopNodes(
               directory.listLocalNodes(directory.loadConfig()).stream()
-                  .filter(node -> !initiallyRunningNames.contains(node.name()))
+                  .filter(node -> !initiallyRunningNames.contains(node.getName()))
                   .toList());
       if (isDisposable) {
         cluster.deleteCreatedFiles();
@@ -112,7 +112,7 @@ public final class Startup implements AutoCloseable {
     cluster.getProcesses().stopNodes(config.getNodes(Topology.Role.MEDIATOR));
     try (CommitLog log =
         CommitLogs.connectAsFollower(
-            config.federation(), config.topology(), cluster.getConnection().getTransport())) {
+            config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
       return log.readSnapshot(Deadline.unlimited()).number() == 0;
     } catch (DocfedException _) {
       // The log is unavailable. That is expected only if the start itself failed.

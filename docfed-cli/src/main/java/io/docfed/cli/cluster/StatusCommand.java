@@ -23,12 +23,12 @@ final class StatusCommand implements Callable<Integer> {
   private boolean json;
 
   @Option(names = "--wait", description = "First wait until all nodes are ready.")
-  private boolean wait;
+  private boolean shouldWait;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
-      if (wait) {
+      if (shouldWait) {
         cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));
       }
       List<NodeStatus> statuses = cluster.fetchStatuses(cluster.getConfig().nodes());
@@ -45,12 +45,12 @@ final class StatusCommand implements Callable<Integer> {
       NodeConfig node = status.node();
       entries
           .addObject()
-          .put("name", node.name())
-          .put("role", node.roleName())
+          .put("name", node.getName())
+          .put("role", node.getRoleName())
           .put("source", node.node().source())
           .put("pid", status.pid())
           .put("address", Objects.requireNonNullElse(node.http(), node.getAddress()).toString())
-          .put("data_dir", directory.getNodeDirectory(node.name()).toString())
+          .put("data_dir", directory.getNodeDirectory(node.getName()).toString())
           .put("state", status.state())
           .put("detail", status.detail());
     }
@@ -63,8 +63,8 @@ final class StatusCommand implements Callable<Integer> {
         .map(
             status ->
                 format.formatted(
-                    status.node().name(),
-                    status.node().roleName(),
+                    status.node().getName(),
+                    status.node().getRoleName(),
                     Objects.requireNonNullElse(status.node().http(), status.node().getAddress()),
                     Objects.toString(status.pid(), "-"),
                     status.state() + (status.isReady() ? "" : " (" + status.detail() + ")")))

@@ -117,7 +117,7 @@ final class UpCommand implements Callable<Integer> {
       } else if (dossierCount != null) {
         new ClusterImport(cluster).importGenerated(seed, dossierCount);
       }
-      startup.keepRunning();
+      startup.disableRollback();
       RollingRestart.restartNodes(cluster, outdated);
       if (!outdated.isEmpty()) {
         // An added source attaches its rows only once the mediators have restarted.
@@ -134,7 +134,7 @@ final class UpCommand implements Callable<Integer> {
       }
       for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
         System.out.println(
-            mediator.name()
+            mediator.getName()
                 + ": "
                 + cluster.getConfig().getUrl(mediator)
                 + ", postgresql://"

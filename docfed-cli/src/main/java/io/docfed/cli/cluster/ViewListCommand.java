@@ -22,7 +22,7 @@ public final class ViewListCommand implements Callable<Integer> {
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
   @Option(names = "--wait", description = "First wait until all views are fully built.")
-  private boolean wait;
+  private boolean shouldWait;
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
@@ -31,7 +31,7 @@ public final class ViewListCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterViews views = new ClusterViews(cluster);
-      String problem = wait ? views.awaitViews() : null;
+      String problem = shouldWait ? views.awaitViews() : null;
       if (json) {
         printJson(views.fetchReplicas());
       } else {
@@ -61,13 +61,13 @@ public final class ViewListCommand implements Callable<Integer> {
       ViewStatus status = replica.status();
       if (status == null) {
         System.out.printf(
-            ROW_FORMAT, replica.view(), replica.node().name(), "down", "-", "-", "-", "-", "-");
+            ROW_FORMAT, replica.view(), replica.node().getName(), "down", "-", "-", "-", "-", "-");
         continue;
       }
       System.out.printf(
           ROW_FORMAT,
           replica.view(),
-          replica.node().name(),
+          replica.node().getName(),
           status.state().getLabel(),
           (int) (status.coverage() * 100) + "%",
           String.format(Locale.ROOT, "%,d", status.documentCount()),

@@ -114,17 +114,17 @@ public record ClusterConfig(
             .collect(Collectors.joining("", "nodes:\n", ""));
   }
 
-  public Topology topology() {
+  public Topology getTopology() {
     return new Topology(Lists.transform(nodes, NodeConfig::node));
   }
 
   public List<NodeConfig> getNodes(Topology.Role role) {
-    return nodes.stream().filter(node -> node.role() == role).toList();
+    return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
   public NodeConfig getNode(String name) {
     return nodes.stream()
-        .filter(node -> node.name().equals(name))
+        .filter(node -> node.getName().equals(name))
         .findFirst()
         .orElseThrow(
             () ->
@@ -132,7 +132,8 @@ public record ClusterConfig(
                     "the cluster has no node \""
                         + name
                         + "\""
-                        + Suggestions.forName(name, Lists.transform(nodes, NodeConfig::name))));
+                        + Suggestions.suggestName(
+                            name, Lists.transform(nodes, NodeConfig::getName))));
   }
 
   /**
@@ -142,13 +143,13 @@ public record ClusterConfig(
   public String computeFingerprint(NodeConfig node) {
     List<Object> parts =
         new ArrayList<>(List.of(node, getNodes(Topology.Role.COMMIT_LOG), String.valueOf(tls)));
-    switch (node.role()) {
+    switch (node.getRole()) {
       case COMMIT_LOG -> {}
       case MEDIATOR ->
           parts.addAll(
               List.of(
                   federationText,
-                  topology(),
+                  getTopology(),
                   adminTokenHash,
                   mediatorSettings.map(ConfigNode::toPlainMap)));
       case VIEW ->
@@ -162,7 +163,7 @@ public record ClusterConfig(
         ownSections.remove("materialized_views");
         ownSections.put("sources", root.get("sources").get(source).toPlainMap());
         parts.addAll(
-            List.of(ownSections, topology().getReplicas(source, node.node().shardIndex())));
+            List.of(ownSections, getTopology().getReplicas(source, node.node().shardIndex())));
       }
     }
     return Hashing.sha256().hashString(parts.toString(), StandardCharsets.UTF_8).toString();

@@ -38,7 +38,7 @@ public final class ClusterConnection implements AutoCloseable {
             config.readCredentials(),
             Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()));
     for (NodeConfig mediator : config.getNodes(Topology.Role.MEDIATOR)) {
-      mediators.put(mediator.name(), config.createClient(mediator, ""));
+      mediators.put(mediator.getName(), config.createClient(mediator, ""));
     }
   }
 
@@ -54,7 +54,7 @@ public final class ClusterConnection implements AutoCloseable {
   public @Nullable String probeNode(NodeConfig node) throws InterruptedException {
     Deadline deadline = Deadline.after(PROBE_TIMEOUT);
     try {
-      return switch (node.role()) {
+      return switch (node.getRole()) {
         case SOURCE -> {
           SourceNodeStatus status = SourceNodeStatus.fetch(getPeer(node), deadline);
           yield status.state() == SourceNodeStatus.State.READY
@@ -70,7 +70,7 @@ public final class ClusterConnection implements AutoCloseable {
                 ? null
                 : "opening its views and catching up with the commit log";
         case MEDIATOR -> {
-          MediatorClient client = Objects.requireNonNull(mediators.get(node.name()));
+          MediatorClient client = Objects.requireNonNull(mediators.get(node.getName()));
           MediatorClient.Response health =
               client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT));
           yield health.status() == 200
@@ -84,7 +84,7 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   public Peer getPeer(NodeConfig node) {
-    return peers.computeIfAbsent(node.name(), _ -> transport.connect(node.node()));
+    return peers.computeIfAbsent(node.getName(), _ -> transport.connect(node.node()));
   }
 
   @Override

@@ -31,16 +31,16 @@ public record NodeConfig(
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,99}");
 
-  public String name() {
+  public String getName() {
     return node.name();
   }
 
-  public Topology.Role role() {
+  public Topology.Role getRole() {
     return node.role();
   }
 
-  public String roleName() {
-    return formatRole(role());
+  public String getRoleName() {
+    return formatRole(getRole());
   }
 
   public HostAndPort getAddress() {
@@ -60,14 +60,14 @@ public record NodeConfig(
 
   /** Returns the entry as one line of YAML. */
   String format() {
-    StringBuilder text = new StringBuilder(name() + ": {role: " + roleName());
+    StringBuilder text = new StringBuilder(getName() + ": {role: " + getRoleName());
     if (node.source() != null) {
       text.append(", source: \"")
           .append(node.source())
           .append("\", shard: ")
           .append(node.shardIndex());
     }
-    if (role() == Topology.Role.VIEW) {
+    if (getRole() == Topology.Role.VIEW) {
       text.append(", shard: ").append(node.shardIndex());
     }
     text.append(", address: \"").append(getAddress()).append('"');
@@ -127,7 +127,7 @@ public record NodeConfig(
           "the federation has no source \""
               + name
               + "\""
-              + Suggestions.forName(name, Lists.transform(federation.sources(), Source::name)));
+              + Suggestions.suggestName(name, Lists.transform(federation.sources(), Source::name)));
     }
     return source;
   }

@@ -37,7 +37,7 @@ public final class NodeDirectory implements AutoCloseable {
         throw new CommandException(path + " is in use by another process");
       }
       checkIdentity(path.resolve("identity"), config, node);
-      if (node.role() == Topology.Role.SOURCE) {
+      if (node.getRole() == Topology.Role.SOURCE) {
         checkFederation(path.resolve("federation.yaml"), config.federationText());
       }
       return new NodeDirectory(path, lock);
@@ -65,10 +65,10 @@ public final class NodeDirectory implements AutoCloseable {
         "format "
             + FORMAT_VERSION
             + ", "
-            + node.roleName()
+            + node.getRoleName()
             + " "
             + (source == null
-                ? node.name()
+                ? node.getName()
                 : source
                     + ", "
                     + config

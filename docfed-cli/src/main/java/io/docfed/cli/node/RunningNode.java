@@ -73,23 +73,24 @@ public final class RunningNode implements AutoCloseable {
   private static Service startService(ClusterConfig config, NodeConfig node, Path path)
       throws IOException {
     Credentials credentials = config.readCredentials();
-    return switch (node.role()) {
+    return switch (node.getRole()) {
       case COMMIT_LOG -> {
-        CommitLogNode log = CommitLogNode.start(config.topology(), node.name(), credentials, path);
+        CommitLogNode log =
+            CommitLogNode.start(config.getTopology(), node.getName(), credentials, path);
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {
         SourceNode source =
             SourceNode.start(
-                config.federation(), config.topology(), node.name(), credentials, path);
+                config.federation(), config.getTopology(), node.getName(), credentials, path);
         yield new Service(source, source::isReady, source.getFailure());
       }
       case VIEW -> {
         ViewNode view =
             ViewNode.start(
                 config.federation(),
-                config.topology(),
-                node.name(),
+                config.getTopology(),
+                node.getName(),
                 credentials,
                 path,
                 BuildSettings.createDefault());
@@ -99,8 +100,8 @@ public final class RunningNode implements AutoCloseable {
         MediatorNode mediator =
             MediatorNode.start(
                 config.federation(),
-                config.topology(),
-                node.name(),
+                config.getTopology(),
+                node.getName(),
                 credentials,
                 path,
                 createMediatorSettings(config, node));

@@ -128,7 +128,7 @@ public final class PlanCommand implements Callable<Integer> {
           used.load() * 100,
           nodes.stream()
               .filter(node -> node.node().host().equals(host.name()))
-              .map(NodeConfig::name)
+              .map(NodeConfig::getName)
               .collect(Collectors.joining(" ")));
     }
     System.out.printf(

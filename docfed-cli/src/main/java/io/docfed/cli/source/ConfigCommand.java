@@ -44,7 +44,7 @@ public final class ConfigCommand {
           file
               + " has no source "
               + sourceName
-              + Suggestions.forName(
+              + Suggestions.suggestName(
                   sourceName, Lists.transform(federation.sources(), Source::name)));
     }
     List<Shard> shards =

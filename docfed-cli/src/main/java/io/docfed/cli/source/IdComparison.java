@@ -94,7 +94,7 @@ final class IdComparison implements AutoCloseable {
                         Order.IDENTITY_ASCENDING,
                         PAGE_SIZE,
                         List.of()),
-                    ReadOptions.latest(Deadline.unlimited()))
+                    ReadOptions.createLatest(Deadline.unlimited()))
                 .ids();
     Iterator<IdList> pages =
         Stream.iterate(

@@ -51,7 +51,7 @@ final class SchemaCatalog {
           "the table \""
               + tableName
               + "\" does not exist"
-              + Suggestions.forName(tableName, tables.keySet()));
+              + Suggestions.suggestName(tableName, tables.keySet()));
     }
     int width = columns.keySet().stream().mapToInt(String::length).max().orElse(0);
     return columns.entrySet().stream()

@@ -183,12 +183,12 @@ final class StatementRunner {
       new MediatorClient.Response(status, body).getBodyOrThrow();
     } catch (CommandException e) {
       String message = TablePrinter.escapeControlCharacters(String.valueOf(e.getMessage()));
-      throw new CommandException(message + pointAtError(message, sql));
+      throw new CommandException(message + formatErrorLocation(message, sql));
     }
   }
 
   /** Returns the line of the statement that a message names, with a caret under its column. */
-  private static String pointAtError(String message, String sql) {
+  private static String formatErrorLocation(String message, String sql) {
     Matcher position = POSITION.matcher(message);
     if (!position.find()) {
       return "";

@@ -178,7 +178,7 @@ class ShellTest {
   }
 
   @Test
-  void anErrorPointsAtItsColumn() {
+  void errorOutputMarksItsColumn() {
     status = 400;
     response =
         "{\"error\":{\"code\":\"INVALID_QUERY\",\"message\":\"line 2, column 6: no table\"}}";

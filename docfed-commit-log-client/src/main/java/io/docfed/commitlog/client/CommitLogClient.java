@@ -177,7 +177,7 @@ final class CommitLogClient implements CommitLog {
       IdRange idBounds,
       Predicate<DocumentId> isImported,
       Deadline deadline) {
-    LogPosition checked = LogPosition.unverified(checkedSnapshot);
+    LogPosition checked = LogPosition.createUnverified(checkedSnapshot);
     while (true) {
       Command command = new Command.Import(importId, checked.number(), manifestsByShard, idBounds);
       Decision decision = connection.propose(command, deadline);

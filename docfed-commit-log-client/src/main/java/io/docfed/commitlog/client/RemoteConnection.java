@@ -86,7 +86,7 @@ final class RemoteConnection implements LogConnection {
       ClientCall call =
           members
               .get(leaderIndex)
-              .send(lane, method, request, deadline, ResponseListener.completing(response));
+              .send(lane, method, request, deadline, ResponseListener.createCompleting(response));
       String reason = "its leader did not answer";
       try {
         while (reader.getLeaderIndex() == leaderIndex && System.nanoTime() - expiryNanos < 0) {
@@ -124,7 +124,7 @@ final class RemoteConnection implements LogConnection {
   /** Returns the future's value, or null after timeoutNanos. Leaves the future to other waiters. */
   static <T> @Nullable T poll(CompletableFuture<T> future, long timeoutNanos, Deadline deadline) {
     try {
-      return future.get(Math.min(timeoutNanos, deadline.remainingNanos()), TimeUnit.NANOSECONDS);
+      return future.get(Math.min(timeoutNanos, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
       deadline.check();
       return null;

@@ -136,7 +136,7 @@ final class LogMember {
     CompletableFuture<?> _ =
         stateMachine
             .getQueryServer()
-            .answer(call.getPayload(), this::getLeadership)
+            .answerQuery(call.getPayload(), this::getLeadership)
             .thenAccept(call::respond)
             .whenComplete(
                 (_, failure) -> {

@@ -45,7 +45,7 @@ public final class QueryServer {
    * @param leaderCheck throws unless this node leads. A follower may apply a commit before its
    *     leader does, and must not reveal what a snapshot read could still miss
    */
-  public CompletableFuture<byte[]> answer(byte[] request, Runnable leaderCheck) {
+  public CompletableFuture<byte[]> answerQuery(byte[] request, Runnable leaderCheck) {
     ByteReader input = new ByteReader(request);
     long minimumNumber = input.readVarLong();
     Query<?> query = Query.read(input);

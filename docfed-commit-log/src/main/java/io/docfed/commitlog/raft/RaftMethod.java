@@ -34,7 +34,7 @@ enum RaftMethod {
     this.responseType = responseType;
   }
 
-  static RaftMethod forRequest(Message request) {
+  static RaftMethod getForRequest(Message request) {
     for (RaftMethod method : values()) {
       if (method.requestType.getClass() == request.getClass()) {
         return method;

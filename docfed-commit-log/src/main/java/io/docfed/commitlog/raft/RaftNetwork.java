@@ -66,7 +66,7 @@ final class RaftNetwork {
       runCallback(callback, createVoteRefusal(), null);
       return;
     }
-    RaftMethod method = RaftMethod.forRequest(request);
+    RaftMethod method = RaftMethod.getForRequest(request);
     if (method == RaftMethod.INSTALL_SNAPSHOT && pendingInstallCount.getAndIncrement() == 0) {
       hasServedSnapshotFile = false;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * then need no access to the store. One thread adds, and any may read.
  */
 final class RecentCommits {
-  static final int CAPACITY = 4096;
+  static final int MAX_COMMIT_COUNT = 4096;
   private static final int MAX_RECORD_BYTES = 8 << 10;
 
   /** The record is null if it is too large to keep. */
@@ -21,12 +21,12 @@ final class RecentCommits {
       long number, Set<String> shardNames, IdRange idBounds, @Nullable CommitRecord record) {}
 
   private final AtomicReferenceArray<@Nullable Entry> entries =
-      new AtomicReferenceArray<>(CAPACITY);
+      new AtomicReferenceArray<>(MAX_COMMIT_COUNT);
 
   void add(CommitRecord record, Set<String> shardNames, int byteCount) {
     long number = record.position().number();
     entries.set(
-        Math.floorMod(number, CAPACITY),
+        Math.floorMod(number, MAX_COMMIT_COUNT),
         new Entry(
             number,
             shardNames,
@@ -60,7 +60,7 @@ final class RecentCommits {
   }
 
   private @Nullable Entry findEntry(long number) {
-    Entry entry = entries.get(Math.floorMod(number, CAPACITY));
+    Entry entry = entries.get(Math.floorMod(number, MAX_COMMIT_COUNT));
     return entry != null && entry.number() == number ? entry : null;
   }
 }

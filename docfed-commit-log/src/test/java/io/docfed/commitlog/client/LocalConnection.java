@@ -52,7 +52,7 @@ final class LocalConnection implements LogConnection {
   @Override
   public <R> R query(Query<R> query, long minimumNumber, Deadline deadline) {
     byte[] request = query.encodeRequest(minimumNumber);
-    CompletableFuture<byte[]> response = queryServer.answer(request, deadline::check);
+    CompletableFuture<byte[]> response = queryServer.answerQuery(request, deadline::check);
     byte[] answer;
     while ((answer =
             RemoteConnection.poll(

@@ -125,30 +125,31 @@ class CommitLogNodeTest {
   void memberWithLostDiskDoesNotElectMemberThatLacksCommit(boolean empty) throws IOException {
     commitUpdate(log, "first", 1, "east");
     int holder = cluster.waitForLeader();
-    int forgetful = (holder + 1) % 3;
+    int rolledBackNode = (holder + 1) % 3;
     int lagging = (holder + 2) % 3;
     Path oldDisk = root.resolve("old");
-    cluster.stopNode(forgetful);
-    FileUtils.copyDirectory(cluster.getDirectory(forgetful).toFile(), oldDisk.toFile());
-    cluster.startNode(forgetful);
-    waitUntil(cluster.getNode(forgetful)::isReady);
+    cluster.stopNode(rolledBackNode);
+    FileUtils.copyDirectory(cluster.getDirectory(rolledBackNode).toFile(), oldDisk.toFile());
+    cluster.startNode(rolledBackNode);
+    waitUntil(cluster.getNode(rolledBackNode)::isReady);
     cluster.stopNode(lagging);
     commitUpdate(log, "second", 1, "east");
     cluster.stopAll();
-    cluster.eraseNode(forgetful);
+    cluster.eraseNode(rolledBackNode);
     if (!empty) {
-      Files.move(oldDisk, cluster.getDirectory(forgetful));
+      Files.move(oldDisk, cluster.getDirectory(rolledBackNode));
     }
 
     // These two are a majority, and plain Raft would continue without the second commit.
-    cluster.startNode(forgetful);
+    cluster.startNode(rolledBackNode);
     cluster.startNode(lagging);
     assertThatThrownBy(() -> cluster.connect().readSnapshot(Deadline.afterMillis(2500)))
         .isInstanceOf(DocfedException.class);
-    assertThat(cluster.getNode(forgetful).isReady()).isFalse();
+    assertThat(cluster.getNode(rolledBackNode).isReady()).isFalse();
 
     cluster.startNode(holder);
-    waitUntil(() -> cluster.getNode(forgetful).isReady() && cluster.getNode(lagging).isReady());
+    waitUntil(
+        () -> cluster.getNode(rolledBackNode).isReady() && cluster.getNode(lagging).isReady());
     cluster.stopNode(holder);
     assertThat(listAmendmentIds()).containsExactly("first", "second");
   }
@@ -161,9 +162,9 @@ class CommitLogNodeTest {
     List<ChangePart> parts = new ArrayList<>();
     // The entries add up to more than one entry may hold, and do not compress.
     for (int i = 0; i < chunkCount; i++) {
-      byte[] noise = new byte[180_000];
-      random.nextBytes(noise);
-      texts.add(Base64.getEncoder().encodeToString(noise));
+      byte[] randomBytes = new byte[180_000];
+      random.nextBytes(randomBytes);
+      texts.add(Base64.getEncoder().encodeToString(randomBytes));
       ShardChange change = TestAmendments.createChange("east", 1, texts.getLast());
       parts.add(log.uploadChunk(0, change, createDeadline()));
     }

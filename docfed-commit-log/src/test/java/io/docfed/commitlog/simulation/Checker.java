@@ -21,7 +21,7 @@ final class Checker {
     }
   }
 
-  private final World world;
+  private final SimulatedEnvironment environment;
   private final Set<Long> electedTerms = new HashSet<>();
   private final Map<Integer, SimulatedDisk.Entry> entries = new HashMap<>();
   private final List<Observed> commits = new ArrayList<>();
@@ -30,8 +30,8 @@ final class Checker {
   private long lastVisibleNumber;
   private long horizon;
 
-  Checker(World world) {
-    this.world = world;
+  Checker(SimulatedEnvironment environment) {
+    this.environment = environment;
   }
 
   @FormatMethod
@@ -66,7 +66,7 @@ final class Checker {
   void recordState(Archive archive) {
     LogPosition position = archive.getState().getPosition();
     if (position.number() > commits.size()) {
-      Observed commit = new Observed(archive.readRecord(commits.size() + 1L), world.now);
+      Observed commit = new Observed(archive.readRecord(commits.size() + 1L), environment.now);
       commits.add(commit);
       String amendmentId = commit.getAmendment().info().amendmentId();
       require(commitsById.put(amendmentId, commit) == null, "%s committed twice", amendmentId);
@@ -78,7 +78,7 @@ final class Checker {
         position.number());
     if (archive.getState().getHorizon() > horizon) {
       horizon = archive.getState().getHorizon();
-      long ageMillis = (world.now - getCommit(horizon).time()) * Simulation.LOG_CLOCK_SPEED;
+      long ageMillis = (environment.now - getCommit(horizon).time()) * Simulation.LOG_CLOCK_SPEED;
       require(
           ageMillis >= CommitLog.SNAPSHOT_RETENTION.toMillis(),
           "snapshot %d expired after %d ms",

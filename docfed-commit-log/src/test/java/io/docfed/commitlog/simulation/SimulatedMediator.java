@@ -22,16 +22,16 @@ import java.util.function.LongConsumer;
  * Reads documents, each a counter held by both sources, increments them, and asks for the status of
  * recent ids. It starts operations at random, and never waits for one to end.
  */
-final class SimulatedMediator extends World.Host {
+final class SimulatedMediator extends SimulatedEnvironment.Host {
   private static final int DOCUMENT_COUNT = 4;
 
   private final Simulation simulation;
-  private final World world;
+  private final SimulatedEnvironment environment;
   private final Checker checker;
 
   SimulatedMediator(Simulation simulation) {
     this.simulation = simulation;
-    world = simulation.world;
+    environment = simulation.environment;
     checker = simulation.checker;
   }
 
@@ -41,20 +41,20 @@ final class SimulatedMediator extends World.Host {
   }
 
   private void runOperations() {
-    int choice = world.random.nextInt(10);
+    int choice = environment.random.nextInt(10);
     if (choice < 3) {
-      readHead(result -> readDocument(world.random.nextInt(DOCUMENT_COUNT), result, _ -> {}));
+      readHead(result -> readDocument(environment.random.nextInt(DOCUMENT_COUNT), result, _ -> {}));
     } else if (choice < 9) {
       int id = choice < 7 ? simulation.amendmentCount++ : pickRecentId();
-      readHead(result -> amendDocument(id, world.now, result.head().epoch(), result));
+      readHead(result -> amendDocument(id, environment.now, result.head().epoch(), result));
     } else {
       abortAmendment(pickRecentId());
     }
-    world.schedule(this, world.random.nextInt(200), this::runOperations);
+    environment.schedule(this, environment.random.nextInt(200), this::runOperations);
   }
 
   private int pickRecentId() {
-    return Math.max(0, simulation.amendmentCount - 1 - world.random.nextInt(3));
+    return Math.max(0, simulation.amendmentCount - 1 - environment.random.nextInt(3));
   }
 
   private void readHead(Consumer<QuorumRead.Result> consumer) {
@@ -64,7 +64,7 @@ final class SimulatedMediator extends World.Host {
     AtomicBoolean done = new AtomicBoolean();
     for (SimulatedMember member : simulation.members) {
       int index = simulation.members.indexOf(member);
-      world.<MemberReport>call(
+      environment.<MemberReport>call(
           this,
           member,
           reply -> member.readHead(LogPosition.START, reply),
@@ -84,7 +84,7 @@ final class SimulatedMediator extends World.Host {
   private void readDocument(long documentId, QuorumRead.Result result, LongConsumer consumer) {
     Set<SimulatedSource> answered = new HashSet<>();
     for (SimulatedSource source : simulation.sources) {
-      world.<Long>call(
+      environment.<Long>call(
           this,
           source,
           reply -> source.readValue(documentId, result.head(), reply),
@@ -141,7 +141,7 @@ final class SimulatedMediator extends World.Host {
   }
 
   private void abortAmendment(int id) {
-    long startTime = world.now;
+    long startTime = environment.now;
     readHead(
         result ->
             propose(
@@ -159,7 +159,7 @@ final class SimulatedMediator extends World.Host {
   private void propose(QuorumRead.Result result, Command command, Consumer<Decision> consumer) {
     SimulatedMember leader = simulation.members.get(result.leaderIndex());
     AtomicBoolean done = new AtomicBoolean();
-    world.<Decision>call(
+    environment.<Decision>call(
         this,
         leader,
         reply -> leader.propose(command, reply),

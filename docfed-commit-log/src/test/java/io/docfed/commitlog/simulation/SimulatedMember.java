@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * The real state machine and recovery gate, over a textbook Raft that stands in for JRaft, whose
  * threads cannot be scheduled. As in JRaft, a leader sends entries before its own disk has them.
  */
-final class SimulatedMember extends World.Host {
+final class SimulatedMember extends SimulatedEnvironment.Host {
   private record Vote(long term, boolean granted) {}
 
   private record Append(long term, boolean accepted, int index) {}
@@ -31,7 +31,7 @@ final class SimulatedMember extends World.Host {
   SimulatedDisk disk = new SimulatedDisk();
   boolean caughtUp;
   private final Simulation simulation;
-  private final World world;
+  private final SimulatedEnvironment environment;
   private final Map<SimulatedMember, Integer> nextIndexes = new HashMap<>();
   private final Map<SimulatedMember, Integer> matchIndexes = new HashMap<>();
   private final Map<Integer, Consumer<Decision>> proposals = new HashMap<>();
@@ -47,14 +47,14 @@ final class SimulatedMember extends World.Host {
 
   SimulatedMember(Simulation simulation) {
     this.simulation = simulation;
-    world = simulation.world;
+    environment = simulation.environment;
   }
 
   void start() {
-    up = true;
+    isRunning = true;
     incarnation++;
     log = new ArrayList<>(disk.log);
-    stateMachine = new LogStateMachine(disk.openStore(world.random));
+    stateMachine = new LogStateMachine(disk.openStore(environment.random));
     gate = new RecoveryGate();
     appliedIndex = 0;
     caughtUp = false;
@@ -84,7 +84,7 @@ final class SimulatedMember extends World.Host {
 
   void propose(Command command, Consumer<Decision> reply) {
     if (isLeading()) {
-      long wallMillis = world.random.nextLong(1L << 42);
+      long wallMillis = environment.random.nextLong(1L << 42);
       Command decoded = Command.read(new ByteReader(command.encode()));
       appendEntry(
           new EntryTime(logClockOffset + readClock(), wallMillis, getArchive().getLastCommit(null)),
@@ -98,7 +98,7 @@ final class SimulatedMember extends World.Host {
   }
 
   private long readClock() {
-    return world.now * Simulation.LOG_CLOCK_SPEED;
+    return environment.now * Simulation.LOG_CLOCK_SPEED;
   }
 
   private List<SimulatedMember> listPeers() {
@@ -117,7 +117,7 @@ final class SimulatedMember extends World.Host {
     caughtUp = gate.isCaughtUp(getEnd(disk.log));
     if (!caughtUp) {
       for (SimulatedMember peer : listPeers()) {
-        world.<Probe>call(
+        environment.<Probe>call(
             this,
             peer,
             reply ->
@@ -125,18 +125,18 @@ final class SimulatedMember extends World.Host {
                     new Probe(peer.getTerm(), getEnd(peer.elected ? peer.log : peer.disk.log))),
             probe -> probes.put(peer, probe));
       }
-      world.schedule(this, 50, () -> recover(probes));
+      environment.schedule(this, 50, () -> recover(probes));
     }
   }
 
   private void checkElectionTimeout() {
-    if (!elected && (world.now - lastContact) * clockRate >= 400) {
-      standForElection();
+    if (!elected && (environment.now - lastContact) * clockRate >= 400) {
+      startElection();
     }
-    world.schedule(this, 400 + world.random.nextInt(250), this::checkElectionTimeout);
+    environment.schedule(this, 400 + environment.random.nextInt(250), this::checkElectionTimeout);
   }
 
-  private void standForElection() {
+  private void startElection() {
     long term = getTerm() + 1;
     LogEnd end = getEnd(log);
     if (!gate.permitsVote(term, end)) {
@@ -145,7 +145,7 @@ final class SimulatedMember extends World.Host {
     observeTerm(term);
     disk.votedFor = this;
     for (SimulatedMember peer : listPeers()) {
-      world.<Vote>call(
+      environment.<Vote>call(
           this,
           peer,
           reply -> reply.accept(peer.requestVote(this, term, end)),
@@ -165,7 +165,7 @@ final class SimulatedMember extends World.Host {
     observeTerm(term);
     if (term == disk.term && disk.votedFor == null && end.compareTo(getEnd(log)) >= 0) {
       disk.votedFor = candidate;
-      lastContact = world.now;
+      lastContact = environment.now;
     }
     return new Vote(disk.term, term == disk.term && disk.votedFor == candidate);
   }
@@ -200,9 +200,9 @@ final class SimulatedMember extends World.Host {
   private void appendEntry(EntryTime time, Command command) {
     log.add(new SimulatedDisk.Entry(disk.term, time, command));
     listPeers().forEach(this::sendEntries);
-    world.schedule(
+    environment.schedule(
         this,
-        world.random.nextInt(60),
+        environment.random.nextInt(60),
         () -> {
           syncLog();
           advanceCommit();
@@ -213,7 +213,7 @@ final class SimulatedMember extends World.Host {
     if (elected) {
       listPeers().forEach(this::sendEntries);
     }
-    world.schedule(this, 80, this::sendHeartbeats);
+    environment.schedule(this, 80, this::sendHeartbeats);
   }
 
   private void sendEntries(SimulatedMember peer) {
@@ -223,7 +223,7 @@ final class SimulatedMember extends World.Host {
     List<SimulatedDisk.Entry> entries =
         List.copyOf(log.subList(start, Math.min(log.size(), start + 64)));
     int commitIndex = appliedIndex;
-    world.<Append>call(
+    environment.<Append>call(
         this,
         peer,
         reply -> {
@@ -251,7 +251,7 @@ final class SimulatedMember extends World.Host {
       return new Append(disk.term, false, 0);
     }
     observeTerm(term);
-    lastContact = world.now;
+    lastContact = environment.now;
     int index = (int) previous.index();
     if (index > log.size() || !getEnd(log.subList(0, index)).equals(previous)) {
       return new Append(term, false, Math.clamp(index - 16L, 0, log.size()));

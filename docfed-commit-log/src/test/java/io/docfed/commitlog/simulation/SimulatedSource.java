@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Follows one shard of the log, keeps every version of its counters, and can lose its disk. */
-final class SimulatedSource extends World.Host {
+final class SimulatedSource extends SimulatedEnvironment.Host {
   private record Version(long number, long documentId, long value) {}
 
   final String shardName;
@@ -33,7 +33,7 @@ final class SimulatedSource extends World.Host {
   void restart() {
     incarnation++;
     positions
-        .subList(1 + simulation.world.random.nextInt(positions.size()), positions.size())
+        .subList(1 + simulation.environment.random.nextInt(positions.size()), positions.size())
         .clear();
     versions.removeIf(version -> version.number() > positions.getLast().number());
     followLog();
@@ -42,7 +42,7 @@ final class SimulatedSource extends World.Host {
   /** Answers only after it has applied the shard's last commit up to the snapshot. */
   void readValue(long documentId, HeadUpdate head, Consumer<Long> reply) {
     if (positions.getLast().number() < head.changedShards().getOrDefault(shardName, 0L)) {
-      simulation.world.schedule(this, 20, () -> readValue(documentId, head, reply));
+      simulation.environment.schedule(this, 20, () -> readValue(documentId, head, reply));
       return;
     }
     reply.accept(
@@ -57,7 +57,7 @@ final class SimulatedSource extends World.Host {
   private void followLog() {
     Query.Commits query = new Query.Commits(shardName, IdRange.ALL, positions.getLast());
     for (SimulatedMember member : simulation.members) {
-      simulation.world.<byte[]>call(
+      simulation.environment.<byte[]>call(
           this,
           member,
           reply -> {
@@ -69,7 +69,7 @@ final class SimulatedSource extends World.Host {
           },
           answer -> applyPage(query.after(), query.readAnswer(new ByteReader(answer))));
     }
-    simulation.world.schedule(this, 30, this::followLog);
+    simulation.environment.schedule(this, 30, this::followLog);
   }
 
   private void applyPage(LogPosition after, Query.Commits.Page page) {
@@ -80,7 +80,7 @@ final class SimulatedSource extends World.Host {
     for (CommitRecord record : page.records()) {
       CommitRecord.Amendment amendment = (CommitRecord.Amendment) record.body();
       byte[] bytes = ((ChangePart.Inline) Iterables.getOnlyElement(amendment.parts())).bytes();
-      long documentId = (Long) amendment.documentId().storedValue();
+      long documentId = (Long) amendment.documentId().getStoredValue();
       versions.add(new Version(record.position().number(), documentId, Longs.fromByteArray(bytes)));
     }
     if (!page.end().equals(after)) {

@@ -25,14 +25,14 @@ final class Simulation {
     FRESH_EPOCH_ON_RETRY
   }
 
-  final World world;
+  final SimulatedEnvironment environment;
   final Defect defect;
   final Checker checker;
   final List<SimulatedMember> members;
   final List<SimulatedSource> sources;
   int amendmentCount;
   private final List<SimulatedMediator> mediators;
-  private final List<World.Host> hosts = new ArrayList<>();
+  private final List<SimulatedEnvironment.Host> hosts = new ArrayList<>();
   private final Map<SimulatedMember, List<SimulatedDisk>> oldDisks = new HashMap<>();
 
   /**
@@ -42,8 +42,8 @@ final class Simulation {
 
   Simulation(long seed, Defect defect) {
     this.defect = defect;
-    world = new World(seed);
-    checker = new Checker(world);
+    environment = new SimulatedEnvironment(seed);
+    checker = new Checker(environment);
     members = Stream.generate(() -> new SimulatedMember(this)).limit(3).toList();
     sources = List.of(new SimulatedSource(this, "east"), new SimulatedSource(this, "west"));
     mediators = Stream.generate(() -> new SimulatedMediator(this)).limit(3).toList();
@@ -58,17 +58,17 @@ final class Simulation {
     sources.forEach(SimulatedSource::restart);
     mediators.forEach(SimulatedMediator::restart);
     for (int i = 0; i < FAULT_COUNT; i++) {
-      world.runUntil(world.now + world.random.nextInt(1500));
-      if (lastDamaged != null && lastDamaged.up && lastDamaged.caughtUp) {
+      environment.runUntil(environment.now + environment.random.nextInt(1500));
+      if (lastDamaged != null && lastDamaged.isRunning && lastDamaged.caughtUp) {
         lastDamaged = null;
       }
       injectFault();
     }
     repairAll();
-    world.lossRate = 0;
-    world.runUntil(world.now + RECOVERY_MILLIS);
+    environment.lossRate = 0;
+    environment.runUntil(environment.now + RECOVERY_MILLIS);
     long number = checker.getLastVisibleNumber();
-    world.runUntil(world.now + RECOVERY_MILLIS / 4);
+    environment.runUntil(environment.now + RECOVERY_MILLIS / 4);
     Checker.require(checker.getLastVisibleNumber() > number, "no commit after the faults ended");
     for (SimulatedMember member : members) {
       Checker.require(
@@ -80,29 +80,30 @@ final class Simulation {
   }
 
   private void injectFault() {
-    SimulatedMember member = world.pick(members);
+    SimulatedMember member = environment.pick(members);
     oldDisks.get(member).add(member.disk.copy());
-    switch (world.random.nextInt(14)) {
-      case 0 -> member.up = false;
+    switch (environment.random.nextInt(14)) {
+      case 0 -> member.isRunning = false;
       case 1 -> members.forEach(SimulatedMember::start);
       case 2, 3 -> replaceDisk(member);
-      case 4 -> world.pick(hosts).pausedUntil = world.now + world.random.nextInt(3000);
-      case 5 -> member.pausedUntil = world.now + world.random.nextInt(3000);
+      case 4 ->
+          environment.pick(hosts).pausedUntil = environment.now + environment.random.nextInt(3000);
+      case 5 -> member.pausedUntil = environment.now + environment.random.nextInt(3000);
       case 6 -> {
         for (SimulatedMember other : members) {
-          world.cut(member, other);
-          world.cut(other, member);
+          environment.blockLink(member, other);
+          environment.blockLink(other, member);
         }
       }
-      case 7 -> world.cut(member, world.pick(members));
+      case 7 -> environment.blockLink(member, environment.pick(members));
       case 8 -> {
-        world.cut(world.pick(hosts), world.pick(hosts));
-        world.lossRate = world.random.nextDouble(0.1);
+        environment.blockLink(environment.pick(hosts), environment.pick(hosts));
+        environment.lossRate = environment.random.nextDouble(0.1);
       }
-      case 9 -> member.clockRate = world.random.nextDouble(0.3, 3);
+      case 9 -> member.clockRate = environment.random.nextDouble(0.3, 3);
       case 10 -> {
-        world.pick(sources).restart();
-        world.pick(mediators).restart();
+        environment.pick(sources).restart();
+        environment.pick(mediators).restart();
       }
       default -> repairAll();
     }
@@ -111,16 +112,16 @@ final class Simulation {
   private void replaceDisk(SimulatedMember member) {
     if (lastDamaged == null || lastDamaged == member) {
       lastDamaged = member;
-      member.disk = world.pick(oldDisks.get(member)).copy();
+      member.disk = environment.pick(oldDisks.get(member)).copy();
     }
     member.start();
   }
 
   private void repairAll() {
-    world.heal();
+    environment.unblockLinks();
     for (SimulatedMember member : members) {
       member.clockRate = 1;
-      if (!member.up) {
+      if (!member.isRunning) {
         member.start();
       }
     }

@@ -39,7 +39,7 @@ class SimulationTest {
     "NO_QUORUM_READ, stale read",
     "FRESH_EPOCH_ON_RETRY, reported as aborted"
   })
-  void findsPlantedDefect(Simulation.Defect defect, String violations) {
+  void detectsInjectedDefect(Simulation.Defect defect, String violations) {
     assertThatThrownBy(() -> LongStream.range(0, 1000).forEach(seed -> runSeed(seed, defect)))
         .hasMessageFindingMatch(violations);
   }

@@ -17,10 +17,10 @@ final class AdaptiveLimit {
   private static final long MIN_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Doubling gains 1.6 or more if requests wait for sources, and a little from batching if not. */
-  private static final double REQUIRED_GAIN = 1.4;
+  private static final double MIN_THROUGHPUT_GAIN_FACTOR = 1.4;
 
   /** A smaller loss of throughput is taken for noise. */
-  private static final double TOLERATED_LOSS = 1.25;
+  private static final double MAX_THROUGHPUT_LOSS_FACTOR = 1.25;
 
   private static final int WINDOWS_BETWEEN_PROBES = 20;
 
@@ -33,7 +33,7 @@ final class AdaptiveLimit {
   private static final int RUN_QUEUE_SAMPLE_INTERVAL = 4;
 
   private enum Phase {
-    RESTING,
+    STEADY,
     PROBING_UPWARDS,
     PROBING_DOWNWARDS
   }
@@ -48,11 +48,11 @@ final class AdaptiveLimit {
   private int peakRunningCount;
   private long minRunQueueLength = Long.MAX_VALUE;
 
-  private Phase phase = Phase.RESTING;
-  private int restingWindowCount;
+  private Phase phase = Phase.STEADY;
+  private int steadyWindowCount;
   private int limitBeforeProbe;
   private double referenceThroughput;
-  private boolean exhausted;
+  private boolean isExhausted;
 
   /** Takes the number of threads that are runnable but wait for a processor. */
   AdaptiveLimit(int minLimit, int maxLimit, LongSupplier runQueueLength, long nowNanos) {
@@ -69,16 +69,16 @@ final class AdaptiveLimit {
 
   /** Returns whether a higher limit is known not to help. */
   boolean isExhausted() {
-    return exhausted || limit == maxLimit;
+    return isExhausted || limit == maxLimit;
   }
 
   /** A window spans two turnovers of the slots, so that it shows the effect of the limit. */
-  void recordCompletion(int runningCount, boolean othersWait, long nowNanos) {
+  void recordCompletion(int runningCount, boolean hasWaiters, long nowNanos) {
     if (minLimit == maxLimit) {
       return;
     }
     peakRunningCount = Math.max(peakRunningCount, runningCount);
-    saturatedCompletionCount += othersWait ? 1 : 0;
+    saturatedCompletionCount += hasWaiters ? 1 : 0;
     if (completionCount % RUN_QUEUE_SAMPLE_INTERVAL == 0) {
       minRunQueueLength = Math.min(minRunQueueLength, runQueueLength.getAsLong());
     }
@@ -86,14 +86,14 @@ final class AdaptiveLimit {
       return;
     }
     if (minRunQueueLength > limit / SLOTS_PER_RUNNABLE_THREAD) {
-      rest(0);
+      enterSteadyPhase(0);
       limit = Math.max(minLimit, limit / 2);
-      exhausted = limit == minLimit;
+      isExhausted = limit == minLimit;
     } else if (saturatedCompletionCount > completionCount / 2) {
       endSaturatedWindow((double) completionCount / (nowNanos - windowStartNanos));
     } else {
-      rest(0);
-      exhausted = false;
+      enterSteadyPhase(0);
+      isExhausted = false;
       limit = Math.clamp(2L * peakRunningCount, minLimit, limit);
     }
     windowStartNanos = nowNanos;
@@ -105,14 +105,14 @@ final class AdaptiveLimit {
 
   private void endSaturatedWindow(double throughput) {
     switch (phase) {
-      case RESTING -> {
-        if (--restingWindowCount <= 0) {
+      case STEADY -> {
+        if (--steadyWindowCount <= 0) {
           probeUpwards(throughput);
         }
       }
       case PROBING_UPWARDS -> {
-        exhausted = throughput < referenceThroughput * REQUIRED_GAIN;
-        if (exhausted) {
+        isExhausted = throughput < referenceThroughput * MIN_THROUGHPUT_GAIN_FACTOR;
+        if (isExhausted) {
           limit = limitBeforeProbe;
           referenceThroughput = Math.max(referenceThroughput, throughput);
           probeDownwards();
@@ -121,9 +121,9 @@ final class AdaptiveLimit {
         }
       }
       case PROBING_DOWNWARDS -> {
-        if (throughput * TOLERATED_LOSS < referenceThroughput) {
+        if (throughput * MAX_THROUGHPUT_LOSS_FACTOR < referenceThroughput) {
           limit = limitBeforeProbe;
-          rest(WINDOWS_BETWEEN_PROBES);
+          enterSteadyPhase(WINDOWS_BETWEEN_PROBES);
         } else {
           probeDownwards();
         }
@@ -148,12 +148,12 @@ final class AdaptiveLimit {
     } else if (probe == Phase.PROBING_UPWARDS) {
       probeDownwards();
     } else {
-      rest(WINDOWS_BETWEEN_PROBES);
+      enterSteadyPhase(WINDOWS_BETWEEN_PROBES);
     }
   }
 
-  private void rest(int windowCount) {
-    phase = Phase.RESTING;
-    restingWindowCount = windowCount;
+  private void enterSteadyPhase(int windowCount) {
+    phase = Phase.STEADY;
+    steadyWindowCount = windowCount;
   }
 }

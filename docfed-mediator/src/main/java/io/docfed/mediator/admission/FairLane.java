@@ -44,7 +44,7 @@ final class FairLane {
   private final LongSupplier nanoClock;
   private final OverloadDetector detector;
   private final SequencedSet<Claim> runningOldestFirst = new LinkedHashSet<>();
-  private final SequencedMap<String, SequencedSet<Claim>> queuesInTurnOrder = new LinkedHashMap<>();
+  private final SequencedMap<String, SequencedSet<Claim>> roundRobinQueues = new LinkedHashMap<>();
   private int overdueCount;
   private int queueLength;
   private boolean overloaded;
@@ -79,7 +79,7 @@ final class FairLane {
     if (queueLength == 0 && hasFreeSlot()) {
       claim.grant(nanoClock.getAsLong());
     } else {
-      queuesInTurnOrder.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
+      roundRobinQueues.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
       queueLength++;
     }
     return claim;
@@ -97,18 +97,18 @@ final class FairLane {
     if (queueLength < limit) {
       return false;
     }
-    SequencedSet<Claim> own = queuesInTurnOrder.get(user);
-    return queuesInTurnOrder.size() >= 2 * limit
-        || (own != null && own.size() >= limit / queuesInTurnOrder.size());
+    SequencedSet<Claim> own = roundRobinQueues.get(user);
+    return roundRobinQueues.size() >= 2 * limit
+        || (own != null && own.size() >= limit / roundRobinQueues.size());
   }
 
   private synchronized void dispatch() {
     long nowNanos = nanoClock.getAsLong();
     while (queueLength > 0 && (hasFreeSlot() || expireLease(nowNanos))) {
-      Map.Entry<String, SequencedSet<Claim>> next = queuesInTurnOrder.pollFirstEntry();
+      Map.Entry<String, SequencedSet<Claim>> next = roundRobinQueues.pollFirstEntry();
       Claim claim = next.getValue().removeFirst();
       if (!next.getValue().isEmpty()) {
-        queuesInTurnOrder.put(next.getKey(), next.getValue());
+        roundRobinQueues.put(next.getKey(), next.getValue());
       }
       queueLength--;
       claim.grant(nowNanos);
@@ -130,13 +130,13 @@ final class FairLane {
    * Refuses the oldest requests beyond each user's share, so that later ones do not wait for them.
    */
   private void shedBacklog() {
-    int share = Math.max(1, slots.getLimit() / Math.max(1, queuesInTurnOrder.size()));
-    for (SequencedSet<Claim> queue : List.copyOf(queuesInTurnOrder.values())) {
+    int share = Math.max(1, slots.getLimit() / Math.max(1, roundRobinQueues.size()));
+    for (SequencedSet<Claim> queue : List.copyOf(roundRobinQueues.values())) {
       for (Claim claim : List.copyOf(queue)) {
         if (queue.size() > share && claim.refusable) {
           claim.refused = true;
           claim.state = State.RELEASED;
-          claim.leaveQueue();
+          claim.dequeueClaim();
         }
       }
     }
@@ -192,7 +192,7 @@ final class FairLane {
       try {
         // Leases expire without an event, so a waiter looks for expired ones itself.
         while (!leftQueue.await(
-            Math.min(LEASE_NANOS, deadline.remainingNanos()), TimeUnit.NANOSECONDS)) {
+            Math.min(LEASE_NANOS, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS)) {
           deadline.check();
           if (nanoClock.getAsLong() - startNanos > maxWaitNanos) {
             return false;
@@ -223,7 +223,7 @@ final class FairLane {
     void release() {
       synchronized (FairLane.this) {
         switch (state) {
-          case QUEUED -> leaveQueue();
+          case QUEUED -> dequeueClaim();
           case RUNNING -> {
             recordCompletion();
             runningOldestFirst.remove(this);
@@ -244,11 +244,11 @@ final class FairLane {
       slots.recordCompletion(runningOldestFirst.size(), queueLength > 0, nanoClock.getAsLong());
     }
 
-    private void leaveQueue() {
-      SequencedSet<Claim> own = requireNonNull(queuesInTurnOrder.get(user));
+    private void dequeueClaim() {
+      SequencedSet<Claim> own = requireNonNull(roundRobinQueues.get(user));
       own.remove(this);
       if (own.isEmpty()) {
-        queuesInTurnOrder.remove(user);
+        roundRobinQueues.remove(user);
       }
       queueLength--;
       leftQueue.countDown();

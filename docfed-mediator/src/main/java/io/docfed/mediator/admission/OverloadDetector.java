@@ -13,13 +13,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class OverloadDetector {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  static final int STANDING_WINDOW_LIMIT = 5;
+  static final int CONGESTED_WINDOW_LIMIT = 5;
 
   /** A queue that ends a window below this share of its starting length is draining. */
   private static final double DRAINING_RATIO = 0.98;
 
   /** Refused clients take a moment to come back, so a shorter gap does not end an overload. */
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long OVERLOAD_RESET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int slotCount;
   private long windowStartNanos;
@@ -27,13 +27,13 @@ final class OverloadDetector {
   private int minQueueLength;
   private int completionCount;
   private long lastRefusalNanos;
-  private int standingWindowCount;
-  private long standingCompletionCount;
+  private int congestedWindowCount;
+  private long congestedCompletionCount;
 
   OverloadDetector(int slotCount, long nowNanos) {
     this.slotCount = slotCount;
     windowStartNanos = nowNanos;
-    lastRefusalNanos = nowNanos - QUIET_NANOS;
+    lastRefusalNanos = nowNanos - OVERLOAD_RESET_NANOS;
   }
 
   void recordCompletion() {
@@ -46,8 +46,8 @@ final class OverloadDetector {
 
   /** Waits longer while more slots may still help, but not for as long as a slow probe can take. */
   boolean isOverloaded(boolean moreSlotsMayHelp) {
-    return standingCompletionCount >= slotCount
-        && standingWindowCount >= (moreSlotsMayHelp ? 3 : 1) * STANDING_WINDOW_LIMIT;
+    return congestedCompletionCount >= slotCount
+        && congestedWindowCount >= (moreSlotsMayHelp ? 3 : 1) * CONGESTED_WINDOW_LIMIT;
   }
 
   /** Called after every change of the queue. */
@@ -56,14 +56,14 @@ final class OverloadDetector {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
-    if (minQueueLength == 0 && nowNanos - lastRefusalNanos >= QUIET_NANOS) {
-      standingWindowCount = 0;
-      standingCompletionCount = 0;
+    if (minQueueLength == 0 && nowNanos - lastRefusalNanos >= OVERLOAD_RESET_NANOS) {
+      congestedWindowCount = 0;
+      congestedCompletionCount = 0;
     } else if (minQueueLength > 0
         && completionCount > 0
         && queueLength >= windowStartQueueLength * DRAINING_RATIO) {
-      standingWindowCount++;
-      standingCompletionCount += completionCount;
+      congestedWindowCount++;
+      congestedCompletionCount += completionCount;
     }
     windowStartNanos = nowNanos;
     windowStartQueueLength = queueLength;

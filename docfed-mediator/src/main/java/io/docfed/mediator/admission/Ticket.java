@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slot and the memory of one request. Thread-safe.
  *
- * <p>The life cycle is {@link #enqueue}, which never blocks, {@link #awaitFirstTurn}, the work,
+ * <p>The life cycle is {@link #enqueue}, which never blocks, {@link #awaitAdmission}, the work,
  * {@link #finishWork} and {@link #close}. A request that waits for its client calls {@link
  * #suspend} and {@link #resume}, and holds no slot in between.
  */
@@ -57,7 +57,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   }
 
   /** Enqueues if needed and waits for a slot. Throws OVERLOADED if the queue does not advance. */
-  public void awaitFirstTurn(Deadline deadline) {
+  public void awaitAdmission(Deadline deadline) {
     FairLane.Claim first;
     synchronized (this) {
       enqueue();
@@ -69,7 +69,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   }
 
   @Override
-  public boolean beforeWork(QueryContext context) {
+  public boolean admitWork(QueryContext context) {
     if (context.getBytesFromSources() > BULK_SOURCE_BYTES
         || context.getProcessedIdCount() > BULK_PROCESSED_IDS
         || context.getComputedSliceCount() > BULK_COMPUTED_SLICES

@@ -69,7 +69,7 @@ final class RequestParser {
   private AmendmentRequest.Patch headerPatch = AmendmentRequest.Patch.EMPTY;
   private int editCount;
   private boolean hasType;
-  private boolean drop;
+  private boolean dropsDocument;
   private @Nullable String amendmentId;
   private @Nullable DocumentId id;
   private @Nullable Long expectedVersion;
@@ -126,7 +126,7 @@ final class RequestParser {
   private void readField(String name, JsonParser parser) throws IOException {
     if (!FIELD_NAMES.contains(name)) {
       throw Refusals.createInvalid(
-          "unknown field \"" + name + "\"" + Suggestions.forName(name, FIELD_NAMES));
+          "unknown field \"" + name + "\"" + Suggestions.suggestName(name, FIELD_NAMES));
     }
     if (parser.hasToken(JsonToken.VALUE_NULL)) {
       return;
@@ -151,7 +151,7 @@ final class RequestParser {
         if (!parser.currentToken().isBoolean()) {
           throw Refusals.createInvalid("drop must be true or false");
         }
-        drop = parser.getBooleanValue();
+        dropsDocument = parser.getBooleanValue();
       }
     }
   }
@@ -222,7 +222,7 @@ final class RequestParser {
                 + ": there is no collection \""
                 + name
                 + "\""
-                + Suggestions.forName(name, names));
+                + Suggestions.suggestName(name, names));
       }
       String path = section + "." + name;
       parser.nextToken();
@@ -302,7 +302,8 @@ final class RequestParser {
 
   private AmendmentRequest.Operation buildOperation() {
     boolean update = editCount > 0 || !headerPatch.fields().isEmpty();
-    long operationCount = Stream.of(update, drop, createdHeader != null).filter(is -> is).count();
+    long operationCount =
+        Stream.of(update, dropsDocument, createdHeader != null).filter(is -> is).count();
     if (operationCount != 1) {
       throw Refusals.createInvalid(
           operationCount == 0
@@ -310,7 +311,9 @@ final class RequestParser {
               : "create and drop cannot be combined with each other or with set, insert, upsert or delete");
     }
     if (createdHeader == null) {
-      return drop ? new AmendmentRequest.Drop() : new AmendmentRequest.Update(headerPatch, edits);
+      return dropsDocument
+          ? new AmendmentRequest.Drop()
+          : new AmendmentRequest.Update(headerPatch, edits);
     }
     if (expectedVersion != null) {
       throw Refusals.createInvalid("create cannot have an expected_version");

@@ -43,7 +43,7 @@ final class SourceCalls<T> {
       }
     }
     if (!unreachable.isEmpty()) {
-      throw DocfedException.sourceUnreachable(unreachable, reason);
+      throw DocfedException.createSourceUnreachable(unreachable, reason);
     }
     return results;
   }

@@ -125,13 +125,13 @@ public final class VersionOverlay implements SourceClient {
         if (hasVersion(projection)) {
           for (Row header : stored.readRows(documentIndex, i, projection)) {
             RowCodec.write(
-                result.data(),
+                result.getData(),
                 projection.fields(),
                 header.with(Schema.VERSION_FIELD, versions[documentIndex]));
           }
         } else {
           ByteReader block = stored.openBlock(documentIndex, i);
-          result.data().writeBytes(block.array(), block.position(), block.remaining());
+          result.getData().writeBytes(block.getArray(), block.getPosition(), block.remaining());
         }
         result.endBlock(
             stored.getRowCount(documentIndex, i), stored.getTotalCount(documentIndex, i));

@@ -28,10 +28,10 @@ public final class BindJoin {
 
   private final SubqueryRunner runner;
   private final DocumentLocator locator;
-  private final LocationEvidence evidence;
+  private final KnownLocations knownLocations;
 
   /** What may show that a partition does not hold a document, besides an earlier reply. */
-  public enum LocationEvidence {
+  public enum KnownLocations {
     /** A further subquery for the bare ids. */
     ALL,
     /** Only that another partition returns the id to the same request. */
@@ -68,17 +68,17 @@ public final class BindJoin {
   record Assignment(Shard shard, IdList ids) {}
 
   public BindJoin(SubqueryRunner runner) {
-    this(runner, new DocumentLocator(), LocationEvidence.ALL);
+    this(runner, new DocumentLocator(), KnownLocations.ALL);
   }
 
-  private BindJoin(SubqueryRunner runner, DocumentLocator locator, LocationEvidence evidence) {
+  private BindJoin(SubqueryRunner runner, DocumentLocator locator, KnownLocations knownLocations) {
     this.runner = runner;
     this.locator = locator;
-    this.evidence = evidence;
+    this.knownLocations = knownLocations;
   }
 
   /** Returns a join that shares this one's locator. */
-  public BindJoin withEvidence(LocationEvidence allowed) {
+  public BindJoin withKnownLocations(KnownLocations allowed) {
     return new BindJoin(runner, locator, allowed);
   }
 
@@ -86,8 +86,8 @@ public final class BindJoin {
     return runner;
   }
 
-  public LocationEvidence getEvidence() {
-    return evidence;
+  public KnownLocations getKnownLocations() {
+    return knownLocations;
   }
 
   public DocumentLocator getLocator() {
@@ -134,10 +134,10 @@ public final class BindJoin {
         }
       }
       if (!answer.unknownIdsBySource().isEmpty() && requests.get(i).exclusive()) {
-        if (evidence == LocationEvidence.NONE) {
+        if (knownLocations == KnownLocations.NONE) {
           unreachable.addAll(answer.unknownIdsBySource().keySet());
         }
-        excludeDocumentsHeldElsewhere(answer, assignmentsByRequest.get(i));
+        excludeOtherPartitions(answer, assignmentsByRequest.get(i));
       }
       unreachable.addAll(answer.unknownIdsBySource().keySet());
       answers.add(answer);
@@ -147,11 +147,11 @@ public final class BindJoin {
   }
 
   /** A document that a reachable partition holds is not at the unreachable one. */
-  private void excludeDocumentsHeldElsewhere(Answer<?> answer, List<Assignment> assignments) {
+  private void excludeOtherPartitions(Answer<?> answer, List<Assignment> assignments) {
     for (Reply<?> reply : answer.replies()) {
       answer.removeUnknownIds(reply.getReturnedIds());
     }
-    if (evidence == LocationEvidence.ALL && !answer.unknownIdsBySource().isEmpty()) {
+    if (knownLocations == KnownLocations.ALL && !answer.unknownIdsBySource().isEmpty()) {
       locateUnknownIds(answer, assignments);
     }
   }

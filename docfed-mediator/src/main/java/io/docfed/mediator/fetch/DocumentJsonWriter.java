@@ -75,7 +75,7 @@ final class DocumentJsonWriter {
   void writeDocument(DocumentId id, FetchedParts parts, JsonSink sink, boolean numbersAsStrings) {
     ByteWriter output = sink.getBuffer();
     writeKey(output, '{', identityKey);
-    JsonValues.writeStoredValue(output, identityType, id.storedValue(), numbersAsStrings);
+    JsonValues.writeStoredValue(output, identityType, id.getStoredValue(), numbersAsStrings);
     Object version = null;
     for (FetchPlan.Part part : parts.plan().parts()) {
       if (!part.getFragment().isHeader()) {

@@ -35,7 +35,7 @@ public record RowBlock(
         ByteReader input = stream.nextRow();
         return input == null
             ? endOfData()
-            : RowCodec.read(input, projection.fragment(), projection.fields());
+            : RowCodec.read(input, projection.getFragment(), projection.fields());
       }
     };
   }

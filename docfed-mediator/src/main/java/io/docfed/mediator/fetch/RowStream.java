@@ -41,7 +41,7 @@ final class RowStream {
     }
     remainingRowCount--;
     chunkRowCount--;
-    lastRowOffset = input.position();
+    lastRowOffset = input.getPosition();
     return input;
   }
 
@@ -54,7 +54,8 @@ final class RowStream {
         lastRowOffset < 0
             ? null
             : RowCodec.readValue(
-                new ByteReader(input.array(), lastRowOffset, input.position() - lastRowOffset),
+                new ByteReader(
+                    input.getArray(), lastRowOffset, input.getPosition() - lastRowOffset),
                 projection.fields().getFirst());
     FetchResult chunk =
         runner.runRequired(

@@ -168,7 +168,7 @@ public final class SubqueryRunner {
   }
 
   static DocfedException createUnreachableException(Collection<Source> sources) {
-    return DocfedException.sourceUnreachable(
+    return DocfedException.createSourceUnreachable(
         sources.stream().map(Source::name).toList(),
         "the query needs data that no ready replica can provide");
   }
@@ -188,7 +188,7 @@ public final class SubqueryRunner {
     deadline.check();
     SourceClient.CallOptions callOptions =
         new SourceClient.CallOptions(
-            snapshot, deadline, context.getGovernor().beforeWork(context), context.queryId());
+            snapshot, deadline, context.getGovernor().admitWork(context), context.queryId());
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
     List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());

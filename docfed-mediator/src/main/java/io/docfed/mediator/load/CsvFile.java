@@ -243,7 +243,7 @@ final class CsvFile {
                 + " has no field \""
                 + name
                 + "\""
-                + Suggestions.forName(
+                + Suggestions.suggestName(
                     name, Lists.transform(fragment.getDeclaredFields(), Field::name)));
       }
       if (!name.isEmpty() && Collections.frequency(columnNames, name) > 1) {

@@ -123,7 +123,7 @@ public final class Importer {
    * arguments keeps the shards that were complete.
    */
   public Result importGenerated(String generatorName, Map<String, String> parameters) {
-    DocumentGenerator generator = DocumentGenerator.forName(generatorName);
+    DocumentGenerator generator = DocumentGenerator.getByName(generatorName);
     long documentCount = generator.countDocuments(parameters);
     generator
         .sampleDocuments(federation.schema(), parameters, 100)
@@ -135,9 +135,10 @@ public final class Importer {
       throw new DocfedException(
           ErrorCode.ALREADY_EXISTS, describeId(stored) + " is already stored");
     }
-    String recipe = generatorName + new TreeMap<>(parameters) + checkedSnapshot;
+    String generatedImport = generatorName + new TreeMap<>(parameters) + checkedSnapshot;
     String importId =
-        "generated-" + Hashing.farmHashFingerprint64().hashString(recipe, StandardCharsets.UTF_8);
+        "generated-"
+            + Hashing.farmHashFingerprint64().hashString(generatedImport, StandardCharsets.UTF_8);
     StagedImport staged = new StagedImport(federation, writer, importId, deadline);
     List<Shard> shards =
         federation.shards().stream().filter(shard -> !shard.source().readOnly()).toList();

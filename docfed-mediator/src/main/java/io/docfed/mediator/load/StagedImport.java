@@ -58,7 +58,7 @@ final class StagedImport {
   /** Sends each source the part of the document that its view selects. */
   void addDocument(Document document, Location location) {
     for (Source source : federation.sources()) {
-      if (!FieldFilter.matchesAll(source.getHeaderSelection(), document.header())) {
+      if (!FieldFilter.matchesAll(source.getHeaderSelection(), document.getHeader())) {
         continue;
       }
       Document part = source.select(document);

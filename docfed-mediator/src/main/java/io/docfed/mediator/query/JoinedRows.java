@@ -107,7 +107,7 @@ final class JoinedRows {
         }
         return items.hasNext() ? items.next() : null;
       } catch (DocfedException e) {
-        context.tolerate(e);
+        context.markPartialOrRethrow(e);
         items = Collections.emptyIterator();
         needsPadding = false;
         return null;
@@ -118,7 +118,7 @@ final class JoinedRows {
       try {
         return Interpreter.isTrue(condition, values);
       } catch (DocfedException e) {
-        context.tolerate(e);
+        context.markPartialOrRethrow(e);
         needsPadding = false;
         return false;
       }

@@ -35,7 +35,7 @@ final class OperatorContext implements AutoCloseable {
             query.getDeadline(),
             () -> {
               query.recordComputedSlice();
-              query.getGovernor().beforeWork(query);
+              query.getGovernor().admitWork(query);
             },
             this::changeMemory);
   }
@@ -70,7 +70,7 @@ final class OperatorContext implements AutoCloseable {
    * Marks the answer as partial, or rethrows the failure if that is not allowed or not its cause.
    */
   @CanIgnoreReturnValue
-  UnknownValue tolerate(DocfedException failure) {
+  UnknownValue markPartialOrRethrow(DocfedException failure) {
     if (!allowPartial || failure.code() != ErrorCode.SOURCE_UNREACHABLE) {
       throw failure;
     }

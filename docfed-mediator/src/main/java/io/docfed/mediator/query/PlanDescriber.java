@@ -56,7 +56,7 @@ final class PlanDescriber {
   }
 
   PlanStep describeSubquery(UncorrelatedSubquery.Kind kind) {
-    return stack(describe(), "run first", Ascii.toLowerCase(kind.name()));
+    return createParentStep(describe(), "run first", Ascii.toLowerCase(kind.name()));
   }
 
   private PlanStep describe() {
@@ -66,11 +66,12 @@ final class PlanDescriber {
         input == null ? describeScan(pipeline.getEnvironment().reader()) : describeInput(input);
     if (!pipeline.getPushedAggregates().isEmpty()) {
       step =
-          stack(step, "aggregate at sources", formatter.formatList(pipeline.getPushedAggregates()));
+          createParentStep(
+              step, "aggregate at sources", formatter.formatList(pipeline.getPushedAggregates()));
     }
     for (ItemJoin join : plan.joins()) {
       step =
-          stack(
+          createParentStep(
               step,
               join.outer() ? "left join" : "join",
               join.variable().collection()
@@ -78,11 +79,11 @@ final class PlanDescriber {
                   + formatClause(", then ", join.postFilter()));
     }
     for (Grouping grouping : plan.groupings()) {
-      step = stack(step, "group", describeGrouping(grouping));
+      step = createParentStep(step, "group", describeGrouping(grouping));
     }
     if (pipeline.needsSort()) {
       step =
-          stack(
+          createParentStep(
               step,
               pipeline.getSortedKeyCount() == 0 ? "sort" : "incremental sort",
               describeOrder(plan.sortKeys()));
@@ -90,7 +91,7 @@ final class PlanDescriber {
     long limit = pipeline.getRemainingCount();
     if (limit < Long.MAX_VALUE || pipeline.getOffset() > 0) {
       step =
-          stack(
+          createParentStep(
               step,
               "limit",
               (limit == Long.MAX_VALUE ? "all" : Long.toString(limit))
@@ -98,7 +99,7 @@ final class PlanDescriber {
     }
     if (pipeline.loadsDocumentsLast()) {
       step =
-          stack(
+          createParentStep(
               step,
               "fetch",
               describeProjection(query.getOutputProjection(Integer.MAX_VALUE, false)));
@@ -193,7 +194,7 @@ final class PlanDescriber {
     return condition.equals(Expression.TRUE) ? "" : prefix + formatter.format(condition);
   }
 
-  private static PlanStep stack(PlanStep input, String operation, String detail) {
+  private static PlanStep createParentStep(PlanStep input, String operation, String detail) {
     return createStep(operation, detail, List.of(input));
   }
 

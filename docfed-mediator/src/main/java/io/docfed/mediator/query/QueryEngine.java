@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The query service of one mediator. */
 public final class QueryEngine implements QueryService {
-  private static final QuerySummary.Stats WITHHELD_STATS = new QuerySummary.Stats(0, 0, List.of());
+  private static final QuerySummary.Stats REDACTED_STATS = new QuerySummary.Stats(0, 0, List.of());
 
   private final DocumentReaderFactory readers;
   private final SnapshotProvider snapshots;
@@ -104,7 +104,7 @@ public final class QueryEngine implements QueryService {
             context,
             readSnapshot(snapshot, context),
             new ReaderOptions(
-                new Object[] {id.storedValue()}, false, true, false, access.getRowFilter()));
+                new Object[] {id.getStoredValue()}, false, true, false, access.getRowFilter()));
     Projection projection = PreparedQuery.projectWholeDocument(access);
     Iterator<AssembledDocument> documents;
     if (access.restrictsRows()) {
@@ -227,7 +227,7 @@ public final class QueryEngine implements QueryService {
         context.getUnversionedSources(),
         nextCursor,
         access.restrictsRows()
-            ? WITHHELD_STATS
+            ? REDACTED_STATS
             : new QuerySummary.Stats(
                 context.getSubqueryCount(),
                 context.getBytesFromSources(),

@@ -59,7 +59,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
           for (int i = 0; i < tuple.length && hasKeys; i++) {
             Object value = evaluate(expressions.get(i));
             if (value instanceof String || value instanceof RowValue) {
-              charge(SqlValues.estimateBytes(value));
+              reserveTextBytes(SqlValues.estimateBytes(value));
             }
             tuple[i] = value;
             hasKeys = i >= keyCount || !(value instanceof UnknownValue);
@@ -71,7 +71,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
         return endOfData();
       }
 
-      private void charge(long byteCount) {
+      private void reserveTextBytes(long byteCount) {
         textBytes += byteCount;
         checkRowSize(textBytes);
         context.changeMemory(byteCount);
@@ -105,7 +105,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
     try {
       return Interpreter.evaluate(expression, values);
     } catch (DocfedException e) {
-      return context.tolerate(e);
+      return context.markPartialOrRethrow(e);
     }
   }
 }

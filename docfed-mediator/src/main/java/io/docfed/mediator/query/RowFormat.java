@@ -150,7 +150,7 @@ final class RowFormat {
 
   private static @Nullable Object readDocumentValue(AssembledDocument document, Expression column) {
     if (!(column instanceof HeaderField(Field field))) {
-      return document.id().storedValue();
+      return document.id().getStoredValue();
     }
     try {
       return field.type().toSqlValue(document.getHeaderValue(field));

@@ -86,7 +86,7 @@ final class StatementBinder {
       try {
         run(subquery);
       } catch (DocfedException e) {
-        UnknownValue unknown = context.tolerate(e);
+        UnknownValue unknown = context.markPartialOrRethrow(e);
         subquery.slots().forEach(slot -> slots[slot.index()] = unknown);
       }
     }

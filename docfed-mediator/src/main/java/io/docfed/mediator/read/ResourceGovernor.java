@@ -5,7 +5,7 @@ public interface ResourceGovernor {
   ResourceGovernor UNLIMITED =
       new ResourceGovernor() {
         @Override
-        public boolean beforeWork(QueryContext context) {
+        public boolean admitWork(QueryContext context) {
           return false;
         }
 
@@ -22,7 +22,7 @@ public interface ResourceGovernor {
    *
    * @return whether the query is in the bulk lane
    */
-  boolean beforeWork(QueryContext context);
+  boolean admitWork(QueryContext context);
 
   /** Accounts for memory until it is released or the query ends. May block or throw. */
   void reserveMemory(long byteCount);

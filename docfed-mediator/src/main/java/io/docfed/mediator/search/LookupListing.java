@@ -17,7 +17,7 @@ final class LookupListing {
   /** A shard is asked for at least this many ids, since matches often cluster at one source. */
   private static final int MIN_SHARD_LIMIT = 64;
 
-  private static final int MAX_SPARE_LIMIT = 16_384;
+  private static final int MAX_EXTRA_LIMIT = 16_384;
 
   private final SearchContext context;
   private final List<ShardListing> shards = new ArrayList<>();
@@ -67,16 +67,16 @@ final class LookupListing {
   /** Divides a limit for the range among the shards. Those of a short range get the unused part. */
   int[] divideLimit(int limit, IdRange range) {
     double totalWeight = Arrays.stream(weights).sum();
-    double spareCount =
+    double extraCount =
         Math.clamp(
-            (limit - density.get() * context.estimateDocumentCount(range)) / 8, 0, MAX_SPARE_LIMIT);
+            (limit - density.get() * context.estimateDocumentCount(range)) / 8, 0, MAX_EXTRA_LIMIT);
     int[] limits = new int[weights.length];
     for (int i = 0; i < limits.length; i++) {
       limits[i] =
           (int)
               Math.min(
                   Math.min(limit, Subquery.MAX_IDS),
-                  1.25 * limit * weights[i] / totalWeight + spareCount + MIN_SHARD_LIMIT);
+                  1.25 * limit * weights[i] / totalWeight + extraCount + MIN_SHARD_LIMIT);
     }
     return limits;
   }

@@ -27,7 +27,7 @@ public final class RangeNarrower {
   private static final double BOUNDS_COST_FACTOR = 3;
 
   private static final int RETRY_INTERVAL = 128;
-  private static final double USELESS_FRACTION = 0.9;
+  private static final double MAX_NARROWED_FRACTION = 0.9;
 
   private final Map<Field, AtomicInteger> failureCounts = new ConcurrentHashMap<>();
 
@@ -58,7 +58,7 @@ public final class RangeNarrower {
       return null;
     }
     for (LookupOperator operator : search.getLookups()) {
-      List<FieldFilter> ranges = listRanges(operator).filter(this::isPromising).toList();
+      List<FieldFilter> ranges = listRanges(operator).filter(this::shouldTryNarrowing).toList();
       if (ranges.isEmpty() || operator.hasListed()) {
         continue;
       }
@@ -86,9 +86,9 @@ public final class RangeNarrower {
             .reduce(IdRange.empty(context.getFederation().schema().identityType()), IdRange::span);
     double fraction = statistics.estimateFraction(bounds) / statistics.estimateFraction(range);
     for (FieldFilter filter : narrowing.ranges()) {
-      if (fraction < USELESS_FRACTION && narrowing.ranges().size() == 1) {
+      if (fraction < MAX_NARROWED_FRACTION && narrowing.ranges().size() == 1) {
         getFailureCount(filter).set(0);
-      } else if (fraction >= USELESS_FRACTION
+      } else if (fraction >= MAX_NARROWED_FRACTION
           && estimateFraction(operator, List.of(filter), statistics) < 0.5) {
         getFailureCount(filter).incrementAndGet();
       }
@@ -97,7 +97,7 @@ public final class RangeNarrower {
     return range.intersect(bounds);
   }
 
-  private boolean isPromising(FieldFilter filter) {
+  private boolean shouldTryNarrowing(FieldFilter filter) {
     AtomicInteger failureCount = getFailureCount(filter);
     return failureCount.get() < MAX_FAILURES
         || failureCount.incrementAndGet() % RETRY_INTERVAL == 0;

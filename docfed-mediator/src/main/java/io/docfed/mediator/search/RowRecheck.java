@@ -66,7 +66,7 @@ final class RowRecheck {
           Math.max(
               1,
               statistics.getRowCount(recheck.pushedAtom().fragment())
-                  / Math.max(1, statistics.documentCount()));
+                  / Math.max(1, statistics.getDocumentCount()));
     }
     return rowCount;
   }

@@ -2,7 +2,7 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import io.docfed.mediator.fetch.BindJoin.LocationEvidence;
+import io.docfed.mediator.fetch.BindJoin.KnownLocations;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -51,7 +51,7 @@ final class SearchBuilder {
     return build(
         plans,
         context.restrict(
-            plan.isPushed() ? LocationEvidence.MATCHES : LocationEvidence.NONE, plan.hasIdList()));
+            plan.isPushed() ? KnownLocations.MATCHES : KnownLocations.NONE, plan.hasIdList()));
   }
 
   private List<SearchPlan> addExistenceCheck(
@@ -106,7 +106,7 @@ final class SearchBuilder {
           new BarrierOperator(
               createOperator(
                   new SearchPlan.Intersect(barrier.operands()),
-                  context.restrict(LocationEvidence.ALL, true)));
+                  context.restrict(KnownLocations.ALL, true)));
       case SearchPlan.Union union ->
           new UnionOperator(createOperators(union.operands(), context), context);
       case SearchPlan.Lookup lookup -> new LookupOperator(lookup, context);

@@ -44,14 +44,14 @@ record SearchContext(
    * operators, whose evidence is restricted, exclude hidden ids, which must cause no call or error.
    */
   void verifyExcludedIds(IdList ids) {
-    if (bindJoin.getEvidence() == BindJoin.LocationEvidence.ALL) {
+    if (bindJoin.getKnownLocations() == BindJoin.KnownLocations.ALL) {
       getIdCheck().verify(ids);
     }
   }
 
-  SearchContext restrict(BindJoin.LocationEvidence evidence, boolean onlyCandidates) {
+  SearchContext restrict(BindJoin.KnownLocations knownLocations, boolean onlyCandidates) {
     return new SearchContext(
-        bindJoin.withEvidence(evidence),
+        bindJoin.withKnownLocations(knownLocations),
         views,
         statistics,
         narrower,
@@ -82,7 +82,7 @@ record SearchContext(
     double documentCount = 0;
     for (Source source : sources) {
       SourceCosts costs = getRunner().getCosts(source);
-      double weight = statistics.get(source).documentCount() + 1;
+      double weight = statistics.get(source).getDocumentCount() + 1;
       shardCount += source.shardCount();
       maxBoundIds = Math.min(maxBoundIds, source.capabilities().maxBoundIds());
       callNanos += costs.callNanos() * source.shardCount();

@@ -81,12 +81,12 @@ final class StatisticsCache {
       long lastCommit = shards.stream().mapToLong(snapshot::getLastCommit).max().orElseThrow();
       boolean hasChanged = last == null || lastCommit > last.lastCommit();
       boolean isFirstData =
-          last == null || (hasChanged && known != null && known.documentCount() == 0);
+          last == null || (hasChanged && known != null && known.getDocumentCount() == 0);
       long maxAgeSeconds =
           known == null
               ? MIN_AGE_SECONDS
               : Math.clamp(
-                  (long) (known.documentCount() / DOCUMENTS_PER_SECOND_OF_AGE),
+                  (long) (known.getDocumentCount() / DOCUMENTS_PER_SECOND_OF_AGE),
                   MIN_AGE_SECONDS,
                   MAX_AGE_SECONDS);
       boolean isOld =

@@ -17,7 +17,7 @@ public interface ViewAccess {
   @Nullable Session open(BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot);
 
   /** See {@link io.docfed.mediator.amendment.LocationHint}. */
-  default @Nullable Row guessLocation(DocumentId id, Snapshot snapshot) {
+  default @Nullable Row predictLocation(DocumentId id, Snapshot snapshot) {
     return null;
   }
 

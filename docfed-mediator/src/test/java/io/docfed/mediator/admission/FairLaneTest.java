@@ -49,7 +49,7 @@ class FairLaneTest {
   }
 
   @Test
-  void servesUsersInTurnHoweverManyRequestsEachHasQueued() {
+  void servesUsersRoundRobinRegardlessOfQueueLength() {
     offer("heavy", 100);
     FairLane.Claim light = lane.claim("light");
     admitted.remove().release();
@@ -95,7 +95,7 @@ class FairLaneTest {
     for (int i = 0; i < 31; i++) {
       assertThat(wideLane.claim("user").isQueued()).isFalse();
     }
-    for (int i = 0; i < 2 * OverloadDetector.STANDING_WINDOW_LIMIT - 1; i++) {
+    for (int i = 0; i < 2 * OverloadDetector.CONGESTED_WINDOW_LIMIT - 1; i++) {
       for (int j = 0; j < 8; j++) {
         admitted.add(wideLane.claim("user"));
       }
@@ -107,7 +107,7 @@ class FairLaneTest {
   }
 
   @Test
-  void passesOnTheSlotsOfBlockedRequestsUpToABound() {
+  void reassignsTheSlotsOfBlockedRequestsUpToABound() {
     offer("heavy", 1000);
     nowNanos += FairLane.LEASE_NANOS;
     assertThat(lane.getLoad().running()).isEqualTo(8);

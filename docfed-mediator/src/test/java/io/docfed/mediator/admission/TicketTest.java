@@ -24,15 +24,15 @@ class TicketTest {
   }
 
   @Test
-  void aQueryThatHasUsedMuchLeavesItsSlotToInteractiveWork() {
+  void bulkQueryReleasesItsInteractiveSlot() {
     Ticket heavy = enqueueQuery("a");
     Ticket light = enqueueQuery("b");
     QueryContext context = new QueryContext(1, deadline, heavy);
-    assertThat(heavy.beforeWork(context)).isFalse();
+    assertThat(heavy.admitWork(context)).isFalse();
     assertThat(light.isQueued()).isTrue();
 
     context.recordProcessedIds((int) Ticket.BULK_PROCESSED_IDS + 1);
-    assertThat(heavy.beforeWork(context)).isTrue();
+    assertThat(heavy.admitWork(context)).isTrue();
     assertThat(light.isQueued()).isFalse();
     assertThat(admission.getLaneLoads().get("bulk").running()).isEqualTo(1);
   }

@@ -127,7 +127,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
   }
 
   @Test
-  void largeDocumentTravelsInChunksAndOneLineOfItReadsOneRow() {
+  void largeDocumentIsSentInChunksAndEditOfOneLineReadsOneRow() {
     commit("'drop': true");
     int itemCount = 60_000;
     String items =
@@ -159,16 +159,16 @@ class AmendmentOperationsTest extends AmendmentFixture {
   @CsvSource({"N, north notes", "S, south north south notes"})
   void locationHintSavesCallsAndWrongOneOnlyCostsOne(String region, String expectedCalls) {
     hintedLocation = Row.of(null, region);
-    sources.askedSources.clear();
+    sources.queriedSources.clear();
     AmendmentCoordinator cold = createCoordinator(AmendmentCoordinator.Peers.NONE);
 
     assertThat(send(cold, createBody("id", "'set': {'total': 2}"), Principal.ADMINISTRATOR))
         .isEqualTo(new AmendmentOutcome.Committed(2));
-    assertThat(String.join(" ", sources.askedSources)).isEqualTo(expectedCalls);
+    assertThat(String.join(" ", sources.queriedSources)).isEqualTo(expectedCalls);
   }
 
   @Test
-  void createsOfAscendingIdsStopAskingThePartitionsAndStillCollide() {
+  void createsOfAscendingIdsSkipThePartitionLookupAndStillCollide() {
     BiFunction<AmendmentService, Integer, AmendmentOutcome> create =
         (service, id) ->
             send(
@@ -176,10 +176,10 @@ class AmendmentOperationsTest extends AmendmentFixture {
                 createBody(UUID.randomUUID().toString(), ORDER).replace("'id': 1", "'id': " + id),
                 Principal.ADMINISTRATOR);
     for (int id = 2; id <= 20; id++) {
-      sources.askedSources.clear();
+      sources.queriedSources.clear();
       assertThat(create.apply(coordinator, id)).isEqualTo(new AmendmentOutcome.Committed(id));
     }
-    assertThat(sources.askedSources).isEmpty();
+    assertThat(sources.queriedSources).isEmpty();
 
     assertThat(create.apply(createCoordinator(AmendmentCoordinator.Peers.NONE), 21))
         .isEqualTo(new AmendmentOutcome.Committed(21));

@@ -43,7 +43,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
-  void resentIdReturnsItsFirstResultWhateverWouldRefuseItNow() {
+  void resentIdReturnsItsFirstResultEvenIfNowInvalid() {
     AmendmentOutcome first = amend("id", UPDATE);
     assertThat(first).isEqualTo(new AmendmentOutcome.Committed(2));
 
@@ -117,7 +117,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
-  void amendmentThatWaitsForAFailingSourceDoesNotDelayItsDocumentsOthers() throws Exception {
+  void amendmentBlockedByAFailingSourceDoesNotDelayOthersOfItsDocument() throws Exception {
     String delete = "'delete': {'items': [1]}";
     sources.unreachable.add("old");
     assertThat(describeRefusal(amend(delete))).startsWith("SOURCE_UNREACHABLE");
@@ -141,7 +141,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
-  void abortedIdIsTriedAgain() {
+  void abortedIdIsRetried() {
     sources.unreachable.add("north");
     assertThat(describeRefusal(amend("id", UPDATE))).startsWith("SOURCE_UNREACHABLE");
     assertThat(coordinator.getStatus("id")).isEqualTo(UNKNOWN_ID);
@@ -202,7 +202,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
-  void conflictIsRetriedOnTheNewStateUnlessTheExpectedVersionIsGone() {
+  void conflictIsRetriedOnTheNewStateUnlessTheExpectedVersionIsSuperseded() {
     AmendmentCoordinator other = createCoordinator(AmendmentCoordinator.Peers.NONE);
     runOnceAt(
         AmendmentObserver.Step.PREPARED,
@@ -218,7 +218,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
-  void waitingAmendmentsCommitInBatchesAndFailuresStayWithTheirOwners() throws Exception {
+  void queuedAmendmentsCommitInBatchesAndFailIndependently() throws Exception {
     sources.unreachable.add("old");
     List<String> requests = new ArrayList<>();
     for (int i = 0; i < 100; i++) {

@@ -30,7 +30,7 @@ class HistoryTest extends AmendmentFixture {
   }
 
   @Test
-  void showsWhoWhenWhyAndTheRowsBeforeAndAfter() throws IOException {
+  void listsAuthorTimeReasonAndTheRowsBeforeAndAfter() throws IOException {
     amend(
         "move",
         "'reason': 'wrong depot', 'set': {'region': 'S'}, 'upsert': {'items': [{'number': 1, 'price': 5}]}");

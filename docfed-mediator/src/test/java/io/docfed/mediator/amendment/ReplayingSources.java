@@ -55,7 +55,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   /** By unreachable source: its fetches fail only once the test completes this. */
   final Map<String, CompletableFuture<Void>> delays = new ConcurrentHashMap<>();
 
-  final List<String> askedSources = new CopyOnWriteArrayList<>();
+  final List<String> queriedSources = new CopyOnWriteArrayList<>();
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
   private final CommitLog log;
@@ -77,7 +77,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
           ? failUnreachable(shard)
           : delay.thenCompose(_ -> failUnreachable(shard));
     }
-    askedSources.add(shard.source().name());
+    queriedSources.add(shard.source().name());
     if (subquery instanceof Subquery.Find) {
       return CompletableFuture.completedFuture(
           new Response<>((R) findLargestId(shard, options.snapshot()), 0));
@@ -90,7 +90,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       assertThat(projection.atom().filters()).as("filters that a source need not accept").isEmpty();
       long snapshot = options.snapshot().number();
       result.addBlock(
-          projection, readRows(shard, id, projection.fragment(), fetch.afterKey(), snapshot));
+          projection, readRows(shard, id, projection.getFragment(), fetch.afterKey(), snapshot));
     }
     FetchResult built = result.build();
     fetchedRowCount.addAndGet(built.getRowCount(0, 0));
@@ -184,7 +184,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
 
   private static <T> CompletableFuture<T> failUnreachable(Shard shard) {
     return CompletableFuture.failedFuture(
-        DocfedException.sourceUnreachable(List.of(shard.source().name()), "stopped"));
+        DocfedException.createSourceUnreachable(List.of(shard.source().name()), "stopped"));
   }
 
   @Override

@@ -50,7 +50,7 @@ class BindJoinTest {
         return CompletableFuture.completedFuture(new Response<>((R) result.build(), 0));
       }
       return CompletableFuture.failedFuture(
-          DocfedException.sourceUnreachable(List.of(name), "it is stopped"));
+          DocfedException.createSourceUnreachable(List.of(name), "it is stopped"));
     }
   }
 
@@ -60,7 +60,7 @@ class BindJoinTest {
   }
 
   @Test
-  void namesAPartitionThatFailsBeforeItIsAskedForTheId() {
+  void namesAPartitionThatFailsBeforeItIsQueriedForTheId() {
     assertThat(fetchUnknownSources(0)).containsExactlyInAnyOrder("north", "south");
   }
 

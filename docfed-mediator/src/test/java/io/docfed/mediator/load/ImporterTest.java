@@ -142,7 +142,7 @@ class ImporterTest {
     shards.beforeFinish =
         () -> {
           if (finishCount.incrementAndGet() == 2) {
-            throw DocfedException.sourceUnreachable(List.of("depot"), "stopped");
+            throw DocfedException.createSourceUnreachable(List.of("depot"), "stopped");
           }
         };
     assertThatThrownBy(() -> importText(JSON_LINES)).hasMessageContaining("depot");

@@ -50,7 +50,8 @@ final class StagingShards implements ShardWriter, SourceClient {
     for (Commit commit :
         log.readHead(Deadline.unlimited()).snapshot().number() == 0
             ? List.<Commit>of()
-            : log.readCommits(null, LogPosition.unverified(0), Deadline.unlimited()).commits()) {
+            : log.readCommits(null, LogPosition.createUnverified(0), Deadline.unlimited())
+                .commits()) {
       imports
           .get(((Commit.Import) commit).importId())
           .forEach(

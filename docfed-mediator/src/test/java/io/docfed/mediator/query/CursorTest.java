@@ -120,9 +120,9 @@ class CursorTest {
     for (int index = 0; index < original.length; index++) {
       byte[] flipped = original.clone();
       flipped[index] ^= (byte) (1 + random.nextInt(255));
-      byte[] noise = new byte[index];
-      random.nextBytes(noise);
-      Stream.of(flipped, noise, Arrays.copyOf(original, index))
+      byte[] randomBytes = new byte[index];
+      random.nextBytes(randomBytes);
+      Stream.of(flipped, randomBytes, Arrays.copyOf(original, index))
           .map(Base64.getUrlEncoder()::encodeToString)
           .forEach(altered::add);
     }

@@ -26,7 +26,7 @@ class EvaluationLimitsTest {
     private long peakBytes;
 
     @Override
-    public boolean beforeWork(QueryContext context) {
+    public boolean admitWork(QueryContext context) {
       sliceCount++;
       return false;
     }
@@ -69,7 +69,7 @@ class EvaluationLimitsTest {
         "SELECT (SELECT count(DISTINCT $1 || number) FROM o.lines) FROM orders o",
         "SELECT $1 || 1 < ($1 || 2 < ($1 || 3 < ($1 || 4 < ($1 || 5 < region)::text)::text)::text)::text FROM orders"
       })
-  void heldValuesAreChargedAndReleased(String sql) {
+  void retainedValuesReserveAndReleaseMemory(String sql) {
     orders.query(sql, LARGE_TEXT);
 
     assertThat(governor.peakBytes).isGreaterThan(5L * LARGE_TEXT.length());

@@ -82,7 +82,7 @@ class FilterNormalizationTest {
   }
 
   @Test
-  void countsStayInTheReader() {
+  void countsArePushedToTheReader() {
     assertThat(orders.query("SELECT count(DISTINCT o.id) FROM orders o JOIN o.notes ON true"))
         .containsExactly("{'count':100}");
     assertThat(

@@ -58,7 +58,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
   final Set<String> unreachableCollections = new HashSet<>();
 
   /** The documents that a scan finds and a fetch does not. */
-  final Set<DocumentId> vanishedIds = new HashSet<>();
+  final Set<DocumentId> removedIds = new HashSet<>();
 
   long scannedDocumentCount;
   long fetchedDocumentCount;
@@ -124,7 +124,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
       assertThat(ids).doesNotHaveDuplicates();
       fetchedDocumentCount += ids.size();
       return ids.stream()
-          .filter(id -> !vanishedIds.contains(id))
+          .filter(id -> !removedIds.contains(id))
           .flatMap(id -> documents.stream().filter(document -> document.id().equals(id)))
           .<AssembledDocument>map(document -> new Projected(document, projection, this))
           .iterator();
@@ -138,7 +138,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
     @Override
     public void aggregateHeaders(HeaderAggregation aggregation, ItemAggregation.Sink sink) {
       findMatches("aggregateHeaders", aggregation.filter())
-          .map(Document::header)
+          .map(Document::getHeader)
           .forEach(
               header ->
                   sink.accept(
@@ -229,7 +229,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
     /** The reader is null while a filter is evaluated. */
     Projected(Document document, Projection projection, Reader reader) {
       this.id = document.id();
-      this.header = document.header();
+      this.header = document.getHeader();
       this.projection = projection;
       for (Projection.Items items : projection.collections()) {
         Stream<Row> rows = document.getItems(items.collection()).stream();
@@ -327,7 +327,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
   }
 
   private static DocfedException createUnreachableError(Fragment collection) {
-    return DocfedException.sourceUnreachable(List.of(collection.name()), "stopped");
+    return DocfedException.createSourceUnreachable(List.of(collection.name()), "stopped");
   }
 
   private static void writeFields(JsonSink sink, Row row, List<Field> fields, String opening) {

@@ -73,7 +73,7 @@ final class OrdersFixture {
 
     @Override
     public LogPosition getKnownPosition() {
-      return LogPosition.unverified(latestSnapshot);
+      return LogPosition.createUnverified(latestSnapshot);
     }
 
     @Override

@@ -78,7 +78,7 @@ class PartialAnswerTest {
 
   @Test
   void aDocumentThatTheLastFetchMissesDoesNotEndTheResult() {
-    orders.readers.vanishedIds.add(DocumentId.of(1));
+    orders.readers.removedIds.add(DocumentId.of(1));
     String sql = "SELECT id, lines FROM orders ORDER BY -id DESC";
 
     assertThat(orders.execute(QueryRequest.of(sql + " LIMIT 2").withAllowPartial(true)).rows())

@@ -54,7 +54,7 @@ class SpillTest {
     orders.governor =
         new ResourceGovernor() {
           @Override
-          public boolean beforeWork(QueryContext context) {
+          public boolean admitWork(QueryContext context) {
             return false;
           }
 

@@ -103,9 +103,10 @@ class SqlFuzzTest {
     if (random.nextBoolean()) {
       target.add(vocabulary.get(random.nextInt(vocabulary.size())));
     } else {
-      List<String> donor = corpus.get(random.nextInt(corpus.size()));
-      int first = random.nextInt(donor.size());
-      target.addAll(donor.subList(first, Math.min(donor.size(), first + random.nextInt(6))));
+      List<String> sourceTokens = corpus.get(random.nextInt(corpus.size()));
+      int first = random.nextInt(sourceTokens.size());
+      target.addAll(
+          sourceTokens.subList(first, Math.min(sourceTokens.size(), first + random.nextInt(6))));
     }
     return tokens;
   }

@@ -32,7 +32,7 @@ class TextIdEstimatesTest {
           """);
 
   @Test
-  void sourcesWeighByTheirDocumentsAndNotByTheirSamples() {
+  void sourcesAreWeightedByDocumentCountAndNotBySampleSize() {
     Source large = federation.sources().getFirst();
     Source small = federation.sources().getLast();
     FederationStatistics statistics =

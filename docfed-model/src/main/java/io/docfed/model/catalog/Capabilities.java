@@ -29,7 +29,7 @@ public record Capabilities(
     boolean scan,
     Set<Field> bindingFields) {
   /** Returns the capabilities that accept every subquery on the fields. */
-  public static Capabilities unrestricted(Collection<Field> fields) {
+  public static Capabilities createUnrestricted(Collection<Field> fields) {
     return new Capabilities(
         fields.stream()
             .collect(
@@ -46,7 +46,7 @@ public record Capabilities(
   }
 
   public boolean accepts(FieldFilter filter) {
-    return filters.getOrDefault(filter.field(), Set.of()).contains(filter.operator());
+    return filters.getOrDefault(filter.field(), Set.of()).contains(filter.getOperator());
   }
 
   /** Returns whether the source answers for these atoms without an id set. */

@@ -85,7 +85,7 @@ public final class Federation {
   /**
    * Returns the former read-only sources. Other sources may still hold items of their documents.
    */
-  public List<String> removedSourceNames() {
+  public List<String> getRemovedSourceNames() {
     return removedSourceNames;
   }
 
@@ -101,7 +101,7 @@ public final class Federation {
     return viewCatalog;
   }
 
-  public List<MaterializedView> materializedViews() {
+  public List<MaterializedView> getMaterializedViews() {
     return viewCatalog.views();
   }
 

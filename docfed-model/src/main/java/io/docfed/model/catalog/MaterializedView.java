@@ -97,7 +97,7 @@ public record MaterializedView(
         aggregates.stream()
             .map(aggregate -> aggregate.compute(document.getRows(aggregate.items().fragment())))
             .toList();
-    rows.set(Schema.HEADER_INDEX, List.of(createStoredHeader(document.header(), values)));
+    rows.set(Schema.HEADER_INDEX, List.of(createStoredHeader(document.getHeader(), values)));
     return new Document(document.id(), rows);
   }
 

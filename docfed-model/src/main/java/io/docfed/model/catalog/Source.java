@@ -99,7 +99,7 @@ public record Source(
     List<List<Row>> rows =
         new ArrayList<>(Collections.nCopies(document.rowsByFragment().size(), List.of()));
     if (getHeaderSelection().isEmpty()
-        || FieldFilter.matchesAll(getHeaderSelection(), document.header())) {
+        || FieldFilter.matchesAll(getHeaderSelection(), document.getHeader())) {
       for (FragmentView view : views) {
         List<Row> all = document.getRows(view.fragment());
         boolean isWhole = view.fields().size() == view.fragment().fields().size();

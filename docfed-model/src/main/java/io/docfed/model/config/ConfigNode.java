@@ -130,7 +130,7 @@ public final class ConfigNode {
         .forEach(
             (key, child) -> {
               if (!allowed.contains(key)) {
-                String suggestion = Suggestions.forName(key, allowed);
+                String suggestion = Suggestions.suggestName(key, allowed);
                 throw child.createError(
                     "unknown key"
                         + (suggestion.isEmpty() ? "; expected one of " + allowed : suggestion));

@@ -24,14 +24,14 @@ public final class FederationChange {
    */
   public static void checkCompatible(Federation stored, Federation edited) {
     checkSchema(stored.schema(), edited.schema());
-    if (!edited.removedSourceNames().containsAll(stored.removedSourceNames())) {
-      throw createError("removed_sources no longer lists all of " + stored.removedSourceNames());
+    if (!edited.getRemovedSourceNames().containsAll(stored.getRemovedSourceNames())) {
+      throw createError("removed_sources no longer lists all of " + stored.getRemovedSourceNames());
     }
     for (Source before : stored.sources()) {
       Source after = edited.findSource(before.name());
       if (after == null
           && before.readOnly()
-          && edited.removedSourceNames().contains(before.name())) {
+          && edited.getRemovedSourceNames().contains(before.name())) {
         continue;
       }
       if (after == null) {

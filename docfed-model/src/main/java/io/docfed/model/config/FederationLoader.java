@@ -40,7 +40,7 @@ public final class FederationLoader {
         federation.schema(),
         federation.sources().stream().map(placement).toList(),
         federation.getViewCatalog(),
-        federation.removedSourceNames());
+        federation.getRemovedSourceNames());
   }
 
   private static Federation read(ConfigNode root) {

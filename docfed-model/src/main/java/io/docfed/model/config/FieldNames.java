@@ -36,7 +36,7 @@ record FieldNames(Schema schema, List<Field> fields) {
       List<String> names =
           fields.stream().flatMap(field -> Stream.of(field.name(), qualify(field))).toList();
       throw node.createError(
-          "the view selects no field \"" + name + "\"" + Suggestions.forName(name, names));
+          "the view selects no field \"" + name + "\"" + Suggestions.suggestName(name, names));
     }
     return matches.getFirst();
   }

@@ -52,7 +52,7 @@ final class SourceReader {
                                     "no template is named \""
                                         + name.asString()
                                         + "\""
-                                        + Suggestions.forName(
+                                        + Suggestions.suggestName(
                                             name.asString(), templates.keySet()))));
   }
 
@@ -70,7 +70,7 @@ final class SourceReader {
             views,
             find("capabilities")
                 .map(node -> readCapabilities(node, names))
-                .orElseGet(() -> Capabilities.unrestricted(names.fields())),
+                .orElseGet(() -> Capabilities.createUnrestricted(names.fields())),
             find("read_only").map(ConfigNode::asBoolean).orElse(false),
             1,
             find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),

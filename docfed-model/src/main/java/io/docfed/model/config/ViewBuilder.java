@@ -217,7 +217,7 @@ final class ViewBuilder {
     }
     return new Capabilities(
         filters,
-        Capabilities.unrestricted(filters.keySet()).topKFields(),
+        Capabilities.createUnrestricted(filters.keySet()).topKFields(),
         true,
         true,
         Subquery.MAX_IDS,

@@ -92,7 +92,7 @@ final class ViewParser {
               + " has no field or collection \""
               + name
               + "\""
-              + Suggestions.forName(name, names));
+              + Suggestions.suggestName(name, names));
     }
   }
 }

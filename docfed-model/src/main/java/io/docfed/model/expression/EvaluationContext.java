@@ -63,7 +63,8 @@ public final class EvaluationContext {
   @Nullable Object getParameter(int index) {
     Object value = parameters[index];
     if (value instanceof UnknownValue unknown) {
-      throw DocfedException.sourceUnreachable(unknown.sources(), "a derived column needs its data");
+      throw DocfedException.createSourceUnreachable(
+          unknown.sources(), "a derived column needs its data");
     }
     return value;
   }

@@ -55,7 +55,7 @@ public final class Interpreter {
     return switch (expression) {
       case Literal literal -> literal.value();
       case Parameter parameter -> context.getParameter(parameter.index());
-      case Identity _ -> context.getDocument().id().storedValue();
+      case Identity _ -> context.getDocument().id().getStoredValue();
       case HeaderField(Field field) ->
           field.type().toSqlValue(context.getDocument().getHeaderValue(field));
       case ItemField(Variable variable, Field field) -> {

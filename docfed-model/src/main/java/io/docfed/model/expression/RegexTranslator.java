@@ -34,7 +34,7 @@ final class RegexTranslator {
   private int index;
 
   /** The number of atoms and operators with all repetitions expanded. */
-  private long size;
+  private long expandedSize;
 
   private long lastAtomSize;
 
@@ -49,7 +49,7 @@ final class RegexTranslator {
     }
     while (translator.index < expression.length()) {
       translator.translateNext();
-      if (translator.size > MAX_SIZE || translator.groupStartSizes.size() > MAX_NESTING) {
+      if (translator.expandedSize > MAX_SIZE || translator.groupStartSizes.size() > MAX_NESTING) {
         throw new DocfedException(
             ErrorCode.LIMIT_EXCEEDED,
             "the regular expression expands to more than %d elements, or nests more than %d deep"
@@ -86,20 +86,20 @@ final class RegexTranslator {
 
   private void translateNext() {
     int symbol = readSymbol();
-    size++;
+    expandedSize++;
     switch (symbol) {
       case '(' -> {
         if (!skip("?:") && source.startsWith("?", index)) {
           throw createUnsupportedError("lookaround, or an option other than a leading (?i),");
         }
-        groupStartSizes.push(size);
+        groupStartSizes.push(expandedSize);
         output.append("(?:");
       }
       case ')' -> {
         if (groupStartSizes.isEmpty()) {
           throw createSyntaxError(source, "parentheses are not balanced");
         }
-        lastAtomSize = size - groupStartSizes.pop();
+        lastAtomSize = expandedSize - groupStartSizes.pop();
         output.append(')');
       }
       case '|', '*', '+', '?', '^', '$' -> output.appendCodePoint(symbol);
@@ -130,7 +130,7 @@ final class RegexTranslator {
     if (count > MAX_REPETITION_COUNT) {
       throw createSyntaxError(source, "expected {m}, {m,} or {m,n} up to " + MAX_REPETITION_COUNT);
     }
-    size += (lastAtomSize + 1) * count;
+    expandedSize += (lastAtomSize + 1) * count;
     lastAtomSize *= count;
     // RE2 reads a count with a leading zero as literal text.
     output.append(bound.group().replaceAll("\\b0+(?=\\d)", ""));
@@ -151,7 +151,7 @@ final class RegexTranslator {
         int symbol = readSymbol();
         set.append(symbol == '\\' ? translateEscape(true) : symbol == '-' ? "-" : quote(symbol));
       }
-      if (++size > MAX_SIZE) {
+      if (++expandedSize > MAX_SIZE) {
         return;
       }
     }

@@ -7,19 +7,19 @@ final class TextSearch {
   private final String needle;
 
   /** For each prefix of a long needle, the length of its longest proper suffix that is a prefix. */
-  private final int[] borders;
+  private final int[] prefixFunction;
 
   TextSearch(String needle) {
     this.needle = needle;
-    borders = new int[needle.length() > MAX_DIRECT_LENGTH ? needle.length() : 0];
-    for (int i = 1; i < borders.length; i++) {
-      borders[i] = advance(borders[i - 1], needle.charAt(i));
+    prefixFunction = new int[needle.length() > MAX_DIRECT_LENGTH ? needle.length() : 0];
+    for (int i = 1; i < prefixFunction.length; i++) {
+      prefixFunction[i] = advance(prefixFunction[i - 1], needle.charAt(i));
     }
   }
 
   /** Returns the index of the first occurrence at or after start, or -1. */
   int findStart(String text, int start) {
-    if (borders.length == 0) {
+    if (prefixFunction.length == 0) {
       return text.indexOf(needle, start);
     }
     int matchedLength = 0;
@@ -36,7 +36,7 @@ final class TextSearch {
   private int advance(int matchedLength, char next) {
     int length = matchedLength;
     while (length > 0 && needle.charAt(length) != next) {
-      length = borders[length - 1];
+      length = prefixFunction[length - 1];
     }
     return needle.charAt(length) == next ? length + 1 : 0;
   }

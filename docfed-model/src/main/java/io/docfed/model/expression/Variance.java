@@ -6,14 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The running state of a variance: exact for exact numbers, and by Youngs-Cramer for others. */
 final class Variance {
-  private long count;
+  private long valueCount;
   private BigDecimal exactSum = BigDecimal.ZERO;
   private BigDecimal exactSumOfSquares = BigDecimal.ZERO;
   private double sum;
   private double sumOfSquaredDeviations;
 
   void add(Number value) {
-    count++;
+    valueCount++;
     if (!FloatingPoint.isInstance(value)) {
       BigDecimal number = Arithmetic.toDecimal(value);
       exactSum = exactSum.add(number);
@@ -21,8 +21,9 @@ final class Variance {
       return;
     }
     sum += value.doubleValue();
-    double deviation = value.doubleValue() * count - sum;
-    sumOfSquaredDeviations += deviation * deviation / ((double) count * Math.max(1, count - 1));
+    double deviation = value.doubleValue() * valueCount - sum;
+    sumOfSquaredDeviations +=
+        deviation * deviation / ((double) valueCount * Math.max(1, valueCount - 1));
   }
 
   @Nullable Object getResult(AggregateFunction function, DataType type) {
@@ -30,7 +31,7 @@ final class Variance {
         function == AggregateFunction.STDDEV_SAMP || function == AggregateFunction.VAR_SAMP;
     boolean isDeviation =
         function == AggregateFunction.STDDEV_SAMP || function == AggregateFunction.STDDEV_POP;
-    long divisor = isSample ? count - 1 : count;
+    long divisor = isSample ? valueCount - 1 : valueCount;
     if (divisor == 0) {
       return null;
     }
@@ -38,7 +39,7 @@ final class Variance {
       double variance = sumOfSquaredDeviations / divisor;
       return isDeviation ? Math.sqrt(variance) : variance;
     }
-    BigDecimal total = BigDecimal.valueOf(count);
+    BigDecimal total = BigDecimal.valueOf(valueCount);
     BigDecimal numerator = exactSumOfSquares.multiply(total).subtract(exactSum.multiply(exactSum));
     if (numerator.signum() == 0) {
       return BigDecimal.ZERO;

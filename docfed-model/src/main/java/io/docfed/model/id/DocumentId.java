@@ -32,26 +32,26 @@ public sealed interface DocumentId extends Comparable<DocumentId> {
   }
 
   /** Returns the Long or String. */
-  Object storedValue();
+  Object getStoredValue();
 
   /** Returns the smallest id above this one, or null if there is none. */
   @Nullable DocumentId getSuccessor();
 
   default void write(ByteWriter output) {
-    Values.write(output, storedValue());
+    Values.write(output, getStoredValue());
   }
 
   @Override
   default int compareTo(DocumentId other) {
     return this instanceof Numeric number
         ? Long.compare(number.value(), ((Numeric) other).value())
-        : Values.compare(storedValue(), other.storedValue());
+        : Values.compare(getStoredValue(), other.getStoredValue());
   }
 
   /** A BIGINT identity in 0..2^63-1. */
   record Numeric(long value) implements DocumentId {
     @Override
-    public Object storedValue() {
+    public Object getStoredValue() {
       return value;
     }
 
@@ -69,7 +69,7 @@ public sealed interface DocumentId extends Comparable<DocumentId> {
   /** A VARCHAR identity, in code point order. */
   record Text(String value) implements DocumentId {
     @Override
-    public Object storedValue() {
+    public Object getStoredValue() {
       return value;
     }
 

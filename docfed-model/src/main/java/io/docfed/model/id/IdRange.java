@@ -67,8 +67,8 @@ public record IdRange(@Nullable DocumentId start, @Nullable DocumentId end) {
   }
 
   public void write(ByteWriter output) {
-    Values.write(output, start == null ? null : start.storedValue());
-    Values.write(output, end == null ? null : end.storedValue());
+    Values.write(output, start == null ? null : start.getStoredValue());
+    Values.write(output, end == null ? null : end.getStoredValue());
   }
 
   public static IdRange read(ByteReader input) {

@@ -21,11 +21,11 @@ public final class ByteReader {
     this.end = offset + length;
   }
 
-  public byte[] array() {
+  public byte[] getArray() {
     return array;
   }
 
-  public int position() {
+  public int getPosition() {
     return position;
   }
 

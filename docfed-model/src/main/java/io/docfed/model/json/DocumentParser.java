@@ -229,7 +229,7 @@ public final class DocumentParser {
       schema.getCollections().forEach(collection -> names.add(collection.name()));
     }
     return createError(
-        fragment + " has no field \"" + name + "\"" + Suggestions.forName(name, names));
+        fragment + " has no field \"" + name + "\"" + Suggestions.suggestName(name, names));
   }
 
   private static DocfedException createError(String message) {

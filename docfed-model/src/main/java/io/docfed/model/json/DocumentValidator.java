@@ -71,11 +71,11 @@ public final class DocumentValidator {
    * ascending.
    */
   public void checkDocument(Document document) {
-    checkHeader(document.header());
+    checkHeader(document.getHeader());
     for (Fragment collection : federation.schema().getCollections()) {
       Object previousKey = null;
       for (Row item : document.getRows(collection)) {
-        checkItem(collection, document.header(), item);
+        checkItem(collection, document.getHeader(), item);
         if (previousKey != null && Values.compare(previousKey, item.key()) >= 0) {
           throw new DocfedException(
               ErrorCode.INVALID_REQUEST,

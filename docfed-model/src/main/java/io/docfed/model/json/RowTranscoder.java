@@ -75,8 +75,8 @@ public final class RowTranscoder {
       JsonValues.writeNull(output);
       return;
     }
-    byte[] source = input.array();
-    int offset = input.position();
+    byte[] source = input.getArray();
+    int offset = input.getPosition();
     input.skip(length);
     byte[] target = output.reserve(length + Long.BYTES + 2);
     int position = output.size() + 1;

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * own shard without a file. Found by {@link ServiceLoader}.
  */
 public interface DocumentGenerator {
-  String name();
+  String getName();
 
   /**
    * Passes the non-empty part of each document in {@code firstId..lastId} that the shard holds to
@@ -40,10 +40,10 @@ public interface DocumentGenerator {
   List<Document> sampleDocuments(Schema schema, Map<String, String> parameters, int count);
 
   /** Returns the generator with that name, or throws INVALID_REQUEST. */
-  static DocumentGenerator forName(String name) {
+  static DocumentGenerator getByName(String name) {
     return ServiceLoader.load(DocumentGenerator.class).stream()
         .map(ServiceLoader.Provider::get)
-        .filter(generator -> generator.name().equals(name))
+        .filter(generator -> generator.getName().equals(name))
         .findFirst()
         .orElseThrow(
             () ->

@@ -78,7 +78,7 @@ public final class FetchResult {
     ByteReader input = openBlock(documentIndex, projectionIndex);
     List<Row> rows = new ArrayList<>();
     for (int remaining = getRowCount(documentIndex, projectionIndex); remaining > 0; remaining--) {
-      rows.add(RowCodec.read(input, projection.fragment(), projection.fields()));
+      rows.add(RowCodec.read(input, projection.getFragment(), projection.fields()));
     }
     return rows;
   }
@@ -90,7 +90,7 @@ public final class FetchResult {
       selected.addDocument(ids.get(documentIndex));
       for (int index = firstIndex; index < firstIndex + fetch.projections().size(); index++) {
         ByteReader block = openBlock(documentIndex, index);
-        selected.data().writeBytes(data, block.position(), block.remaining());
+        selected.getData().writeBytes(data, block.getPosition(), block.remaining());
         selected.endBlock(getRowCount(documentIndex, index), getTotalCount(documentIndex, index));
       }
     }
@@ -122,7 +122,7 @@ public final class FetchResult {
     }
     Arrays.setAll(descriptors, _ -> input.readVarInt());
     FetchResult result =
-        new FetchResult(ids, projectionCount, descriptors, input.array(), input.position());
+        new FetchResult(ids, projectionCount, descriptors, input.getArray(), input.getPosition());
     input.skip(result.getByteCount());
     return result;
   }
@@ -149,7 +149,7 @@ public final class FetchResult {
       data = new ByteWriter(expectedByteCount);
     }
 
-    public ByteWriter data() {
+    public ByteWriter getData() {
       return data;
     }
 

@@ -13,7 +13,7 @@ public sealed interface FieldFilter {
   Field field();
 
   /** Returns the capability that a source needs for this filter. */
-  Operator operator();
+  Operator getOperator();
 
   boolean matches(@Nullable Object storedValue);
 
@@ -80,7 +80,7 @@ public sealed interface FieldFilter {
     }
 
     @Override
-    public Operator operator() {
+    public Operator getOperator() {
       return Operator.EQUALITY;
     }
 
@@ -108,7 +108,7 @@ public sealed interface FieldFilter {
    */
   record Range(Field field, long min, long max) implements FieldFilter {
     @Override
-    public Operator operator() {
+    public Operator getOperator() {
       return Operator.RANGE;
     }
 
@@ -132,7 +132,7 @@ public sealed interface FieldFilter {
   /** A case-sensitive prefix of a VARCHAR field. */
   record Prefix(Field field, String prefix) implements FieldFilter {
     @Override
-    public Operator operator() {
+    public Operator getOperator() {
       return Operator.PREFIX;
     }
 

@@ -13,7 +13,7 @@ public record RowProjection(Atom atom, List<Field> fields, int maxRows) {
     return new RowProjection(Atom.of(fragment), fields, Integer.MAX_VALUE);
   }
 
-  public Fragment fragment() {
+  public Fragment getFragment() {
     return atom.fragment();
   }
 }

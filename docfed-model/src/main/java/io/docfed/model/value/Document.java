@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsByFragment by fragment index: at most one header row, and items in key order
  */
 public record Document(DocumentId id, List<List<Row>> rowsByFragment) implements DocumentData {
-  public Row header() {
+  public Row getHeader() {
     return rowsByFragment.getFirst().getFirst();
   }
 
@@ -26,7 +26,7 @@ public record Document(DocumentId id, List<List<Row>> rowsByFragment) implements
 
   @Override
   public @Nullable Object getHeaderValue(Field field) {
-    return header().get(field);
+    return getHeader().get(field);
   }
 
   @Override

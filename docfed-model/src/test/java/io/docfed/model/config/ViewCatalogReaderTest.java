@@ -53,20 +53,20 @@ class ViewCatalogReaderTest {
 
   @Test
   void copiesPartitionsByDefault() {
-    MaterializedView view = FederationLoader.parse(ORDERS).materializedViews().getFirst();
+    MaterializedView view = FederationLoader.parse(ORDERS).getMaterializedViews().getFirst();
     assertThat(view.source().views())
         .extracting(FragmentView::fields)
         .hasToString("[[_version, region, code], [tag]]");
     assertThat(view.source().capabilities().filters().keySet())
         .extracting(Field::name)
         .containsOnly("region", "code");
-    assertThat(FederationLoader.parse(ORDERS + "materialized_views: {}").materializedViews())
+    assertThat(FederationLoader.parse(ORDERS + "materialized_views: {}").getMaterializedViews())
         .isEmpty();
   }
 
   @Test
   void storesKeysFilterFieldsAndPartitioningFields() {
-    MaterializedView view = FederationLoader.parse(ORDERS + VIEWS).materializedViews().getLast();
+    MaterializedView view = FederationLoader.parse(ORDERS + VIEWS).getMaterializedViews().getLast();
     assertThat(view.source().views())
         .extracting(FragmentView::fields)
         .hasToString("[[_version, region, code], [number, kind]]");
@@ -76,7 +76,8 @@ class ViewCatalogReaderTest {
 
   @Test
   void maintainsExpressionThroughOverflowAndNull() {
-    MaterializedView view = FederationLoader.parse(ORDERS + VIEWS).materializedViews().getFirst();
+    MaterializedView view =
+        FederationLoader.parse(ORDERS + VIEWS).getMaterializedViews().getFirst();
     Field margin = view.expressions().getFirst().field();
     long price = 999_999_999_999_999_999L;
     List<Row> items =
@@ -85,7 +86,7 @@ class ViewCatalogReaderTest {
         view.createStoredDocument(
                 new Document(
                     DocumentId.of(1), List.of(List.of(Row.of(0L, "N", "a")), items, List.of())))
-            .header();
+            .getHeader();
     assertThat(header.get(margin)).isEqualTo(Long.MAX_VALUE);
     for (Row item : items.subList(1, items.size())) {
       header = applyChange(view, header, new RowChange(1, item, null));
@@ -133,10 +134,10 @@ class ViewCatalogReaderTest {
     String text =
         ORDERS
             + "materialized_views: {some: {fields: code, where: \"number IN (1,2,3,4,5,6,7,8,9,10,11)\"}}";
-    assertThat(FederationLoader.parse(text).materializedViews().getFirst().describeContent())
+    assertThat(FederationLoader.parse(text).getMaterializedViews().getFirst().describeContent())
         .isNotEqualTo(
             FederationLoader.parse(text.replace(",11", ",12"))
-                .materializedViews()
+                .getMaterializedViews()
                 .getFirst()
                 .describeContent());
   }

@@ -43,7 +43,7 @@ class JsonValuesTest {
   }
 
   @Test
-  void everyAsciiCharacterSurvivesAtEveryOffset() throws IOException {
+  void everyAsciiCharacterRoundTripsAtEveryOffset() throws IOException {
     for (char character = 1; character < 128; character++) {
       for (int offset = 0; offset < 18; offset++) {
         String value = "x".repeat(offset) + character + "é".repeat(offset % 3);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class StatisticsResultTest {
   @Test
-  void aSampleOfLargeValuesIsThinnedEvenly() {
+  void sampleOfLargeValuesIsDownsampledUniformly() {
     String text = "x".repeat(50_000);
     List<Row> rows = LongStream.range(0, 1024).mapToObj(key -> Row.of(key, text)).toList();
     ByteWriter output = new ByteWriter();

@@ -6,10 +6,10 @@ package io.docfed.planner.cost;
  * @param documentCount the number of documents in the candidates' id range
  * @param located whether the partition that holds each candidate is known
  */
-public record Candidates(double count, double documentCount, boolean located) {
+public record Candidates(double candidateCount, double documentCount, boolean located) {
   /** Returns the candidates that pass the filter. */
-  Candidates pass(Estimate filter) {
+  Candidates applyFilter(Estimate filter) {
     return new Candidates(
-        count * filter.selectivity(), documentCount, located || filter.locatesDocuments());
+        candidateCount * filter.selectivity(), documentCount, located || filter.locatesDocuments());
   }
 }

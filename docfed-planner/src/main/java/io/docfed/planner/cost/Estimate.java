@@ -57,7 +57,8 @@ public sealed interface Estimate {
       SourceCosts costs) {
     double getBindCost(Candidates candidates) {
       double idCount =
-          candidates.count() * (isPartitioned && candidates.located() ? 1 : partitionCount);
+          candidates.candidateCount()
+              * (isPartitioned && candidates.located() ? 1 : partitionCount);
       double callCount = Math.max(Math.min(shardCount, idCount), idCount / maxBoundIds);
       return costs.estimateNanos(callCount, idCount, 0);
     }
@@ -96,7 +97,7 @@ public sealed interface Estimate {
     @Override
     public double getFilterCost(Candidates candidates) {
       return Math.min(getOwnIdsCost(candidates), shards.getBindCost(candidates))
-          + getRecheckCost(candidates.count() * density);
+          + getRecheckCost(candidates.candidateCount() * density);
     }
 
     @Override
@@ -219,7 +220,7 @@ public sealed interface Estimate {
       implements Estimate {
     @Override
     public double getFilterCost(Candidates candidates) {
-      return candidates.count() * documentCost
+      return candidates.candidateCount() * documentCost
           + sum(inputs, shards -> shards.getBindCost(candidates));
     }
 
@@ -291,7 +292,8 @@ public sealed interface Estimate {
       implements Estimate {
     @Override
     public double getFilterCost(Candidates candidates) {
-      return Math.min(1, candidates.count()) * roundCost + candidates.count() * filterCost;
+      return Math.min(1, candidates.candidateCount()) * roundCost
+          + candidates.candidateCount() * filterCost;
     }
 
     @Override

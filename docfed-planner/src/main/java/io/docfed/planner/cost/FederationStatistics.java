@@ -24,7 +24,8 @@ public final class FederationStatistics {
     isComplete = statisticsBySource.keySet().containsAll(federation.sources());
     List<SourceStatistics> roots =
         federation.rootGroup().sources().stream().map(this::get).toList();
-    documentCount = Math.max(1, roots.stream().mapToDouble(SourceStatistics::documentCount).sum());
+    documentCount =
+        Math.max(1, roots.stream().mapToDouble(SourceStatistics::getDocumentCount).sum());
     idRange =
         roots.stream()
             .map(SourceStatistics::getIdRange)

@@ -16,12 +16,12 @@ record IdQuantiles(IdList ids) {
     double documentsPerId =
         sources.stream()
             .filter(source -> !source.getSampledIds().isEmpty())
-            .mapToDouble(source -> source.documentCount() / source.getSampledIds().size())
+            .mapToDouble(source -> source.getDocumentCount() / source.getSampledIds().size())
             .reduce(1, Math::max);
     IdList.Builder ids = new IdList.Builder(1024);
     for (SourceStatistics source : sources) {
       IdList sample = source.getSampledIds();
-      long count = Math.min(sample.size(), Math.round(source.documentCount() / documentsPerId));
+      long count = Math.min(sample.size(), Math.round(source.getDocumentCount() / documentsPerId));
       for (long i = 0; i < count; i++) {
         ids.add(sample, (int) (i * sample.size() / count));
       }

@@ -42,7 +42,7 @@ public record SemijoinPlan(List<Filter> filters, double cost, double roundCost) 
       filters.add(new Filter(index, candidates));
       cost += filterCost;
       roundCost += Math.min(filterCost, operand.getRoundCost());
-      candidates = candidates.pass(operand);
+      candidates = candidates.applyFilter(operand);
     }
     return new SemijoinPlan(filters, cost, roundCost);
   }

@@ -53,7 +53,7 @@ public final class SourceStatistics {
     return statistics;
   }
 
-  public double documentCount() {
+  public double getDocumentCount() {
     return documentCount;
   }
 

@@ -106,8 +106,8 @@ final class ImpliedFilters {
       Expression text, ScalarFunction function, Expression constant) {
     Expression pattern =
         Simplifier.foldConstants(new Call(function, List.of(constant), DataType.VARCHAR));
-    boolean isUseful =
+    boolean isRestrictive =
         text instanceof Expression.Leaf && !pattern.equals(new Literal("%", DataType.VARCHAR));
-    return isUseful ? new Like(text, pattern, false) : Expression.TRUE;
+    return isRestrictive ? new Like(text, pattern, false) : Expression.TRUE;
   }
 }

@@ -102,20 +102,20 @@ public record QueryBlock(
    * that reads only keys of the groupings moves before them. The block must have no limit.
    */
   public QueryBlock filter(Expression condition) {
-    List<Expression> early = new ArrayList<>(List.of(source.condition()));
-    List<Expression> late = new ArrayList<>();
+    List<Expression> beforeGrouping = new ArrayList<>(List.of(source.condition()));
+    List<Expression> afterGrouping = new ArrayList<>();
     for (Expression conjunct : Expressions.getConjuncts(condition)) {
       Expression moved = moveBeforeGroupings(conjunct);
-      (moved == null ? late : early).add(moved == null ? conjunct : moved);
+      (moved == null ? afterGrouping : beforeGrouping).add(moved == null ? conjunct : moved);
     }
     List<Grouping> filtered = new ArrayList<>(groupings);
-    if (!late.isEmpty()) {
+    if (!afterGrouping.isEmpty()) {
       Grouping last = filtered.removeLast();
-      late.addFirst(last.having());
-      filtered.add(new Grouping(last.keys(), last.aggregates(), Expressions.and(late)));
+      afterGrouping.addFirst(last.having());
+      filtered.add(new Grouping(last.keys(), last.aggregates(), Expressions.and(afterGrouping)));
     }
     return new QueryBlock(
-        new Source(source.input(), source.joins(), Expressions.and(early)),
+        new Source(source.input(), source.joins(), Expressions.and(beforeGrouping)),
         List.copyOf(filtered),
         identity,
         output);

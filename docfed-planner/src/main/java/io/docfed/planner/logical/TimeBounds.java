@@ -31,9 +31,12 @@ final class TimeBounds {
 
   /** An expression whose value is between minHours and maxHours after that of field. */
   private record Shift(Expression field, long minHours, long maxHours, boolean isMonotonic) {
-    Shift widen(long earlierHours, long laterHours, boolean staysMonotonic) {
+    Shift widen(long earlierHours, long laterHours, boolean preservesMonotonicity) {
       return new Shift(
-          field, minHours + earlierHours, maxHours + laterHours, isMonotonic && staysMonotonic);
+          field,
+          minHours + earlierHours,
+          maxHours + laterHours,
+          isMonotonic && preservesMonotonicity);
     }
   }
 

@@ -28,7 +28,7 @@ public sealed interface SearchPlan {
                     || federation.getGroup(first.filters().getFirst().field()).isRoot()))
             || (areWrittenByEngine(lookup.getSources())
                 && areWrittenByEngine(root.sources())
-                && federation.removedSourceNames().isEmpty());
+                && federation.getRemovedSourceNames().isEmpty());
       }
       default -> false;
     };

@@ -96,7 +96,8 @@ public final class ViewSelector {
       if (isPushed) {
         pushed.add(accepted);
       }
-      if (!isPushed || (accepted.operator() != filter.operator() && !accepted.implies(filter))) {
+      if (!isPushed
+          || (accepted.getOperator() != filter.getOperator() && !accepted.implies(filter))) {
         remaining.add(filter);
       }
     }

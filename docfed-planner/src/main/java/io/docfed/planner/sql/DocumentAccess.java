@@ -54,7 +54,7 @@ public final class DocumentAccess {
             "the hidden field "
                 + SqlValues.quote(name)
                 + " is not a header field, a collection or a collection's field"
-                + Suggestions.forName(name, fieldsByName.keySet()));
+                + Suggestions.suggestName(name, fieldsByName.keySet()));
       }
       hiddenFields.add(field);
     }

@@ -186,7 +186,7 @@ final class FromClause {
     Variable variable = tableJoins.isEmpty() ? null : tableJoins.getFirst().variable();
     context.countOuterJoin(table.node());
     table.relation().markOuterJoined(Simplifier.simplifyFilter(condition), variable);
-    scope.forgetSubqueries();
+    scope.clearSubqueries();
     if (table.kind() != FromTable.Kind.VALUES) {
       outerConditions.add(condition);
     }

@@ -230,7 +230,8 @@ record FromTable(
       return SqlException.createInvalid(
           node,
           "the %s %s does not exist%s"
-              .formatted(subject, SqlValues.quote(name), Suggestions.forName(name, candidates)));
+              .formatted(
+                  subject, SqlValues.quote(name), Suggestions.suggestName(name, candidates)));
     }
   }
 }

@@ -82,7 +82,9 @@ final class FunctionAnalyzer {
           call,
           name.equals("row")
               ? "row constructors, except in comparisons and IN"
-              : "the function " + SqlValues.quote(name) + Suggestions.forName(name, listNames()));
+              : "the function "
+                  + SqlValues.quote(name)
+                  + Suggestions.suggestName(name, listNames()));
     }
     if ((arguments.hasToken(SqlParser.FROM)
             && !Set.of("substring", "extract", "trim").contains(name))

@@ -122,7 +122,7 @@ final class Scope {
   }
 
   /** Drops the memoized subqueries, which may refer to a relation that is now padded. */
-  void forgetSubqueries() {
+  void clearSubqueries() {
     subqueriesByText.clear();
   }
 
@@ -151,7 +151,8 @@ final class Scope {
           "the table "
               + SqlValues.quote(alias)
               + " is not in the FROM clause"
-              + Suggestions.forName(alias, getVisibleRelations().map(Relation::getAlias).toList()));
+              + Suggestions.suggestName(
+                  alias, getVisibleRelations().map(Relation::getAlias).toList()));
     }
     countReference(relation);
     return relation;
@@ -231,7 +232,7 @@ final class Scope {
         "the column "
             + SqlValues.quote(node.getText())
             + " does not exist"
-            + Suggestions.forName(name, listColumnNames(candidates)));
+            + Suggestions.suggestName(name, listColumnNames(candidates)));
   }
 
   private static List<String> listColumnNames(Stream<Relation> relations) {

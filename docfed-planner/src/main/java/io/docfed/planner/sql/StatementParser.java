@@ -143,7 +143,7 @@ final class StatementParser {
             "SELECT", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "BETWEEN",
             "EXPLAIN");
     return token.getType() == SqlParser.IDENTIFIER
-        ? Suggestions.forName(token.getText(), keywords)
+        ? Suggestions.suggestName(token.getText(), keywords)
         : "";
   }
 

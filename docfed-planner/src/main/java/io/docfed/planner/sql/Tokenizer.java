@@ -183,7 +183,7 @@ public final class Tokenizer {
     if (radix != 10 && isDigit(peek(peek(2) == '_' ? 3 : 2), radix)) {
       position += peek(2) == '_' ? 3 : 2;
       skipDigits(radix);
-      rejectTrailingJunk("numeric literal");
+      rejectTrailingCharacters("numeric literal");
       String digits = getTokenText().substring(2).replace("_", "");
       if (digits.length() > MAX_NONDECIMAL_DIGITS) {
         throw new IllegalArgumentException(
@@ -201,7 +201,7 @@ public final class Tokenizer {
       position += exponentOffset;
       skipDigits(10);
     }
-    rejectTrailingJunk("numeric literal");
+    rejectTrailingCharacters("numeric literal");
     return createLexeme(Kind.NUMBER, getTokenText().replace("_", ""));
   }
 
@@ -212,7 +212,7 @@ public final class Tokenizer {
     }
   }
 
-  private void rejectTrailingJunk(String subject) {
+  private void rejectTrailingCharacters(String subject) {
     if (isWordStart(peek(0)) || isDigit(peek(0), 10)) {
       skipWord();
       throw new IllegalArgumentException(
@@ -225,7 +225,7 @@ public final class Tokenizer {
     position++;
     if (isDigit(peek(0), 10)) {
       skipWhile(symbol -> isDigit(symbol, 10));
-      rejectTrailingJunk("parameter");
+      rejectTrailingCharacters("parameter");
       return createLexeme(Kind.PARAMETER, getTokenText());
     }
     skipWhile(symbol -> symbol != '$' && isWordPart(symbol));

@@ -58,7 +58,7 @@ class WindowPlannerTest {
   }
 
   @Test
-  void slowSourceGivesWayToALargerSet() {
+  void largerSetDrivesIfTheOtherSourceIsSlow() {
     Estimate.Shards slow =
         new Estimate.Shards(1, 1, false, 16_384, new SourceCosts(80_000, 100, 30_000, 0));
     assertThat(plan(1e9, createLookup(1e-4, SINGLE), createLookup(1e-2, SINGLE)).driverIndex())
@@ -130,7 +130,7 @@ class WindowPlannerTest {
   }
 
   @Test
-  void boundsPayOnlyIfAnotherSourceListsManyIds() {
+  void boundsAreRequestedOnlyIfAnotherSourceListsManyIds() {
     WindowPlanner large =
         new WindowPlanner(
             List.of(createLookup(0.01, PARTITIONS), createLookup(0.004, SINGLE)),

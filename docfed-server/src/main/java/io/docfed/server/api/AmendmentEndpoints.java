@@ -54,7 +54,7 @@ public final class AmendmentEndpoints {
     runBeforeAmendment(() -> request.start(QUEUE_TIMEOUT_MILLIS));
     AmendmentService.StartListener auditor =
         (amendmentId, documentId) -> {
-          request.describe(request.getText(), List.of(amendmentId, documentId.storedValue()));
+          request.describe(request.getText(), List.of(amendmentId, documentId.getStoredValue()));
           runBeforeAmendment(request::auditStart);
         };
     AmendmentOutcome outcome;

@@ -13,7 +13,7 @@ final class BufferedBody implements RequestBody {
   /** A cursor holds its whole request in base 64, so the request for a next page may be larger. */
   static final int MAX_QUERY_BYTES = 2 * MAX_BYTES;
 
-  private static final int UNCHARGED_BYTES = 4096;
+  private static final int UNRESERVED_BYTES = 4096;
 
   /** The size of a parsed JSON tree and the values made from it, relative to the text. */
   private static final int EXPANSION_FACTOR = 8;
@@ -26,14 +26,14 @@ final class BufferedBody implements RequestBody {
     this.maxBytes = maxBytes;
     this.ticket = ticket;
     checkSize(declaredBytes, maxBytes);
-    bytes = new ByteWriter((int) Math.min(declaredBytes, UNCHARGED_BYTES));
+    bytes = new ByteWriter((int) Math.min(declaredBytes, UNRESERVED_BYTES));
   }
 
   @Override
   public void append(ByteBuf content, boolean isLast) {
     int length = content.readableBytes();
     checkSize((long) bytes.size() + length, maxBytes);
-    if (bytes.size() + length > UNCHARGED_BYTES) {
+    if (bytes.size() + length > UNRESERVED_BYTES) {
       ticket.reserveMemoryNow((long) length * EXPANSION_FACTOR);
     }
     content.readBytes(bytes.reserve(length), bytes.size(), length);

@@ -174,7 +174,7 @@ final class SessionSettings {
           PostgresException.UNDEFINED_OBJECT,
           "unrecognized configuration parameter "
               + SqlValues.quote(name)
-              + Suggestions.forName(name, DEFINITIONS.keySet()));
+              + Suggestions.suggestName(name, DEFINITIONS.keySet()));
     }
     return definition;
   }

@@ -129,7 +129,7 @@ public final class ActiveRequest {
       }
     }
     if (operation.isAdmissionControlled()) {
-      ticket.awaitFirstTurn(deadline);
+      ticket.awaitAdmission(deadline);
     }
     deadline.check();
     if (!operation.defersAudit()) {

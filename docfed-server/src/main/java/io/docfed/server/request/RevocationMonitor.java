@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RevocationMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationMonitor.class);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final RequestTracker tracker;
   private final Authenticator authenticator;
@@ -31,8 +31,8 @@ public final class RevocationMonitor implements AutoCloseable {
     var _ =
         thread.scheduleWithFixedDelay(
             this::cancelRevokedRequests,
-            INTERVAL.toNanos(),
-            INTERVAL.toNanos(),
+            POLL_INTERVAL.toNanos(),
+            POLL_INTERVAL.toNanos(),
             TimeUnit.NANOSECONDS);
   }
 
@@ -47,7 +47,7 @@ public final class RevocationMonitor implements AutoCloseable {
       String token = request.findToken();
       if (token == null
           || !request.getOperation().isCancellable()
-          || request.getElapsedNanos() <= INTERVAL.toNanos()
+          || request.getElapsedNanos() <= POLL_INTERVAL.toNanos()
           || request.getPrincipal().equals(Principal.ADMINISTRATOR)) {
         continue;
       }

@@ -24,7 +24,7 @@ final class SampleQueries {
   private static final int MAX_COLLECTION_SIZE = 50;
 
   /** Each rare construct appears in one of this many queries. */
-  private static final int RARE_ODDS = 8;
+  private static final int RARE_INVERSE_PROBABILITY = 8;
 
   private final Federation federation;
   private final List<JsonNode> documents;
@@ -69,7 +69,7 @@ final class SampleQueries {
     String identity = "d." + quote(federation.schema().identityName());
     boolean isCount = isRare();
     if (isCount
-        || federation.materializedViews().stream()
+        || federation.getMaterializedViews().stream()
             .noneMatch(
                 view -> view.filter() == null && usedFields.stream().allMatch(view::holds))) {
       filter
@@ -121,7 +121,7 @@ final class SampleQueries {
   }
 
   private boolean isRare() {
-    return random.nextInt(RARE_ODDS) == 0;
+    return random.nextInt(RARE_INVERSE_PROBABILITY) == 0;
   }
 
   private <T> T draw(List<T> choices) {

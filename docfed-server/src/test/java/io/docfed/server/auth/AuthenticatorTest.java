@@ -171,7 +171,7 @@ class AuthenticatorTest {
   }
 
   @Test
-  void aMediatorCutOffFromTheStoreStopsTrustingItsCopy() throws IOException {
+  void mediatorPartitionedFromTheStoreExpiresItsCachedAccounts() throws IOException {
     putUser(ALICE);
     String token = issueToken("alice");
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
@@ -230,7 +230,7 @@ class AuthenticatorTest {
   }
 
   @Test
-  void aMediatorCutOffFromTheStoreCancelsRunningReads() throws IOException {
+  void mediatorPartitionedFromTheStoreCancelsRunningReads() throws IOException {
     putUser(ALICE);
     AdmissionController admission =
         new AdmissionController(

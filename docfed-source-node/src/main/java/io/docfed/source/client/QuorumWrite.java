@@ -77,7 +77,7 @@ final class QuorumWrite {
     } else if (acknowledged.size() + pendingCount < requiredCount) {
       quorumReached.completeExceptionally(
           lastFailure == null
-              ? DocfedException.sourceUnreachable(
+              ? DocfedException.createSourceUnreachable(
                   List.of(replicaSet.shard.source().name()),
                   "the write needs " + requiredCount + " replicas")
               : replicaSet.toShardFailure(lastFailure));

@@ -154,7 +154,7 @@ final class RemoteImport implements ShardImport {
 
   private void checkQuorum(List<Replica> replicas) {
     if (replicas.size() < getQuorum()) {
-      throw DocfedException.sourceUnreachable(
+      throw DocfedException.createSourceUnreachable(
           List.of(replicaSet.shard.source().name()), "too few replicas received all of the import");
     }
   }

@@ -65,7 +65,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public boolean isReachable(Shard shard) {
     for (Replica replica : replicaSets.get(shard.index()).replicas) {
-      if (replica.isBelievedReady()) {
+      if (replica.isLastKnownReady()) {
         return true;
       }
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** One node of a shard, with what this client has observed about it. */
 final class Replica {
-  private static final long AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Small differences in load do not count: calls that stay on one replica share system calls. */
   private static final int CALLS_PER_RANK = 4;
@@ -33,36 +33,36 @@ final class Replica {
   final AtomicInteger activeCallCount = new AtomicInteger();
   private final SlowStart slowStart = new SlowStart();
   private final Semaphore mirrorPermits = new Semaphore(MAX_MIRRORED_CALLS);
-  private volatile long avoidedUntilNanos = System.nanoTime();
-  private volatile boolean refusing;
+  private volatile long backoffEndNanos = System.nanoTime();
+  private volatile boolean isRejectingCalls;
 
   Replica(Peer peer) {
     this.peer = peer;
   }
 
   /** Prefers the other replicas for a moment, after this one failed or lost to a hedged call. */
-  void avoid() {
-    avoidedUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
+  void startBackoff() {
+    backoffEndNanos = System.nanoTime() + BACKOFF_NANOS;
   }
 
   /** Records that the node was unreachable or not ready. */
   void recordRefusal() {
-    avoid();
-    refusing = true;
+    startBackoff();
+    isRejectingCalls = true;
     slowStart.recordOutage();
   }
 
   void recordResponse(long latencyNanos, long shardLatencyNanos) {
-    if (refusing) {
-      refusing = false;
+    if (isRejectingCalls) {
+      isRejectingCalls = false;
     }
     if (slowStart.isActive()) {
       slowStart.recordResponse(latencyNanos, shardLatencyNanos, System.nanoTime());
     }
   }
 
-  boolean isBelievedReady() {
-    return peer.isAvailable() && !(refusing && avoidedUntilNanos - System.nanoTime() > 0);
+  boolean isLastKnownReady() {
+    return peer.isAvailable() && !(isRejectingCalls && backoffEndNanos - System.nanoTime() > 0);
   }
 
   /** Returns a rank, where the lowest is the best replica for the next call. */
@@ -72,15 +72,16 @@ final class Replica {
       return UNAVAILABLE_RANK;
     }
     long nowNanos = System.nanoTime();
-    boolean isAvoided = avoidedUntilNanos - nowNanos > 0;
-    if (isAvoided && refusing) {
+    boolean isInBackoff = backoffEndNanos - nowNanos > 0;
+    if (isInBackoff && isRejectingCalls) {
       return REFUSING_RANK;
     }
     boolean isCold =
         slowStart.isActive()
             && ThreadLocalRandom.current().nextDouble() >= slowStart.getShare(nowNanos);
     // One lost hedge must not move all calls from a warm replica to a cold one.
-    int penaltyCalls = (isCold ? 2 : 0) * SLOW_PENALTY_CALLS + (isAvoided ? SLOW_PENALTY_CALLS : 0);
+    int penaltyCalls =
+        (isCold ? 2 : 0) * SLOW_PENALTY_CALLS + (isInBackoff ? SLOW_PENALTY_CALLS : 0);
     return ((long) activeCallCount.get() + penaltyCalls) / CALLS_PER_RANK;
   }
 
@@ -89,7 +90,7 @@ final class Replica {
    * result. This warms the node and measures its latency while no query waits for it.
    */
   void mirrorCall(ReplicatedCall.Request request, long shardLatencyNanos) {
-    if (!slowStart.isActive() || !isBelievedReady() || !mirrorPermits.tryAcquire()) {
+    if (!slowStart.isActive() || !isLastKnownReady() || !mirrorPermits.tryAcquire()) {
       return;
     }
     long startNanos = System.nanoTime();

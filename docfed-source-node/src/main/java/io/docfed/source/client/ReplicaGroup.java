@@ -21,7 +21,7 @@ public class ReplicaGroup {
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int HEDGE_DELAY_FACTOR = 5;
 
-  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MIN_INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Its thread starts with the first call that may be hedged. */
   static final Timer HEDGE_TIMER =
@@ -34,7 +34,7 @@ public class ReplicaGroup {
 
   final HedgeBudget slowCallBudget = new HedgeBudget();
   private final int firstIndex;
-  private volatile long medianLatencyNanos = MIN_SILENCE_NANOS / 2;
+  private volatile long medianLatencyNanos = MIN_INACTIVITY_NANOS / 2;
   private volatile long meanLatencyNanos;
 
   /** The caller closes the peers. */
@@ -99,8 +99,8 @@ public class ReplicaGroup {
   }
 
   /** Returns how long a replica may be silent before it is pinged, and again after that. */
-  long getSilenceNanos() {
-    return Math.max(MIN_SILENCE_NANOS, 2 * medianLatencyNanos);
+  long getInactivityNanos() {
+    return Math.max(MIN_INACTIVITY_NANOS, 2 * medianLatencyNanos);
   }
 
   long getHedgeDelayNanos() {

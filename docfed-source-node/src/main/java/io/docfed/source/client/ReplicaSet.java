@@ -33,7 +33,8 @@ final class ReplicaSet extends ReplicaGroup {
   @Override
   DocfedException toShardFailure(DocfedException failure) {
     return failure.code() == ErrorCode.SOURCE_UNREACHABLE
-        ? DocfedException.sourceUnreachable(List.of(shard.source().name()), failure.getMessage())
+        ? DocfedException.createSourceUnreachable(
+            List.of(shard.source().name()), failure.getMessage())
         : failure;
   }
 }

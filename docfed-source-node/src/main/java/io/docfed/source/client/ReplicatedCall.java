@@ -40,7 +40,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   void start(Timer timer) {
     Attempt first = tryNextReplica();
     if (first != null && isReplicated()) {
-      scheduleCheck(timer, group.getSilenceNanos(), () -> checkProgress(timer, first, false));
+      scheduleCheck(timer, group.getInactivityNanos(), () -> checkProgress(timer, first, false));
       group.mirrorCall(getTriedMask(), request);
     }
   }
@@ -72,10 +72,10 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
     if (peer.isSilentSince(attempt.startNanos)) {
       if (!hasPinged) {
         peer.sendPing();
-        scheduleCheck(timer, group.getSilenceNanos(), () -> checkProgress(timer, attempt, true));
+        scheduleCheck(timer, group.getInactivityNanos(), () -> checkProgress(timer, attempt, true));
         return;
       }
-      attempt.replica.avoid();
+      attempt.replica.startBackoff();
       if (tryHedge(group.stallBudget)) {
         return;
       }
@@ -115,18 +115,18 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
     return cancelled;
   }
 
-  private synchronized void cancelAttempts(@Nullable Attempt winner) {
+  private synchronized void cancelAttempts(@Nullable Attempt respondingReplica) {
     if (hedgeTimeout != null) {
       hedgeTimeout.cancel();
     }
     while (!activeAttempts.isEmpty()) {
       Attempt attempt = activeAttempts.getLast();
       attempt.end();
-      if (winner != null && attempt.startNanos - winner.startNanos < 0) {
-        attempt.replica.avoid();
+      if (respondingReplica != null && attempt.startNanos - respondingReplica.startNanos < 0) {
+        attempt.replica.startBackoff();
       }
       ClientCall call = attempt.call;
-      if (call != null && attempt != winner) {
+      if (call != null && attempt != respondingReplica) {
         call.cancel();
       }
     }

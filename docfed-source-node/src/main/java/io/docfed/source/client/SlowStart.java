@@ -26,7 +26,7 @@ final class SlowStart {
   private volatile Phase phase = Phase.INACTIVE;
   private volatile long startNanos;
   private volatile long meanLatencyNanos;
-  private volatile boolean slow;
+  private volatile boolean isSlow;
 
   /** Makes the share zero. The ramp begins with the replica's next response. */
   void recordOutage() {
@@ -48,8 +48,8 @@ final class SlowStart {
     }
     long mean = meanLatencyNanos;
     meanLatencyNanos = mean + (latencyNanos - mean) / LATENCY_WINDOW;
-    slow = meanLatencyNanos > LATENCY_FACTOR * shardLatencyNanos + LATENCY_TOLERANCE_NANOS;
-    if (nowNanos - startNanos >= (slow ? MAX_NANOS : RAMP_NANOS)) {
+    isSlow = meanLatencyNanos > LATENCY_FACTOR * shardLatencyNanos + LATENCY_TOLERANCE_NANOS;
+    if (nowNanos - startNanos >= (isSlow ? MAX_NANOS : RAMP_NANOS)) {
       phase = Phase.INACTIVE;
     }
   }
@@ -60,6 +60,6 @@ final class SlowStart {
       return 1;
     }
     double progress = Math.min(1, (double) (nowNanos - startNanos) / RAMP_NANOS);
-    return phase == Phase.AWAITING_RESPONSE || slow ? 0 : progress * progress;
+    return phase == Phase.AWAITING_RESPONSE || isSlow ? 0 : progress * progress;
   }
 }

@@ -32,25 +32,25 @@ public record ViewPoll(
 
   /** The side of the source node that asks. */
   public record Client(Topology topology, Transport transport, SourceViews views) {
-    public ViewPoll askMediators() {
-      return askNodes(topology.getNodes(Topology.Role.MEDIATOR));
+    public ViewPoll pollMediators() {
+      return pollNodes(topology.getNodes(Topology.Role.MEDIATOR));
     }
 
     /** Asks every replica of every shard of the source. */
-    public ViewPoll askSourceNodes() {
-      return askNodes(
+    public ViewPoll pollSourceNodes() {
+      return pollNodes(
           topology.getNodes(Topology.Role.SOURCE).stream()
               .filter(node -> views.sourceName().equals(node.source()))
               .toList());
     }
 
-    private ViewPoll askNodes(List<Topology.Node> nodes) {
+    private ViewPoll pollNodes(List<Topology.Node> nodes) {
       List<CompletableFuture<Optional<Boolean>>> answers =
           nodes.stream()
               .map(
                   node ->
                       CompletableFuture.supplyAsync(
-                          () -> askNode(node), Thread::startVirtualThread))
+                          () -> pollNode(node), Thread::startVirtualThread))
               .toList();
       ViewPoll poll = new ViewPoll(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
       for (int i = 0; i < nodes.size(); i++) {
@@ -65,7 +65,7 @@ public record ViewPoll(
     }
 
     /** A new connection finds a restarted node without waiting for a reconnection's backoff. */
-    private Optional<Boolean> askNode(Topology.Node node) {
+    private Optional<Boolean> pollNode(Topology.Node node) {
       try (Peer peer = transport.connect(node)) {
         byte[] response =
             peer.call(

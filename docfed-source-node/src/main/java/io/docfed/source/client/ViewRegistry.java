@@ -70,7 +70,7 @@ public final class ViewRegistry {
                 streamViews(metadata)
                     .filter(encoded -> !SourceViews.areKnown(federation, encoded))
                     .map(SourceViews::decodeSourceName)
-                    .filter(name -> !federation.removedSourceNames().contains(name)),
+                    .filter(name -> !federation.getRemovedSourceNames().contains(name)),
                 RangeRegistry.listContradictedSources(federation, metadata).stream())
             .toList();
     if (!unknownNames.isEmpty()) {

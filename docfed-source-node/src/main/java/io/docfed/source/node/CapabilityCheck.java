@@ -108,7 +108,7 @@ public final class CapabilityCheck {
     }
     for (FieldFilter filter : atom.filters()) {
       if (!capabilities.accepts(filter)) {
-        throw refuse("it has no %s filter on %s", filter.operator(), filter.field());
+        throw refuse("it has no %s filter on %s", filter.getOperator(), filter.field());
       }
     }
   }

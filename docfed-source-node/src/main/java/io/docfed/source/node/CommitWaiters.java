@@ -87,7 +87,7 @@ final class CommitWaiters {
               ? 0
               : idleCheckCount + 1;
       checkedCommit = state.getAppliedCommit();
-      failHopeless(idleCheckCount == MAX_IDLE_CHECK_COUNT);
+      failUnsatisfiableWaiters(idleCheckCount == MAX_IDLE_CHECK_COUNT);
       idleCheckCount %= MAX_IDLE_CHECK_COUNT;
     }
   }
@@ -108,7 +108,7 @@ final class CommitWaiters {
     return releasable;
   }
 
-  private void failHopeless(boolean isStalled) {
+  private void failUnsatisfiableWaiters(boolean isStalled) {
     boolean failsAll = isStalled || !state.isReady();
     List<Waiter> failed = new ArrayList<>();
     synchronized (this) {

@@ -69,7 +69,7 @@ final class DocumentStaging {
   }
 
   /** Deletes what an earlier process staged and did not commit. */
-  void discardLeftovers() {
+  void discardUncommittedImports() {
     listKeys(MARKER_PREFIX).forEach(key -> discard(key.substring(MARKER_PREFIX.length())));
   }
 

@@ -80,7 +80,7 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
                 default -> IdList.EMPTY;
               };
           if (!usedIds.isEmpty()) {
-            throw StoredValueException.inDocument(
+            throw StoredValueException.createForDocument(
                 "source %s has rows with an id that %s".formatted(source, holder),
                 usedIds.getFirst());
           }

@@ -156,22 +156,22 @@ final class ImportStaging {
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
-  ImportDigest generate(String importId, GeneratedImport recipe, LongConsumer progress) {
+  ImportDigest generate(String importId, GeneratedImport generatedImport, LongConsumer progress) {
     synchronized (generationLock) {
       ImportDigest digest = finished.get(importId);
       if (digest != null && digest.checksum() != 0) {
         return digest;
       }
       discard(importId);
-      return runGenerator(importId, recipe, progress);
+      return runGenerator(importId, generatedImport, progress);
     }
   }
 
   private ImportDigest runGenerator(
-      String importId, GeneratedImport recipe, LongConsumer progress) {
+      String importId, GeneratedImport generatedImport, LongConsumer progress) {
     Unfinished staged = begin(importId);
-    DocumentGenerator generator = DocumentGenerator.forName(recipe.generatorName());
-    long idCount = generator.countDocuments(recipe.parameters());
+    DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
+    long idCount = generator.countDocuments(generatedImport.parameters());
     Runtime runtime = Runtime.getRuntime();
     long maxThreadCount =
         Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors());
@@ -186,7 +186,7 @@ final class ImportStaging {
               generator.generateShard(
                   schema,
                   shard,
-                  recipe.parameters(),
+                  generatedImport.parameters(),
                   firstId,
                   lastId,
                   document -> {

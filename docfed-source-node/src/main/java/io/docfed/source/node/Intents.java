@@ -36,7 +36,7 @@ final class Intents {
   /** Held from the check of a change until its values are reserved. */
   private final Object checkLock = new Object();
 
-  private volatile int count;
+  private volatile int intentCount;
 
   Intents(Store store, VersionedStore versions) {
     this.store = store;
@@ -59,14 +59,14 @@ final class Intents {
   }
 
   int getCount() {
-    return count;
+    return intentCount;
   }
 
   /** Has the store check the change, and encodes its intent into puts, for {@link #save}. */
   Intent checkAndEncode(long snapshot, DocumentChange change, Map<String, byte[]> puts) {
-    if (count >= MAX_COUNT) {
+    if (intentCount >= MAX_COUNT) {
       throw new DocfedException(
-          ErrorCode.OVERLOADED, "the source holds " + count + " uncommitted intents");
+          ErrorCode.OVERLOADED, "the source holds " + intentCount + " uncommitted intents");
     }
     List<ConstraintValue> values = checkAndReserve(change);
     String key = PREFIX + snapshot + "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -110,14 +110,14 @@ final class Intents {
     for (Intent intent : intents) {
       intentsById.computeIfAbsent(intent.id(), _ -> new ArrayList<>(2)).add(intent);
     }
-    count += intents.size();
+    intentCount += intents.size();
   }
 
   /**
    * Forgets the intents that a commit to their document settles, and returns their keys. One that
    * was computed before that commit is either the commit itself, or conflicts with it.
    */
-  synchronized List<String> removeSettled(DocumentId id, long commitNumber) {
+  synchronized List<String> removeDecided(DocumentId id, long commitNumber) {
     List<String> keys = new ArrayList<>();
     intentsById.computeIfPresent(
         id, (_, intents) -> removeBelow(intents, commitNumber, keys) ? null : intents);
@@ -129,7 +129,7 @@ final class Intents {
    * applied.
    */
   void releaseReservations() {
-    reservations.releaseSettled(versions.getPosition());
+    reservations.releaseDecided(versions.getPosition());
   }
 
   /** Deletes the intents below {@code horizon}. Every commit that the log holds must be applied. */
@@ -150,9 +150,9 @@ final class Intents {
       Intent intent = iterator.next();
       if (intent.snapshot() < snapshot) {
         removedKeys.add(intent.key());
-        reservations.settle(intent.constraintValues());
+        reservations.markDecided(intent.constraintValues());
         iterator.remove();
-        count -= 1;
+        intentCount -= 1;
       }
     }
     return intents.isEmpty();

@@ -142,7 +142,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         throw new LogDivergedException(position, head.position().number());
       }
       LogPosition partial =
-          LogPosition.unverified(storage.call(data -> data.versions.getPartialCommit()));
+          LogPosition.createUnverified(storage.call(data -> data.versions.getPartialCommit()));
       if (partial.number() != 0 && !log.containsPosition(partial, lifetime)) {
         throw new LogDivergedException(partial, head.position().number());
       }
@@ -273,9 +273,11 @@ final class LogFollower implements Runnable, AutoCloseable {
    * Leaves the import staged only if this node holds, or can compute, the original documents. A
    * copy of files is tried once before that.
    */
-  private void stageGeneratedImport(ShardData data, String importId, GeneratedImport recipe) {
+  private void stageGeneratedImport(
+      ShardData data, String importId, GeneratedImport generatedImport) {
     ImportDigest staged = data.imports.findFinished(importId);
-    if (irreproducibleImportIds.contains(importId) || (staged != null && recipe.matches(staged))) {
+    if (irreproducibleImportIds.contains(importId)
+        || (staged != null && generatedImport.matches(staged))) {
       return;
     }
     data.imports.discard(importId);
@@ -283,16 +285,16 @@ final class LogFollower implements Runnable, AutoCloseable {
       return;
     }
     enterRecovery("it is generating import " + importId + " again");
-    ImportDigest digest = data.imports.generate(importId, recipe, _ -> lifetime.check());
-    if (recipe.matches(digest)) {
+    ImportDigest digest = data.imports.generate(importId, generatedImport, _ -> lifetime.check());
+    if (generatedImport.matches(digest)) {
       data.imports.finish(importId, digest.documentCount());
     } else {
       LOG.warn(
           "Generator {} no longer computes the documents of import {}: the checksum is {}, expected {}",
-          recipe.generatorName(),
+          generatedImport.generatorName(),
           importId,
           digest.checksum(),
-          recipe.checksum());
+          generatedImport.checksum());
       data.imports.discard(importId);
       irreproducibleImportIds.add(importId);
     }

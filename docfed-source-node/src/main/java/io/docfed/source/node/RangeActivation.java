@@ -148,7 +148,7 @@ final class RangeActivation {
 
   /** Finds a dropped document too, which older snapshots still show. */
   private @Nullable DocumentId findAmendedId(IdRange ids, LogHead head, Deadline deadline) {
-    LogPosition position = LogPosition.unverified(head.horizon());
+    LogPosition position = LogPosition.createUnverified(head.horizon());
     while (position.number() < head.snapshot().number()) {
       CommitPage page = log.readRangeCommits(ids, position, deadline);
       for (Commit commit : page.commits()) {

@@ -50,7 +50,7 @@ record ReplayBatch(
   /** Returns null unless the amendment consists of one inline change. */
   private static @Nullable DocumentChange decodeOnlyChange(Commit.Amendment amendment) {
     Iterator<ShardChange> changes = amendment.changes().iterator();
-    if (amendment.chunked() || !changes.hasNext()) {
+    if (amendment.isChunked() || !changes.hasNext()) {
       return null;
     }
     DocumentChange first = changes.next().change();
@@ -60,11 +60,11 @@ record ReplayBatch(
   void applyTo(ShardData data) {
     List<String> intentKeys = new ArrayList<>();
     for (Commit.Amendment amendment : amendments) {
-      intentKeys.addAll(data.intents.removeSettled(amendment.documentId(), amendment.number()));
+      intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), amendment.number()));
     }
     Commit.Amendment last = amendments.getLast();
     JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
-    if (last.chunked() && data.documents.tryCommit(last, update)) {
+    if (last.isChunked() && data.documents.tryCommit(last, update)) {
       return;
     }
     if (changesByNumber.isEmpty()) {

@@ -66,9 +66,9 @@ final class ReplicaCopier {
         }
         return null;
       } catch (DocfedException e) {
-        boolean isLasting =
+        boolean isPermanent =
             e.code() == ErrorCode.INVALID_REQUEST || e.code() == ErrorCode.SOURCE_ERROR;
-        failures.add(name + (isLasting ? " (" + e.getMessage() + ")" : ""));
+        failures.add(name + (isPermanent ? " (" + e.getMessage() + ")" : ""));
         LOG.debug("Copying node {} failed: {}", name, e.getMessage());
       }
     }
@@ -105,7 +105,7 @@ final class ReplicaCopier {
    * later commit, applying that stores the checksum instead.
    */
   private LogPosition resolvePosition(long snapshot) {
-    LogPosition unverified = LogPosition.unverified(snapshot);
+    LogPosition unverified = LogPosition.createUnverified(snapshot);
     CommitPage page = log.readCommits(shard.name(), unverified, lifetime);
     return page.commits().isEmpty() ? page.position() : unverified;
   }

@@ -29,7 +29,7 @@ final class Reservations {
 
   private final Map<Key, Multiset<String>> holdersByKey = new HashMap<>();
   private final Queue<Release> releases = new ArrayDeque<>();
-  private final List<ConstraintValue> settledValues = new ArrayList<>();
+  private final List<ConstraintValue> decidedValues = new ArrayList<>();
 
   /**
    * Throws INVALID_REQUEST if one of the values is reserved for another holder.
@@ -70,18 +70,18 @@ final class Reservations {
   }
 
   /** Marks the values of an intent that has committed, or never will. */
-  synchronized void settle(List<ConstraintValue> values) {
-    settledValues.addAll(values);
+  synchronized void markDecided(List<ConstraintValue> values) {
+    decidedValues.addAll(values);
   }
 
   /**
    * Releases the settled values for the changes that are checked from this position on. The store
    * must have reached the log's head, because a batch's first commit settles all its intents.
    */
-  synchronized void releaseSettled(long position) {
-    if (!settledValues.isEmpty()) {
-      releases.add(new Release(position, List.copyOf(settledValues)));
-      settledValues.clear();
+  synchronized void releaseDecided(long position) {
+    if (!decidedValues.isEmpty()) {
+      releases.add(new Release(position, List.copyOf(decidedValues)));
+      decidedValues.clear();
     }
   }
 

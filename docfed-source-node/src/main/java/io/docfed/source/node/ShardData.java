@@ -53,7 +53,7 @@ final class ShardData implements AutoCloseable {
       if (!shard.source().readOnly()) {
         data.intents.load();
         data.imports.load();
-        data.documents.discardLeftovers();
+        data.documents.discardUncommittedImports();
       }
       return data;
     } catch (RuntimeException e) {
@@ -65,7 +65,7 @@ final class ShardData implements AutoCloseable {
   boolean hasDocuments(Deadline deadline) {
     Subquery.Find findAny =
         new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 1, List.of());
-    return !store.find(findAny, ReadOptions.latest(deadline)).ids().isEmpty();
+    return !store.find(findAny, ReadOptions.createLatest(deadline)).ids().isEmpty();
   }
 
   @Nullable String readJournalText(String key) {
@@ -76,7 +76,7 @@ final class ShardData implements AutoCloseable {
 
   LogPosition readLogPosition() {
     AtomicReference<LogPosition> position =
-        new AtomicReference<>(LogPosition.unverified(versions.getPosition()));
+        new AtomicReference<>(LogPosition.createUnverified(versions.getPosition()));
     store.scanJournal(
         LOG_POSITION_KEY, (_, value) -> position.set(LogPosition.read(new ByteReader(value))));
     return Objects.requireNonNull(position.get());

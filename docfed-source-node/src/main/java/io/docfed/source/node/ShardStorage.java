@@ -127,7 +127,7 @@ public final class ShardStorage implements AutoCloseable {
    * @param chunks the copy's documents, as a {@link DocumentEncoder} wrote them
    */
   public void replaceWithCopy(LogPosition position, Iterator<byte[]> chunks) throws IOException {
-    retireStore();
+    moveStoreToPreviousDirectory();
     reopen();
     run(current -> loadCopy(current, position, chunks));
   }
@@ -141,7 +141,7 @@ public final class ShardStorage implements AutoCloseable {
     try {
       DirectoryTransfer.receiveFiles(stream, copy);
       StoreProvider.forSource(shard.source()).verifyFiles(copy);
-      retireStore();
+      moveStoreToPreviousDirectory();
       Files.move(copy, storeDirectory);
       DurableFiles.syncFile(directory);
     } finally {
@@ -149,7 +149,7 @@ public final class ShardStorage implements AutoCloseable {
     }
   }
 
-  private void retireStore() throws IOException {
+  private void moveStoreToPreviousDirectory() throws IOException {
     closeStore();
     if (Files.exists(storeDirectory) && !Files.exists(previousDirectory)) {
       Files.move(storeDirectory, previousDirectory);

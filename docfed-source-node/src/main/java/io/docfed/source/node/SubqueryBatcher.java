@@ -41,7 +41,7 @@ final class SubqueryBatcher implements AutoCloseable {
 
     void respond(Object result, long serviceNanos);
 
-    void runAlone();
+    void runUnbatched();
 
     void fail(Throwable failure);
   }
@@ -109,10 +109,10 @@ final class SubqueryBatcher implements AutoCloseable {
       if (!runBatch()) {
         LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
       }
-    } while (keepsRunning());
+    } while (shouldContinue());
   }
 
-  private synchronized boolean keepsRunning() {
+  private synchronized boolean shouldContinue() {
     if (queue.isEmpty()) {
       threadCount--;
       return false;
@@ -135,7 +135,7 @@ final class SubqueryBatcher implements AutoCloseable {
     } catch (RuntimeException | Error failure) {
       added.forEach(entry -> entry.request().fail(failure));
       for (Request request; added.isEmpty() && (request = takeRequest()) != null; ) {
-        request.runAlone();
+        request.runUnbatched();
       }
       return false;
     }
@@ -146,7 +146,8 @@ final class SubqueryBatcher implements AutoCloseable {
             .result()
             .get()
             .ifPresentOrElse(
-                result -> entry.request().respond(result, shareNanos), entry.request()::runAlone);
+                result -> entry.request().respond(result, shareNanos),
+                entry.request()::runUnbatched);
       } catch (RuntimeException | Error failure) {
         entry.request().fail(failure);
       }
@@ -160,7 +161,7 @@ final class SubqueryBatcher implements AutoCloseable {
       try {
         Supplier<? extends Optional<?>> result = request.tryAddTo(data, batch);
         if (result == null) {
-          request.runAlone();
+          request.runUnbatched();
         } else {
           added.add(new Added(request, result));
         }

@@ -47,13 +47,14 @@ final class SubqueryScheduler implements AutoCloseable {
 
   /** The time that one event loop may still spend on subqueries. It earns half of all time. */
   private static final class InlineCredit {
-    long nanos = MAX_INLINE_CREDIT_NANOS;
+    long remainingNanos = MAX_INLINE_CREDIT_NANOS;
     long updateNanos = System.nanoTime();
 
     boolean isPositive(long nowNanos) {
-      nanos = Math.min(MAX_INLINE_CREDIT_NANOS, nanos + (nowNanos - updateNanos) / 2);
+      remainingNanos =
+          Math.min(MAX_INLINE_CREDIT_NANOS, remainingNanos + (nowNanos - updateNanos) / 2);
       updateNanos = nowNanos;
-      return nanos > 0;
+      return remainingNanos > 0;
     }
   }
 
@@ -130,7 +131,7 @@ final class SubqueryScheduler implements AutoCloseable {
       }
       task.fail(failure);
     } finally {
-      credit.nanos -= Math.min(recordCost(shape, startNanos), 4 * MAX_INLINE_CREDIT_NANOS);
+      credit.remainingNanos -= Math.min(recordCost(shape, startNanos), 4 * MAX_INLINE_CREDIT_NANOS);
     }
     return true;
   }
@@ -177,7 +178,7 @@ final class SubqueryScheduler implements AutoCloseable {
     int hash = ids == null ? 64 : getMagnitude(ids.size());
     for (Atom atom : selection.atoms()) {
       for (FieldFilter filter : atom.filters()) {
-        hash = (hash * 31 + filter.field().hashCode()) * 3 + filter.operator().ordinal();
+        hash = (hash * 31 + filter.field().hashCode()) * 3 + filter.getOperator().ordinal();
       }
     }
     return hash;

@@ -202,7 +202,7 @@ final class SubqueryService implements AutoCloseable {
     }
 
     @Override
-    public void runAlone() {
+    public void runUnbatched() {
       scheduler.schedule(subquery, false, call.getDeadline(), this);
     }
 

@@ -93,14 +93,15 @@ final class TransferService implements AutoCloseable {
   private void generateImport(ServerCall call) {
     ByteReader input = new ByteReader(call.getPayload());
     String importId = input.readString();
-    GeneratedImport recipe = GeneratedImport.decode(input.readByteArray());
+    GeneratedImport generatedImport = GeneratedImport.decode(input.readByteArray());
     LongConsumer progress =
         documentCount -> {
           storage.checkFreeSpace();
           sendNumber(call, documentCount);
         };
     sendItem(
-        call, storage.call(data -> data.imports.generate(importId, recipe, progress)).encode());
+        call,
+        storage.call(data -> data.imports.generate(importId, generatedImport, progress)).encode());
   }
 
   /**
@@ -252,7 +253,7 @@ final class TransferService implements AutoCloseable {
       List<Row> rows = first.readRows(documentIndex, projectionIndex, projection);
       int totalCount = first.getTotalCount(documentIndex, projectionIndex);
       for (boolean isContinued = false; ; isContinued = true) {
-        rows.forEach(row -> encoder.writeRow(projection.fragment().index(), row));
+        rows.forEach(row -> encoder.writeRow(projection.getFragment().index(), row));
         if (rows.size() >= totalCount) {
           return isContinued;
         }

@@ -141,7 +141,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
 
   /** Nothing else stops an outdated replica from answering, so every one must confirm. */
   private boolean areSourceNodesCurrent() {
-    ViewPoll poll = polls.askSourceNodes();
+    ViewPoll poll = polls.pollSourceNodes();
     List<String> names =
         Stream.concat(poll.outdatedNames().stream(), poll.unreachableNames().stream())
             .sorted()
@@ -161,7 +161,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
 
   /** An outdated mediator that does not answer will be stopped by the commit log. */
   private boolean areMediatorsCurrent(State stateWithoutAnswer) {
-    ViewPoll poll = polls.askMediators();
+    ViewPoll poll = polls.pollMediators();
     if (!poll.outdatedNames().isEmpty()) {
       reportPendingRestart(poll.outdatedNames());
     } else if (poll.currentNames().isEmpty()) {

@@ -82,7 +82,7 @@ final class PatchedRows extends AbstractIterator<Row> {
     // A count that overlaps a write is unreliable, so a full window is never taken for the last.
     boolean hasMore =
         !storedRows.isEmpty()
-            && !projection.fragment().isHeader()
+            && !projection.getFragment().isHeader()
             && (stored.getByteCount() >= MAX_WINDOW_BYTES
                 || stored.getTotalCount(0, 0) > storedRows.size());
     lastKey = hasMore ? storedRows.getLast().key() : null;
@@ -100,7 +100,7 @@ final class PatchedRows extends AbstractIterator<Row> {
 
     TreeMap<Object, Row> rows = new TreeMap<>(Values::compare);
     for (Row row : storedRows) {
-      Object key = projection.fragment().isHeader() ? HEADER_KEY : row.key();
+      Object key = projection.getFragment().isHeader() ? HEADER_KEY : row.key();
       if (isInWindow(key) && !images.containsKey(key)) {
         rows.put(key, row);
       }
@@ -116,7 +116,7 @@ final class PatchedRows extends AbstractIterator<Row> {
   }
 
   private void collectImages(Revision revision, NavigableMap<Object, RowChange> images) {
-    Fragment fragment = projection.fragment();
+    Fragment fragment = projection.getFragment();
     KeySpan span = revision.keySpan;
     if (span != null
         && (span.fragmentIndex() != fragment.index()

@@ -44,8 +44,8 @@ final class Revision {
     this.partIndex = partIndex;
     this.importPosition = importPosition;
     this.id = id;
-    keySpan = image.keySpan();
-    imageKey = image.key();
+    keySpan = image.getKeySpan();
+    imageKey = image.getKey();
     encodedSize = 0;
   }
 }

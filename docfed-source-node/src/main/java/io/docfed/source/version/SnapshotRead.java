@@ -52,12 +52,13 @@ final class SnapshotRead {
   FindResult find(Subquery.Find find) {
     if (changed.refresh().isEmpty()) {
       FindResult stored = store.find(find, options);
-      IdList lateIds = changed.refresh();
-      if (lateIds.isEmpty()) {
+      IdList concurrentlyChangedIds = changed.refresh();
+      if (concurrentlyChangedIds.isEmpty()) {
         return stored;
       }
-      if (!isCutShort(find, stored, find.limit(), lateIds) && find.order().field() == null) {
-        return patchFind(find, stored, lateIds);
+      if (!isTruncated(find, stored, find.limit(), concurrentlyChangedIds)
+          && find.order().field() == null) {
+        return patchFind(find, stored, concurrentlyChangedIds);
       }
     }
     return findWithChanges(find);
@@ -69,16 +70,16 @@ final class SnapshotRead {
     if (orderField != null) {
       outputs.add(new Output.HeaderValue(orderField));
     }
-    for (long spareCount = 2; ; spareCount *= 8) {
-      int limit = (int) Math.min(find.limit() + spareCount, Integer.MAX_VALUE);
+    for (long extraCount = 2; ; extraCount *= 8) {
+      int limit = (int) Math.min(find.limit() + extraCount, Integer.MAX_VALUE);
       IdList affectedIds = changed.findAffected(find.selection().atoms(), orderField);
       FindResult stored =
           store.find(
               new Subquery.Find(find.selection(), find.order(), limit, outputs),
               exclude(affectedIds));
-      IdList lateIds = changed.refresh();
-      if (!isCutShort(find, stored, limit, lateIds)) {
-        return patchFind(find, stored, affectedIds.union(lateIds));
+      IdList concurrentlyChangedIds = changed.refresh();
+      if (!isTruncated(find, stored, limit, concurrentlyChangedIds)) {
+        return patchFind(find, stored, affectedIds.union(concurrentlyChangedIds));
       }
       options.deadline().check();
     }
@@ -87,10 +88,10 @@ final class SnapshotRead {
   /**
    * Returns whether documents that changed during the store's read took rows that the limit needs.
    */
-  private static boolean isCutShort(
-      Subquery.Find find, FindResult stored, int storeLimit, IdList lateIds) {
+  private static boolean isTruncated(
+      Subquery.Find find, FindResult stored, int storeLimit, IdList concurrentlyChangedIds) {
     return stored.ids().size() >= storeLimit
-        && stored.ids().subtract(lateIds).size() < find.limit();
+        && stored.ids().subtract(concurrentlyChangedIds).size() < find.limit();
   }
 
   /** With an order by a field, the last column of {@code stored} holds that field. */
@@ -203,7 +204,7 @@ final class SnapshotRead {
           result.endBlock(0, stored.getTotalCount(storedIndex, i));
         } else {
           ByteReader block = stored.openBlock(storedIndex, i);
-          result.data().writeBytes(block.array(), block.position(), block.remaining());
+          result.getData().writeBytes(block.getArray(), block.getPosition(), block.remaining());
           result.endBlock(stored.getRowCount(storedIndex, i), stored.getTotalCount(storedIndex, i));
         }
       }

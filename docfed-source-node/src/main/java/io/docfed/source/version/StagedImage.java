@@ -17,11 +17,11 @@ public final class StagedImage {
     this.keySpan = keySpan;
   }
 
-  String key() {
+  String getKey() {
     return key;
   }
 
-  @Nullable KeySpan keySpan() {
+  @Nullable KeySpan getKeySpan() {
     return keySpan;
   }
 

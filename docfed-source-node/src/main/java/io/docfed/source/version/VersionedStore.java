@@ -100,7 +100,7 @@ public final class VersionedStore {
   @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
   public <R> R execute(Subquery<R> subquery, long snapshot, Deadline deadline) {
     if (subquery instanceof Subquery.Statistics(int sampleSize)) {
-      return (R) store.getStatistics(sampleSize, ReadOptions.latest(deadline));
+      return (R) store.getStatistics(sampleSize, ReadOptions.createLatest(deadline));
     }
     history.checkReadable(snapshot);
     Object result =

@@ -54,7 +54,7 @@ public final class DirectoryTransfer {
       Files.createDirectories(requireNonNull(file.getParent()));
       try (OutputStream output =
           Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-        output.write(item, input.position(), input.remaining());
+        output.write(item, input.getPosition(), input.remaining());
       }
     }
     try (Stream<Path> paths = Files.walk(directory)) {

@@ -123,7 +123,7 @@ public final class SubqueryCodec {
 
   private static void writeFilter(ByteWriter output, FieldFilter filter) {
     output.writeVarLong(filter.field().index());
-    output.writeByte(filter.operator().ordinal());
+    output.writeByte(filter.getOperator().ordinal());
     switch (filter) {
       case FieldFilter.In in -> writeList(output, in.values(), Values::write);
       case FieldFilter.Range range -> {
@@ -197,8 +197,9 @@ public final class SubqueryCodec {
     Object afterKey = Values.read(input);
     if (afterKey != null) {
       for (RowProjection projection : projections) {
-        checkArgument(!projection.fragment().isHeader(), "the header has no key to continue after");
-        checkType(projection.fragment().keyField().type(), afterKey);
+        checkArgument(
+            !projection.getFragment().isHeader(), "the header has no key to continue after");
+        checkType(projection.getFragment().keyField().type(), afterKey);
       }
     }
     return new Subquery.Fetch(ids, projections, afterKey, input.readVarInt());
@@ -274,7 +275,7 @@ public final class SubqueryCodec {
 
   private void checkId(@Nullable DocumentId id) {
     if (id != null) {
-      checkType(schema.identityType(), id.storedValue());
+      checkType(schema.identityType(), id.getStoredValue());
     }
   }
 

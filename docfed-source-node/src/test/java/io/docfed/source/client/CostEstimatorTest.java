@@ -23,7 +23,7 @@ class CostEstimatorTest {
   }
 
   @Test
-  void pricesASlowSourceAfterAFewCalls() {
+  void estimatesTheCostOfASlowSourceAfterAFewCalls() {
     for (int i = 0; i < 8; i++) {
       estimator.addSample(10, 10, 50_000_000, 51_000_000);
     }
@@ -32,7 +32,7 @@ class CostEstimatorTest {
   }
 
   @Test
-  void onePauseChangesLittle() {
+  void singleOutlierHasABoundedEffectOnTheEstimate() {
     addSamples(SourceCosts.DEFAULT, 1000);
     double callNanos = estimator.getCosts().callNanos();
 

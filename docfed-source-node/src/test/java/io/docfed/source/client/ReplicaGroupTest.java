@@ -29,7 +29,7 @@ class ReplicaGroupTest {
   private final CountDownLatch resumed = new CountDownLatch(1);
 
   @Test
-  void hedgesAStalledReplicaWhenSlowCallsHaveUsedUpTheirBudget() throws Exception {
+  void hedgesAStalledReplicaWhenTheHedgeBudgetIsExhausted() throws Exception {
     try (Transport first = new Transport(CREDENTIALS, 1);
         Transport second = new Transport(CREDENTIALS, 1);
         Transport client = new Transport(CREDENTIALS, 1)) {

@@ -121,7 +121,7 @@ class LargeAmendmentTest {
   private DocumentChange createChange(boolean isInsert) {
     if (isInsert) {
       Row header =
-          document.header().with(Schema.VERSION_FIELD, cluster.readSnapshot().number() + 1);
+          document.getHeader().with(Schema.VERSION_FIELD, cluster.readSnapshot().number() + 1);
       document = new Document(ID, List.of(List.of(header), document.getRows(Orders.ITEMS)));
     }
     List<RowChange> rows = new ArrayList<>();

@@ -132,11 +132,11 @@ final class ShardCluster implements AutoCloseable {
             "shop-" + index,
             CREDENTIALS,
             getDirectory(index),
-            _ -> shareLog());
+            _ -> getShareLog());
   }
 
   /** Returns a view of the current log that a node cannot close, and that can be cut off. */
-  private CommitLog shareLog() {
+  private CommitLog getShareLog() {
     return Reflection.newProxy(
         CommitLog.class,
         (_, method, arguments) -> {
@@ -230,7 +230,7 @@ final class ShardCluster implements AutoCloseable {
                 new Subquery.Find(
                     Selection.of(), Order.IDENTITY_ASCENDING, Subquery.MAX_IDS, List.of()))
             .ids();
-    ReadOptions latest = ReadOptions.latest(Deadline.unlimited());
+    ReadOptions latest = ReadOptions.createLatest(Deadline.unlimited());
     assertThat((long) ids.size()).isEqualTo(expected.count(Selection.of(), latest));
     List<RowProjection> projections =
         Orders.SCHEMA.fragments().stream()

@@ -120,7 +120,7 @@ class SourceNodeTest {
   }
 
   @Test
-  void readsAndAmendmentsContinueWhileReplicasStopInTurn() throws Exception {
+  void readsAndAmendmentsContinueDuringARollingRestart() throws Exception {
     startCluster(2);
     for (int round = 0; round < 4; round++) {
       cluster.nodes[round % 2].close();
@@ -315,7 +315,7 @@ class SourceNodeTest {
   }
 
   @Test
-  void nodeThatCannotReachTheLogDoesNotVouchForAnImport() throws Exception {
+  void nodeThatCannotReachTheLogDoesNotAcknowledgeAnImport() throws Exception {
     startCluster(1);
     cluster.logReachable = false;
     assertThatThrownBy(() -> importDocuments("unconfirmed", 100, 1))
@@ -323,7 +323,7 @@ class SourceNodeTest {
   }
 
   @Test
-  void lastCopyThatIsLostComesBackOnlyFromABackup() throws Exception {
+  void lostLastReplicaIsRecoveredOnlyFromABackup() throws Exception {
     startCluster(1);
     LogHead head = cluster.log.readHead(Deadline.unlimited());
     cluster.amend(10);
@@ -351,7 +351,7 @@ class SourceNodeTest {
   }
 
   @Test
-  void nodeCutOffFromTheLogRefusesSnapshotsThatItLacks() throws Exception {
+  void nodePartitionedFromTheLogRefusesSnapshotsThatItLacks() throws Exception {
     startCluster(1);
     cluster.assertServesExpectedData();
     cluster.logReachable = false;

@@ -121,7 +121,7 @@ public final class MemoryStore implements Store {
   public FindResult find(Subquery.Find find, ReadOptions options) {
     Field field = find.order().field();
     Function<Document, Object> value =
-        document -> field == null ? null : document.header().get(field);
+        document -> field == null ? null : document.getHeader().get(field);
     List<Document> found =
         select(find.selection(), options).stream()
             .sorted(
@@ -144,7 +144,7 @@ public final class MemoryStore implements Store {
 
   private static @Nullable Object evaluate(Document document, Output output) {
     return switch (output) {
-      case Output.HeaderValue(Field field) -> document.header().get(field);
+      case Output.HeaderValue(Field field) -> document.getHeader().get(field);
       case Output.ItemCount(Atom atom) ->
           document.getRows(atom.fragment()).stream().filter(atom::matches).count();
       case Output.ItemSum(Atom atom, Field field) ->
@@ -164,7 +164,8 @@ public final class MemoryStore implements Store {
       fetch
           .projections()
           .forEach(
-              projection -> result.addBlock(projection, document.getRows(projection.fragment())));
+              projection ->
+                  result.addBlock(projection, document.getRows(projection.getFragment())));
     }
     return result.build();
   }

@@ -19,7 +19,7 @@ public final class OrderGenerator implements DocumentGenerator {
   public static final AtomicLong SEED_OFFSET = new AtomicLong();
 
   @Override
-  public String name() {
+  public String getName() {
     return NAME;
   }
 

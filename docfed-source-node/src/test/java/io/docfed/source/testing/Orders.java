@@ -71,7 +71,7 @@ public final class Orders {
 
   public static Source createSource(int replicaCount) {
     return createSource(
-        Capabilities.unrestricted(
+        Capabilities.createUnrestricted(
             Stream.concat(HEADER.fields().stream(), ITEMS.fields().stream()).toList()),
         replicaCount);
   }
@@ -101,11 +101,11 @@ public final class Orders {
     List<RowChange> rows = new ArrayList<>();
     List<Row> items = current == null ? List.of() : current.getRows(ITEMS);
     if (current != null && random.nextInt(6) == 0) {
-      rows.add(new RowChange(0, current.header(), null));
+      rows.add(new RowChange(0, current.getHeader(), null));
       items.forEach(item -> rows.add(new RowChange(1, item, null)));
       return new DocumentChange(id, rows);
     }
-    rows.add(new RowChange(0, current == null ? null : current.header(), drawHeader()));
+    rows.add(new RowChange(0, current == null ? null : current.getHeader(), drawHeader()));
     for (long number : random.longs(random.nextInt(3), 0, 5).distinct().toArray()) {
       Row before =
           items.stream().filter(item -> item.key().equals(number)).findFirst().orElse(null);

@@ -148,14 +148,16 @@ class VersionedStoreTest {
   }
 
   @Test
-  void everySnapshotIsExactWhileCommitsLandInsideReads() {
+  void everySnapshotIsExactWhileCommitsAreAppliedDuringReads() {
     for (int round = 0; round < 300; round++) {
       boolean durable = round % 2 == 0;
       openStore(durable);
-      int writeOdds = 2 << random.nextInt(7);
+      int writeInverseProbability = 2 << random.nextInt(7);
       store.readHook =
           _ -> {
-            if (!writing && statesBySnapshot.size() < 400 && random.nextInt(writeOdds) == 0) {
+            if (!writing
+                && statesBySnapshot.size() < 400
+                && random.nextInt(writeInverseProbability) == 0) {
               commitRandomWrite();
             }
           };

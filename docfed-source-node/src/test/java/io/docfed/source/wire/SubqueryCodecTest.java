@@ -20,7 +20,7 @@ class SubqueryCodecTest {
   }
 
   @Test
-  void subqueriesSurviveEncoding() {
+  void subqueriesRoundTripThroughTheCodec() {
     for (int i = 0; i < 2000; i++) {
       Subquery<?> subquery = orders.drawSubquery();
       assertThat(SubqueryCodec.read(Orders.SCHEMA, new ByteReader(encode(subquery))))

@@ -348,7 +348,7 @@ public final class FieldMapping {
 
   /** Returns a SOURCE_ERROR for the rows of one document. */
   public StoredValueException createDocumentError(String problem, Object id) {
-    return StoredValueException.inDocument(describe(problem), id);
+    return StoredValueException.createForDocument(describe(problem), id);
   }
 
   /** Returns a SOURCE_ERROR for a value that the system returned. */

@@ -100,7 +100,7 @@ public record FragmentMapping(
     DocumentId externalId = ids.findExternalId(id);
     if (externalId == null) {
       throw identity.createWriteError(
-          id.storedValue(),
+          id.getStoredValue(),
           ids.prefix().isEmpty()
               ? "its ids begin at " + ids.offset()
               : "its ids have the prefix " + ids.prefix());

@@ -60,7 +60,7 @@ public final class StoreOptions {
   public StoreOptions checkKeys(List<String> allowedKeys) {
     for (String key : listKeys()) {
       if (!allowedKeys.contains(key)) {
-        String suggestion = Suggestions.forName(key, allowedKeys);
+        String suggestion = Suggestions.suggestName(key, allowedKeys);
         throw createError(
             key,
             "unknown key"

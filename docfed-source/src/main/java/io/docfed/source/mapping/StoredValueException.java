@@ -17,7 +17,7 @@ public final class StoredValueException extends DocfedException {
   }
 
   /** Returns an error about a document, whose id only the node's log gets. */
-  public static StoredValueException inDocument(String problem, Object id) {
+  public static StoredValueException createForDocument(String problem, Object id) {
     return new StoredValueException(problem + " in document " + id, problem);
   }
 

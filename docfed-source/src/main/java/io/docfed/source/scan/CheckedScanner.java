@@ -164,7 +164,7 @@ final class CheckedScanner {
       comparison = scan.descending() ? 1 : Values.compare(row.row().key(), previous.row().key());
     }
     if (comparison < 0 || (comparison == 0 && getSource().readOnly())) {
-      throw StoredValueException.inDocument(
+      throw StoredValueException.createForDocument(
           "source %s returned a row of %s %s"
               .formatted(getSource(), fragment, comparison == 0 ? "twice" : "out of order"),
           row.id());

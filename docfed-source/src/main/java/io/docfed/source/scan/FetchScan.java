@@ -48,7 +48,7 @@ final class FetchScan implements AutoCloseable {
   static FetchResult execute(CheckedScanner scanner, Subquery.Fetch fetch) {
     Source source = scanner.getSource();
     boolean readsItems =
-        fetch.projections().stream().anyMatch(projection -> !projection.fragment().isHeader());
+        fetch.projections().stream().anyMatch(projection -> !projection.getFragment().isHeader());
     IdList ids =
         readsItems && !source.getHeaderSelection().isEmpty()
             ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), fetch.ids())
@@ -99,7 +99,7 @@ final class FetchScan implements AutoCloseable {
   private void writeBlock(int index, FetchResult.Builder result) {
     int rowCount = 0;
     for (; hasRow(index) && rowCount < projection.maxRows() && !result.isFull(); rowCount++) {
-      RowCodec.write(result.data(), projection.fields(), rows.next().row());
+      RowCodec.write(result.getData(), projection.fields(), rows.next().row());
     }
     int totalCount = rowCount;
     while (hasRow(index)) {
@@ -109,7 +109,9 @@ final class FetchScan implements AutoCloseable {
           fetch.afterKey() != null
               ? OptionalLong.of(totalCount)
               : totalCount - rowCount == MAX_COUNTED_ROWS && isUnfiltered()
-                  ? scanner.getUncheckedScanner().countItems(projection.fragment(), ids.get(index))
+                  ? scanner
+                      .getUncheckedScanner()
+                      .countItems(projection.getFragment(), ids.get(index))
                   : OptionalLong.empty();
       if (count.isPresent()) {
         totalCount = Math.max(totalCount, Math.toIntExact(count.getAsLong()));
@@ -122,6 +124,6 @@ final class FetchScan implements AutoCloseable {
 
   private boolean isUnfiltered() {
     return projection.atom().filters().isEmpty()
-        && scanner.getSource().getView(projection.fragment()).selection().isEmpty();
+        && scanner.getSource().getView(projection.getFragment()).selection().isEmpty();
   }
 }

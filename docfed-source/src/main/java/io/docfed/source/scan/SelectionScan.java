@@ -47,7 +47,7 @@ final class SelectionScan {
             .thenComparing(
                 atom ->
                     atom.filters().stream()
-                        .noneMatch(filter -> filter.operator() == FieldFilter.Operator.EQUALITY))
+                        .noneMatch(filter -> filter.getOperator() == FieldFilter.Operator.EQUALITY))
             .thenComparing(atom -> -atom.filters().size()));
   }
 

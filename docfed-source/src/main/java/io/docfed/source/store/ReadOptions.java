@@ -11,7 +11,7 @@ import io.docfed.model.id.IdList;
  *     itself
  */
 public record ReadOptions(Deadline deadline, long maxImportPosition, IdList excludedIds) {
-  public static ReadOptions latest(Deadline deadline) {
+  public static ReadOptions createLatest(Deadline deadline) {
     return new ReadOptions(deadline, Long.MAX_VALUE, IdList.EMPTY);
   }
 }

@@ -44,9 +44,9 @@ final class Compactor implements AutoCloseable {
    * A patch stays in the log while its document has this many times its rows, which bounds the
    * rewriting for each changed row.
    */
-  private static final int CARRIED_ROW_RATIO = 16;
+  private static final int RETAINED_ROW_RATIO = 16;
 
-  private static final int MAX_CARRIED_DOCUMENTS = 16;
+  private static final int MAX_RETAINED_DOCUMENTS = 16;
 
   /** Covers the counters of one index. */
   private static final long HEAP_BYTES_PER_REINDEXING_THREAD = 128 << 20;
@@ -62,8 +62,8 @@ final class Compactor implements AutoCloseable {
   private final Set<Segment> mergingSegments = new HashSet<>();
   private final ExecutorService flushThread = createExecutor("store-flush");
   private final ExecutorService mergeThread = createExecutor("store-merge");
-  private volatile long carriedRowCount;
-  private volatile int carriedDocumentCount;
+  private volatile long retainedRowCount;
+  private volatile int retainedDocumentCount;
   private volatile boolean closed;
 
   Compactor(SegmentDirectory directory, Manifest manifest, StateHolder holder, Scrubber scrubber) {
@@ -194,7 +194,7 @@ final class Compactor implements AutoCloseable {
       try {
         replacement.replaceSegments(inputs);
         manifest.sync();
-        SegmentDirectory.delete(inputs.stream().map(view -> view.segment().path()).toList());
+        SegmentDirectory.delete(inputs.stream().map(view -> view.segment().getPath()).toList());
       } finally {
         synchronized (mergingSegments) {
           inputs.forEach(view -> mergingSegments.remove(view.segment()));
@@ -223,23 +223,23 @@ final class Compactor implements AutoCloseable {
 
   private void flush(StateHolder.Lease lease) throws IOException {
     Delta delta = lease.state().delta();
-    int[] carriedOrdinals =
-        IntStream.range(0, delta.size())
-            .filter(ordinal -> isWorthCarrying(delta.getDocument(ordinal)))
-            .limit(MAX_CARRIED_DOCUMENTS)
+    int[] retainedOrdinals =
+        IntStream.range(0, delta.getDocumentCount())
+            .filter(ordinal -> shouldRetainInDelta(delta.getDocument(ordinal)))
+            .limit(MAX_RETAINED_DOCUMENTS)
             .toArray();
-    List<DeltaDocument> carried =
-        Arrays.stream(carriedOrdinals).mapToObj(delta::getDocument).toList();
+    List<DeltaDocument> retained =
+        Arrays.stream(retainedOrdinals).mapToObj(delta::getDocument).toList();
     List<DocumentChange> patches =
         directory
             .validator()
             .runRead(
-                () -> carried.stream().map(lease.checkpoint().getState()::computePatch).toList());
+                () -> retained.stream().map(lease.checkpoint().getState()::computePatch).toList());
     List<Path> files =
         directory.writeSegments(
             writer -> {
-              for (int ordinal = 0; ordinal < delta.size(); ordinal++) {
-                if (Arrays.binarySearch(carriedOrdinals, ordinal) < 0) {
+              for (int ordinal = 0; ordinal < delta.getDocumentCount(); ordinal++) {
+                if (Arrays.binarySearch(retainedOrdinals, ordinal) < 0) {
                   delta.copyDocument(ordinal, directory.schema(), writer);
                 }
               }
@@ -250,35 +250,35 @@ final class Compactor implements AutoCloseable {
     } finally {
       SegmentDirectory.release(written);
     }
-    carriedRowCount = carried.stream().mapToLong(DeltaDocument::getHeapRowCount).sum();
-    carriedDocumentCount = carried.size();
+    retainedRowCount = retained.stream().mapToLong(DeltaDocument::getHeapRowCount).sum();
+    retainedDocumentCount = retained.size();
   }
 
-  private boolean isWorthCarrying(DeltaDocument document) {
+  private boolean shouldRetainInDelta(DeltaDocument document) {
     int heapRowCount = document.getHeapRowCount();
     return document.getStoredRowCount() > settings.getFlushRowCount()
         && heapRowCount
             <= Math.min(
-                settings.getFlushRowCount() / 2, document.getStoredRowCount() / CARRIED_ROW_RATIO);
+                settings.getFlushRowCount() / 2, document.getStoredRowCount() / RETAINED_ROW_RATIO);
   }
 
   private boolean exceedsFlushSize() {
     return exceedsChangeCount(1)
-        || holder.peek().state().delta().getHeapRowCount() - carriedRowCount
+        || holder.peek().state().delta().getHeapRowCount() - retainedRowCount
             >= settings.getFlushRowCount();
   }
 
   private boolean exceedsMaxSize() {
     return exceedsChangeCount(BACKPRESSURE_FACTOR)
-        || holder.peek().state().delta().getHeapRowCount() - carriedRowCount
+        || holder.peek().state().delta().getHeapRowCount() - retainedRowCount
             >= settings.maxHeapRowCount();
   }
 
   private boolean exceedsChangeCount(int factor) {
     StateHolder.Lease lease = holder.peek();
-    return lease.state().delta().size() - carriedDocumentCount
+    return lease.state().delta().getDocumentCount() - retainedDocumentCount
             >= factor * settings.flushDocumentCount()
-        || lease.loggedChangeCount() - carriedDocumentCount
+        || lease.loggedChangeCount() - retainedDocumentCount
             >= factor * settings.getFlushChangeCount();
   }
 

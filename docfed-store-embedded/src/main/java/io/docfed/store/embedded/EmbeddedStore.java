@@ -131,7 +131,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public void write(StoreWrite write) {
-    scrubber.checkIntact();
+    scrubber.verifyChecksums();
     List<DocumentChange> changes = List.copyOf(write.changes());
     checkChanges(changes);
     long previousPosition = getPosition();
@@ -150,7 +150,7 @@ final class EmbeddedStore implements Store {
               if (holder.hasLoggedChanges(imported)) {
                 compactor.flush();
               }
-              imported.forEach(view -> batch.deleteStagedSegment(view.segment().path()));
+              imported.forEach(view -> batch.deleteStagedSegment(view.segment().getPath()));
               holder.attach(batch, write.position(), imported, changes);
             });
         compactor.scheduleMerge();
@@ -190,7 +190,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public void linkFiles(Path target) {
-    scrubber.checkIntact();
+    scrubber.verifyChecksums();
     // A segment is deleted only after a transition has replaced it, or a discard.
     staging.runLocked(() -> holder.runLocked(() -> linkCurrentFiles(target)));
   }
@@ -240,7 +240,7 @@ final class EmbeddedStore implements Store {
   }
 
   private <T> T runRead(ReadOptions options, BiFunction<StoreState, ReadContext, T> reader) {
-    scrubber.checkIntact();
+    scrubber.verifyChecksums();
     try (StateHolder.Lease lease = holder.acquire()) {
       return directory
           .validator()

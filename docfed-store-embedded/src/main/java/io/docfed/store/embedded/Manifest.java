@@ -70,7 +70,7 @@ final class Manifest implements AutoCloseable {
 
   SegmentView readView(Segment segment) {
     Map<Integer, byte[]> pages = new HashMap<>();
-    readAll(getShadowPrefix(segment), ByteReader::array)
+    readAll(getShadowPrefix(segment), ByteReader::getArray)
         .forEach((page, bytes) -> pages.put(Integer.parseInt(page), bytes));
     return new SegmentView(segment, PagedBitSet.of(segment.getDocumentCount(), pages));
   }

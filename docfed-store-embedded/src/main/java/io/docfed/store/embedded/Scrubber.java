@@ -55,7 +55,7 @@ final class Scrubber implements AutoCloseable {
   }
 
   /** Throws once background work has found a corrupt file. */
-  void checkIntact() {
+  void verifyChecksums() {
     UncheckedIOException found = failure;
     if (found != null) {
       throw new UncheckedIOException(found.getMessage(), found.getCause());

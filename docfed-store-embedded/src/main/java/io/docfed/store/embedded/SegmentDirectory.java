@@ -121,7 +121,7 @@ record SegmentDirectory(
         view.copyDocument(position.ordinal(), schema, writer);
       }
       int next = position.ordinal() + 1;
-      if (next < view.size()) {
+      if (next < view.getDocumentCount()) {
         queue.add(new Position(view.getId(next), view, next));
       }
     }

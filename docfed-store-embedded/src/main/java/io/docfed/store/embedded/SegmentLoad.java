@@ -110,7 +110,7 @@ final class SegmentLoad implements BulkLoad {
           !group.isEmpty();
           group = MergePolicy.selectOverlapping(remaining, 1)) {
         ownedFiles.addAll(directory.merge(group, () -> false));
-        List<Path> merged = group.stream().map(view -> view.segment().path()).toList();
+        List<Path> merged = group.stream().map(view -> view.segment().getPath()).toList();
         SegmentDirectory.delete(merged);
         ownedFiles.removeAll(merged);
         remaining.removeAll(group);

@@ -146,9 +146,9 @@ final class StateHolder implements AutoCloseable {
    * Replaces the log up to the flushed state.
    *
    * @param written hold the documents of its delta, except the carried ones
-   * @param carried patches over the checkpoint, which stay in the log
+   * @param retained patches over the checkpoint, which stay in the log
    */
-  void completeFlush(Lease flushed, List<SegmentView> written, List<DocumentChange> carried) {
+  void completeFlush(Lease flushed, List<SegmentView> written, List<DocumentChange> retained) {
     runLocked(
         () -> {
           Manifest.Batch batch = manifest.beginBatch();
@@ -162,14 +162,14 @@ final class StateHolder implements AutoCloseable {
               newLog.add(logged);
             }
           }
-          if (!carried.isEmpty()) {
-            newLog.addFirst(new Manifest.LoggedChanges(flushed.lastSequenceNumber(), carried));
+          if (!retained.isEmpty()) {
+            newLog.addFirst(new Manifest.LoggedChanges(flushed.lastSequenceNumber(), retained));
             batch.putChanges(newLog.getFirst());
           }
           IdList replacedIds =
               changedIds
                   .build()
-                  .subtract(IdList.copyOf(carried.stream().map(DocumentChange::id).toList()));
+                  .subtract(IdList.copyOf(retained.stream().map(DocumentChange::id).toList()));
           List<SegmentView> segments = new ArrayList<>(written);
           segments.addAll(shadowIds(current.checkpoint().getSegments(), replacedIds));
           install(batch, segments, newLog, current.position(), current.lastSequenceNumber());

@@ -8,8 +8,8 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
 import io.docfed.source.store.conformance.RandomDocuments;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReferenceStore;
-import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.BufferedReader;
@@ -33,15 +33,15 @@ class CrashRecoveryTest {
   @Test
   void recoversEveryAcknowledgedWriteAndNoPartialOne() throws Exception {
     ReferenceStore reference = new ReferenceStore(SCHEMA);
-    StoreExerciser exerciser = createExerciser(reference);
+    RandomStoreWorkload workload = createWorkload(reference);
     for (int writeCount : List.of(40, 110, 170, 230)) {
       long acknowledged = runAndKillWriter(reference.getPosition() + writeCount);
       try (Store store = openStore(directory)) {
         assertThat(store.getPosition()).isGreaterThanOrEqualTo(acknowledged);
         while (reference.getPosition() < store.getPosition()) {
-          exerciser.nextWrite();
+          workload.nextWrite();
         }
-        exerciser.checkContent(store);
+        workload.checkContent(store);
         List<String> journal = new ArrayList<>();
         store.scanJournal("", (key, _) -> journal.add(key));
         assertThat(journal).containsExactly(Long.toString(store.getPosition()));
@@ -56,10 +56,10 @@ class CrashRecoveryTest {
     private Writer() {}
 
     public static void main(String[] arguments) {
-      StoreExerciser exerciser = createExerciser(new ReferenceStore(SCHEMA));
+      RandomStoreWorkload workload = createWorkload(new ReferenceStore(SCHEMA));
       try (Store store = openStore(Path.of(arguments[0]))) {
         while (!System.out.checkError()) {
-          StoreWrite write = exerciser.nextWrite();
+          StoreWrite write = workload.nextWrite();
           long position = write.position();
           if (position > store.getPosition()) {
             store.write(
@@ -106,8 +106,8 @@ class CrashRecoveryTest {
     }
   }
 
-  private static StoreExerciser createExerciser(ReferenceStore reference) {
-    return new StoreExerciser(
+  private static RandomStoreWorkload createWorkload(ReferenceStore reference) {
+    return new RandomStoreWorkload(
         new RandomDocuments(SCHEMA, SOURCE, new Random(1), 600, 2000), reference);
   }
 

@@ -1,9 +1,9 @@
 package io.docfed.store.embedded;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,8 +32,8 @@ import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.store.conformance.RandomDocuments;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReferenceStore;
-import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
@@ -63,7 +63,7 @@ class EmbeddedStoreTest {
   private final RandomDocuments documents =
       new RandomDocuments(schema, source, new Random(1), 1000, 300);
   private final ReferenceStore reference = new ReferenceStore(schema);
-  private final StoreExerciser exerciser = new StoreExerciser(documents, reference);
+  private final RandomStoreWorkload workload = new RandomStoreWorkload(documents, reference);
 
   @TempDir Path directory;
 
@@ -104,13 +104,13 @@ class EmbeddedStoreTest {
   void mergesFlushedSegments() throws IOException {
     try (Store store = openStore(schema, source)) {
       // About 150 flushes, of at most 1,000 documents that need 3 full segments.
-      exerciser.applyWrites(store, 800);
+      workload.applyWrites(store, 800);
       Deadline deadline = Deadline.after(Duration.ofMinutes(1));
       while (listSegments().size() > 20 && !deadline.isExpired()) {
         LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
       }
       assertThat(deadline.isExpired()).as("more than 20 segments remain").isFalse();
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
   }
 
@@ -133,7 +133,7 @@ class EmbeddedStoreTest {
   void deletesFilesOfInterruptedWork() throws IOException {
     Path orphan = Files.copy(importAndClose(), directory.resolve("segments/orphan.segment"));
     try (Store store = openStore(schema, source)) {
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
     assertThat(orphan).doesNotExist();
   }
@@ -147,7 +147,7 @@ class EmbeddedStoreTest {
       assertThatThrownBy(() -> store.write(createWrite(1, documents.nextChange(1, null), invalid)))
           .isInstanceOf(DocfedException.class)
           .hasMessageContaining("active");
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
   }
 
@@ -155,9 +155,9 @@ class EmbeddedStoreTest {
   void attachesAndDeletesWholeDocumentsBetweenOtherWrites() {
     for (int round = 0; round < 4; round++) {
       try (Store store = openStore(schema, source)) {
-        exerciser.checkContent(store);
+        workload.checkContent(store);
         for (int index = 0; index < 30; index++) {
-          exerciser.applyWrites(store, 1);
+          workload.applyWrites(store, 1);
           Document document = documents.nextDocument(index % 5);
           reference.setPosition(reference.getPosition() + 1);
           Document stored = reference.findDocument(document.id());
@@ -180,7 +180,7 @@ class EmbeddedStoreTest {
                   reference.getPosition(), new DocumentChange(document.id(), wholeDeletes)));
           reference.apply(new DocumentChange(document.id(), deletes));
         }
-        exerciser.checkContent(store);
+        workload.checkContent(store);
       }
     }
   }
@@ -188,8 +188,8 @@ class EmbeddedStoreTest {
   @Test
   void keepsExistingDocumentWhenImportRepeatsItsId() {
     try (Store store = openStore(schema, source)) {
-      exerciser.importDocuments(store, 0.5);
-      exerciser.applyWrites(store, 30);
+      workload.importDocuments(store, 0.5);
+      workload.applyWrites(store, 30);
       List<Document> imported =
           IntStream.range(0, documents.getIdCount()).mapToObj(documents::nextDocument).toList();
       stage(store, "repeated", imported);
@@ -198,7 +198,7 @@ class EmbeddedStoreTest {
       imported.stream()
           .filter(document -> reference.findDocument(document.id()) == null)
           .forEach(reference::attach);
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
   }
 
@@ -285,11 +285,11 @@ class EmbeddedStoreTest {
             directory,
             false,
             SmallSegmentsConformanceTest.SETTINGS)) {
-      exerciser.checkContent(store);
-      exerciser.importDocuments(store, 0.7);
-      exerciser.applyWrites(store, 200);
-      exerciser.checkContent(store);
-      exerciser.checkSubqueries(store, 50);
+      workload.checkContent(store);
+      workload.importDocuments(store, 0.7);
+      workload.applyWrites(store, 200);
+      workload.checkContent(store);
+      workload.checkSubqueries(store, 50);
     }
     assertThat(listSegments()).isEmpty();
   }
@@ -299,8 +299,8 @@ class EmbeddedStoreTest {
     Schema oldSchema = removeLastFields(schema, Set.of("note", "shipped_on"));
     Source unindexed = createPlainSource(oldSchema);
     try (Store store = openStore(oldSchema, unindexed)) {
-      StoreExerciser old =
-          new StoreExerciser(
+      RandomStoreWorkload old =
+          new RandomStoreWorkload(
               new RandomDocuments(oldSchema, unindexed, new Random(1), documents.getIdCount(), 300),
               reference);
       old.importDocuments(store, 0.8);
@@ -308,9 +308,9 @@ class EmbeddedStoreTest {
     }
     for (int restart = 0; restart < 2; restart++) {
       try (Store store = openStore(schema, source)) {
-        exerciser.checkContent(store);
-        exerciser.checkSubqueries(store, 100);
-        exerciser.applyWrites(store, 50);
+        workload.checkContent(store);
+        workload.checkSubqueries(store, 100);
+        workload.applyWrites(store, 50);
       }
     }
   }
@@ -332,8 +332,8 @@ class EmbeddedStoreTest {
         new StoreSettings(16, 3, 2048, new SegmentWriter.Limits(200, 1 << 30, 1 << 24), 0);
     try (Store store =
         EmbeddedStore.open(new StoreSchema(schema, unindexed), directory, true, settings)) {
-      exerciser.importDocuments(store, 0.9);
-      exerciser.applyWrites(store, 30);
+      workload.importDocuments(store, 0.9);
+      workload.applyWrites(store, 30);
     }
     List<Path> oldFiles = listSegments();
     for (int restart = 0; restart < 2; restart++) {
@@ -342,11 +342,11 @@ class EmbeddedStoreTest {
         Deadline deadline = Deadline.after(Duration.ofMinutes(1));
         do {
           deadline.check();
-          exerciser.applyWrites(store, 1);
-          exerciser.checkSubqueries(store, 1);
+          workload.applyWrites(store, 1);
+          workload.checkSubqueries(store, 1);
         } while (oldFiles.stream().anyMatch(Files::exists));
-        exerciser.checkContent(store);
-        exerciser.checkSubqueries(store, 100);
+        workload.checkContent(store);
+        workload.checkSubqueries(store, 100);
       }
     }
   }
@@ -369,7 +369,7 @@ class EmbeddedStoreTest {
     return new Source(
         "tested",
         held.fragments().stream().map(FragmentView::of).toList(),
-        Capabilities.unrestricted(List.of()),
+        Capabilities.createUnrestricted(List.of()),
         false,
         1,
         1,
@@ -400,10 +400,10 @@ class EmbeddedStoreTest {
 
   private Path importAndClose() throws IOException {
     try (Store store = openStore(schema, source)) {
-      exerciser.importDocuments(store, 0.1);
+      workload.importDocuments(store, 0.1);
     }
     try (Store store = openStore(schema, source)) {
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
     return listSegments().getFirst();
   }

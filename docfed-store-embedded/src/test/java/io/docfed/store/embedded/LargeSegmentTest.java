@@ -5,8 +5,8 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.RandomDocuments;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReferenceStore;
-import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.nio.file.Path;
@@ -23,17 +23,17 @@ class LargeSegmentTest {
   void answersRandomSubqueriesLikeTheReference() {
     Schema schema = TestCatalog.createSchema(DataType.BIGINT);
     Source source = TestCatalog.createSource(schema, List.of(schema.header()));
-    StoreExerciser exerciser =
-        new StoreExerciser(
+    RandomStoreWorkload workload =
+        new RandomStoreWorkload(
             new RandomDocuments(schema, source, new Random(1), 10_000, 1),
             new ReferenceStore(schema));
     try (Store store =
         EmbeddedStore.open(
             new StoreSchema(schema, source), directory, false, StoreSettings.createDefault())) {
-      exerciser.importDocuments(store, 0.7);
-      exerciser.importDocuments(store, 0.9);
-      exerciser.applyWrites(store, 50);
-      exerciser.checkSubqueries(store, 300);
+      workload.importDocuments(store, 0.7);
+      workload.importDocuments(store, 0.9);
+      workload.applyWrites(store, 50);
+      workload.checkSubqueries(store, 300);
     }
   }
 }

@@ -12,8 +12,8 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.conformance.RandomDocuments;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReferenceStore;
-import io.docfed.source.store.conformance.StoreExerciser;
 import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
 import io.docfed.store.embedded.segment.SegmentWriter;
@@ -45,8 +45,8 @@ class SilentDamageTest {
 
   private final Schema schema = TestCatalog.createSchema(DataType.BIGINT);
   private final Source source = TestCatalog.createSource(schema, schema.fragments());
-  private final StoreExerciser exerciser =
-      new StoreExerciser(
+  private final RandomStoreWorkload workload =
+      new RandomStoreWorkload(
           new RandomDocuments(schema, source, new Random(1), 1000, 300),
           new ReferenceStore(schema));
 
@@ -62,14 +62,14 @@ class SilentDamageTest {
         invertBlock(file, offset);
         for (int i = 0; i < SUBQUERIES_PER_BLOCK; i++) {
           try {
-            exerciser.checkSubqueries(store, 1);
+            workload.checkSubqueries(store, 1);
             answerCount++;
           } catch (CorruptSegmentException e) {
             assertThat(e).hasMessageContaining(file + " is corrupt");
             failureCount++;
           }
         }
-        Throwable contentFailure = catchThrowable(() -> exerciser.checkContent(store));
+        Throwable contentFailure = catchThrowable(() -> workload.checkContent(store));
         if (contentFailure != null) {
           assertThat(contentFailure).isInstanceOf(CorruptSegmentException.class);
         }
@@ -77,7 +77,7 @@ class SilentDamageTest {
       }
       assertThat(failureCount).isGreaterThan(100);
       assertThat(answerCount).isGreaterThan(failureCount);
-      exerciser.checkContent(store);
+      workload.checkContent(store);
     }
   }
 
@@ -90,7 +90,7 @@ class SilentDamageTest {
     invertBlock(file, Files.size(file) / 2);
     try (EmbeddedStore store = openStore()) {
       store.scrub();
-      assertThatThrownBy(() -> exerciser.applyWrites(store, 1))
+      assertThatThrownBy(() -> workload.applyWrites(store, 1))
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining(file + " is corrupt");
     }
@@ -103,7 +103,7 @@ class SilentDamageTest {
     assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs", "btrfs", "overlay");
     try (EmbeddedStore store = openDefaultStore()) {
       Path file = importSegment(store);
-      exerciser.checkContent(store);
+      workload.checkContent(store);
       overwriteFirstPageOnDisk(file);
       if (isReadByOtherProcess) {
         Process reader =
@@ -120,7 +120,7 @@ class SilentDamageTest {
   void findsWriteOfAnotherProgram() throws IOException {
     try (EmbeddedStore store = openDefaultStore()) {
       Path file = importSegment(store);
-      exerciser.checkContent(store);
+      workload.checkContent(store);
       invertBlock(file, 0);
       assertReadFails(store, file + " is corrupt");
     }
@@ -160,7 +160,7 @@ class SilentDamageTest {
               () -> {
                 while (!deadline.isExpired()) {
                   // A write without changes reads no segment.
-                  store.write(StoreExerciser.createWrite(store.getPosition()));
+                  store.write(RandomStoreWorkload.createWrite(store.getPosition()));
                   Thread.sleep(10);
                 }
               })
@@ -215,7 +215,7 @@ class SilentDamageTest {
   }
 
   private void assertReadFails(EmbeddedStore store, String message) {
-    assertThatThrownBy(() -> exerciser.checkContent(store))
+    assertThatThrownBy(() -> workload.checkContent(store))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(message);
   }
@@ -266,7 +266,7 @@ class SilentDamageTest {
   }
 
   private Path importSegment(EmbeddedStore store) throws IOException {
-    exerciser.importDocuments(store, 0.9);
+    workload.importDocuments(store, 0.9);
     // The import's segments merge in the background.
     Deadline deadline = Deadline.after(Duration.ofMinutes(1));
     List<Path> files = listFiles();

@@ -47,7 +47,7 @@ final class HttpScanner implements RowScanner {
     endpoint.getPlanner().planRequests(scan).stream()
         .gather(
             Gatherers.mapConcurrent(
-                client.maxConcurrency(), request -> readPages(endpoint, request, rowCount)))
+                client.getMaxConcurrency(), request -> readPages(endpoint, request, rowCount)))
         .forEachOrdered(rows::putAll);
     return (scan.descending() ? rows.descendingMap() : rows).values().stream();
   }

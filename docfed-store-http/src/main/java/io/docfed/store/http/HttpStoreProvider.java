@@ -46,7 +46,7 @@ public final class HttpStoreProvider implements StoreProvider {
         var _ =
             store.count(
                 Selection.of(Atom.of(view.fragment())).withIds(ids),
-                ReadOptions.latest(Deadline.unlimited()));
+                ReadOptions.createLatest(Deadline.unlimited()));
       }
       warnings.addAll(store.listWarnings());
       if (!scans) {

@@ -23,8 +23,8 @@ final class RequestSchedule {
 
   private final Source source;
   private final long intervalNanos;
-  private long nextTurnNanos = System.nanoTime();
-  private long resumeNanos = nextTurnNanos;
+  private long nextSlotNanos = System.nanoTime();
+  private long resumeNanos = nextSlotNanos;
 
   /** The status of the response that asked for the pause. */
   private int pauseStatus;
@@ -44,9 +44,9 @@ final class RequestSchedule {
   }
 
   /** Takes another turn if a pause began during the wait. */
-  void awaitTurn(Deadline deadline) {
+  void awaitSlot(Deadline deadline) {
     do {
-      sleep(reserveTurn(deadline), deadline);
+      sleep(reserveSlot(deadline), deadline);
     } while (isPaused());
   }
 
@@ -54,18 +54,18 @@ final class RequestSchedule {
    * Returns how many nanoseconds the request must wait. Throws at once if that outlasts the
    * deadline.
    */
-  synchronized long reserveTurn(Deadline deadline) {
+  synchronized long reserveSlot(Deadline deadline) {
     deadline.check();
     long now = System.nanoTime();
-    if (resumeNanos - now > deadline.remainingNanos()) {
+    if (resumeNanos - now > deadline.getRemainingNanos()) {
       throw createRefusal(pauseStatus, "its service asked for a pause that outlasts the timeout");
     }
-    long waitNanos = Math.max(0, Math.max(nextTurnNanos - now, resumeNanos - now));
-    if (waitNanos > deadline.remainingNanos()) {
+    long waitNanos = Math.max(0, Math.max(nextSlotNanos - now, resumeNanos - now));
+    if (waitNanos > deadline.getRemainingNanos()) {
       throw createRefusal(
           TOO_MANY_REQUESTS, "requests_per_second allows no request before the timeout");
     }
-    nextTurnNanos = now + waitNanos + intervalNanos;
+    nextSlotNanos = now + waitNanos + intervalNanos;
     return waitNanos;
   }
 
@@ -99,7 +99,7 @@ final class RequestSchedule {
   DocfedException createRefusal(int status, String reason) {
     return status == TOO_MANY_REQUESTS
         ? new DocfedException(ErrorCode.OVERLOADED, "source " + source + ": " + reason)
-        : DocfedException.sourceUnreachable(List.of(source.name()), reason);
+        : DocfedException.createSourceUnreachable(List.of(source.name()), reason);
   }
 
   private synchronized boolean isPaused() {

@@ -111,7 +111,7 @@ final class ServiceClient implements AutoCloseable {
             .build();
   }
 
-  int maxConcurrency() {
+  int getMaxConcurrency() {
     return maxConcurrency;
   }
 
@@ -199,7 +199,7 @@ final class ServiceClient implements AutoCloseable {
   private Outcome send(URI url, Deadline deadline) {
     acquireSlot(deadline);
     try {
-      schedule.awaitTurn(deadline);
+      schedule.awaitSlot(deadline);
       HttpRequest.Builder request = HttpRequest.newBuilder(url);
       headers.forEach(request::header);
       AtomicBoolean hasHeaders = new AtomicBoolean();

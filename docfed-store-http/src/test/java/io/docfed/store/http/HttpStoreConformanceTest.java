@@ -119,7 +119,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
 
   private static ObjectNode toJson(Schema schema, Fragment fragment, DocumentId id, Row row) {
     ObjectNode json =
-        JsonInput.MAPPER.createObjectNode().putPOJO(schema.identityName(), id.storedValue());
+        JsonInput.MAPPER.createObjectNode().putPOJO(schema.identityName(), id.getStoredValue());
     for (Field field : fragment.getDeclaredFields()) {
       Object value = field.type().toSqlValue(row.get(field));
       json.putPOJO(

@@ -1,6 +1,6 @@
 package io.docfed.store.http;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,7 +143,9 @@ class HttpStoreTest extends LicencesFixture {
     try (Store store = openStore()) {
       for (int i = 0; i < 2; i++) {
         assertThatThrownBy(
-                () -> store.count(Selection.of(), ReadOptions.latest(Deadline.afterMillis(60_000))))
+                () ->
+                    store.count(
+                        Selection.of(), ReadOptions.createLatest(Deadline.afterMillis(60_000))))
             .hasMessageContaining("pause that outlasts the timeout")
             .isInstanceOfSatisfying(
                 DocfedException.class, e -> assertThat(e.code()).isEqualTo(code));
@@ -167,7 +169,7 @@ class HttpStoreTest extends LicencesFixture {
       200 | [{"number": 1, "status": "V"}]                        | SOURCE_ERROR       | field licences.id
       200 | [{"id": "a", "number": 1, "status": "V"}, {"id": "a", "number": 1, "status": "R"}] | SOURCE_ERROR | two different rows
       """)
-  void reportsBadResponse(int httpStatus, String body, ErrorCode code, String message) {
+  void reportsInvalidResponse(int httpStatus, String body, ErrorCode code, String message) {
     options.put("max_attempts", 2);
     service.setHandler(_ -> new Reply(httpStatus, body, Map.of()));
     assertCountFails(code, message);
@@ -179,16 +181,16 @@ class HttpStoreTest extends LicencesFixture {
         new Source(
             "tested",
             List.of(),
-            Capabilities.unrestricted(List.of()),
+            Capabilities.createUnrestricted(List.of()),
             true,
             1,
             1,
             StoreConfig.EMBEDDED);
     RequestSchedule schedule = new RequestSchedule(source, 1);
     for (int i = 0; i < 600; i++) {
-      var _ = schedule.reserveTurn(Deadline.unlimited());
+      var _ = schedule.reserveSlot(Deadline.unlimited());
     }
-    assertThatThrownBy(() -> schedule.reserveTurn(Deadline.afterMillis(60_000)))
+    assertThatThrownBy(() -> schedule.reserveSlot(Deadline.afterMillis(60_000)))
         .hasMessageContaining("requests_per_second");
   }
 
@@ -220,7 +222,7 @@ class HttpStoreTest extends LicencesFixture {
         });
     options.putAll(Map.of("max_attempts", 1, "timeout_ms", 600_000));
     try (Store store = openStore()) {
-      assertThatThrownBy(() -> store.count(Selection.of(), ReadOptions.latest(deadline)))
+      assertThatThrownBy(() -> store.count(Selection.of(), ReadOptions.createLatest(deadline)))
           .hasMessageContaining("cancelled");
     }
     options.put("timeout_ms", 50);

@@ -1,6 +1,6 @@
 package io.docfed.store.http;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
@@ -118,7 +118,7 @@ class PagingTest extends LicencesFixture {
       {type: page, parameter: at}                               | 3 | first: is required
       {type: page, parameter: at, first: 0}                     | 3 | monotonic: must be true
       """)
-  void acceptsOnlyAnEvidentLastPage(String paging, int recordCount, String message) {
+  void acceptsOnlyAnUnambiguousLastPage(String paging, int recordCount, String message) {
     endpoint.putAll(
         Map.of("records", "data", "paging", ConfigNode.parse("paging", paging).toPlainMap()));
     service.setHandler(

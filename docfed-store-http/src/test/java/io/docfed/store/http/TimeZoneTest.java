@@ -1,6 +1,6 @@
 package io.docfed.store.http;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

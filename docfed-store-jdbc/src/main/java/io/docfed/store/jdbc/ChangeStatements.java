@@ -74,7 +74,7 @@ final class ChangeStatements {
       }
     }
     if (!deletes.isEmpty()) {
-      upserts.add(forgetIfEmpty(change.id()));
+      upserts.add(deleteIdIfEmpty(change.id()));
     }
     return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
   }
@@ -176,7 +176,7 @@ final class ChangeStatements {
         Sql.bindLong(version));
   }
 
-  private Sql forgetIfEmpty(DocumentId id) {
+  private Sql deleteIdIfEmpty(DocumentId id) {
     return Sql.of(
         "DELETE FROM {} v WHERE v.id = {} AND NOT ({})",
         documentTable,

@@ -101,7 +101,7 @@ final class Database implements AutoCloseable {
   private void acquirePermit(Deadline deadline) {
     deadline.check();
     try {
-      if (!permits.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+      if (!permits.tryAcquire(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
         throw deadline.toException();
       }
     } catch (InterruptedException e) {
@@ -186,7 +186,7 @@ final class Database implements AutoCloseable {
   }
 
   static DocfedException createUnreachable(PostgresSettings settings, String reason) {
-    return DocfedException.sourceUnreachable(
+    return DocfedException.createSourceUnreachable(
         List.of(settings.getSource().name()), "its database: " + reason);
   }
 

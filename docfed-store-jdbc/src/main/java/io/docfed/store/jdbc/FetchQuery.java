@@ -120,7 +120,7 @@ final class FetchQuery {
   private Sql selectRows(int projectionIndex) {
     StringBuilder values = new StringBuilder();
     for (int i = 0; i < projections.size(); i++) {
-      MappedTable table = scope.getTable(projections.get(i).fragment());
+      MappedTable table = scope.getTable(projections.get(i).getFragment());
       for (Field field : projections.get(i).fields()) {
         SqlField column = table.getField(field);
         values
@@ -129,7 +129,7 @@ final class FetchQuery {
       }
     }
     RowProjection projection = projections.get(projectionIndex);
-    MappedTable table = scope.getTable(projection.fragment());
+    MappedTable table = scope.getTable(projection.getFragment());
     // One row beyond the limit shows that more remain.
     return Sql.of(
         "(SELECT {}{} {} {})",
@@ -140,7 +140,7 @@ final class FetchQuery {
             ? "LIMIT 2"
             : Sql.of(
                 "ORDER BY {} LIMIT (SELECT {})",
-                table.getField(projection.fragment().keyField()).getSortKey("r"),
+                table.getField(projection.getFragment().keyField()).getSortKey("r"),
                 Sql.bindLong(projection.maxRows() + 1L)));
   }
 
@@ -155,9 +155,10 @@ final class FetchQuery {
       return rows;
     }
     DocumentId nextKey = DocumentId.fromStoredValue(afterKey).getSuccessor();
-    SqlField key = scope.getTable(projection.fragment()).getField(projection.fragment().keyField());
+    SqlField key =
+        scope.getTable(projection.getFragment()).getField(projection.getFragment().keyField());
     return Sql.and(
-        rows, nextKey == null ? Sql.FALSE : key.matchRange("r", nextKey.storedValue(), null));
+        rows, nextKey == null ? Sql.FALSE : key.matchRange("r", nextKey.getStoredValue(), null));
   }
 
   private FetchResult readResult(ResultSet rows) throws SQLException {
@@ -197,10 +198,10 @@ final class FetchQuery {
   private void readBlock(ResultSet rows, int block, int firstIndex, FetchResult.Builder result)
       throws SQLException {
     RowProjection projection = projections.get(block % projections.size());
-    MappedTable table = scope.getTable(projection.fragment());
+    MappedTable table = scope.getTable(projection.getFragment());
     int rowCount = 0;
     while (nextBlock == block && rowCount < projection.maxRows() && !result.isFull()) {
-      table.encodeRow(projection.fields(), rows, firstIndex, result.data());
+      table.encodeRow(projection.fields(), rows, firstIndex, result.getData());
       rowCount++;
       advance(rows);
     }

@@ -90,10 +90,10 @@ public final class LocalPostgres implements AutoCloseable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(getPasswordFile(), UUID.randomUUID().toString());
     if (IS_ROOT) {
-      UserPrincipal nobody =
+      UserPrincipal unprivilegedUser =
           directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
-      Files.setOwner(directory, nobody);
-      Files.setOwner(getPasswordFile(), nobody);
+      Files.setOwner(directory, unprivilegedUser);
+      Files.setOwner(getPasswordFile(), unprivilegedUser);
     }
     Process initdb =
         new ProcessBuilder(

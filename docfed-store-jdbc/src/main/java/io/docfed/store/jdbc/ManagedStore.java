@@ -261,7 +261,7 @@ final class ManagedStore extends PostgresStore {
       throws SQLException {
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
       // The common write takes one round trip.
-      List<Sql> statements = listBookkeeping(write, precondition);
+      List<Sql> statements = listMetadataStatements(write, precondition);
       statements.addAll(listChecksumUpdates(write, TableChecksums::subtractRows));
       write.changes().forEach(change -> statements.addAll(listStatements(change)));
       statements.addAll(listChecksumUpdates(write, TableChecksums::addRows));
@@ -281,7 +281,7 @@ final class ManagedStore extends PostgresStore {
     List<Database.Work<?>> steps = new ArrayList<>();
     steps.add(
         connection -> {
-          executeAll(connection, listBookkeeping(write, precondition));
+          executeAll(connection, listMetadataStatements(write, precondition));
           if (write.attachedImportId() != null) {
             loads.attach(connection, write.attachedImportId(), write.position(), tables.list());
           }
@@ -308,7 +308,7 @@ final class ManagedStore extends PostgresStore {
         .listChecksumUpdates(write.changes(), adjustment);
   }
 
-  private List<Sql> listBookkeeping(StoreWrite write, Sql precondition) {
+  private List<Sql> listMetadataStatements(StoreWrite write, Sql precondition) {
     List<Sql> statements = new ArrayList<>(List.of(updateState(write.position(), precondition)));
     if (write.sync()) {
       statements.add(Sql.of("SET LOCAL synchronous_commit = on"));

@@ -7,7 +7,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
-import io.docfed.source.mapping.IndexAdvice;
+import io.docfed.source.mapping.IndexRecommendation;
 import io.docfed.store.jdbc.table.CatalogTable;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
@@ -76,7 +76,7 @@ final class OwnTables {
   private static List<List<FieldMapping>> listIndexes(Source source, FragmentMapping mapping) {
     List<Field> held = mapping.view().fields();
     List<List<Field>> indexes = new ArrayList<>(source.store().compositeIndexes());
-    if (IndexAdvice.declaresFilters(source)) {
+    if (IndexRecommendation.declaresFilters(source)) {
       held.stream()
           .filter(source.capabilities().filters()::containsKey)
           .forEach(field -> indexes.add(List.of(field)));

@@ -28,14 +28,14 @@ final class PlanChooser {
   record Choice(boolean isGeneric, boolean isTimed, long expectedMicros) {}
 
   private static final class Mean {
-    long micros = Long.MAX_VALUE;
+    long totalMicros = Long.MAX_VALUE;
     int sampleCount;
 
     void addSample(long sampleMicros) {
-      micros =
+      totalMicros =
           sampleCount < INITIAL_SAMPLE_COUNT
-              ? Math.min(micros, sampleMicros)
-              : micros + (sampleMicros - micros) / 8;
+              ? Math.min(totalMicros, sampleMicros)
+              : totalMicros + (sampleMicros - totalMicros) / 8;
       sampleCount = Math.min(sampleCount + 1, INITIAL_SAMPLE_COUNT);
     }
 
@@ -56,11 +56,13 @@ final class PlanChooser {
 
   /** Returns null, and counts nothing, if the execution is expected to take more than maxMicros. */
   synchronized @Nullable Choice tryChoosePlan(long maxMicros) {
-    boolean comparesPlans = !hasOnePlan && custom.isKnown() && custom.micros <= MAX_TRIAL_MICROS;
-    boolean prefersGeneric = hasOnePlan || (comparesPlans && generic.micros <= custom.micros);
-    boolean isTrial = comparesPlans && isTrialDue(prefersGeneric);
+    boolean comparesPlans =
+        !hasOnePlan && custom.isKnown() && custom.totalMicros <= MAX_TRIAL_MICROS;
+    boolean prefersGeneric =
+        hasOnePlan || (comparesPlans && generic.totalMicros <= custom.totalMicros);
+    boolean isTrial = comparesPlans && shouldRunTrial(prefersGeneric);
     Mean mean = prefersGeneric == isTrial ? custom : generic;
-    if (mean.micros > maxMicros) {
+    if (mean.totalMicros > maxMicros) {
       return null;
     }
     executionCount++;
@@ -68,18 +70,18 @@ final class PlanChooser {
     return new Choice(
         prefersGeneric != isTrial,
         isTrial || !mean.isKnown() || executionCount % SAMPLE_INTERVAL == 0,
-        mean.micros);
+        mean.totalMicros);
   }
 
-  private boolean isTrialDue(boolean prefersGeneric) {
+  private boolean shouldRunTrial(boolean prefersGeneric) {
     if (!prefersGeneric
         && !generic.isKnown()
-        && (generic.sampleCount == 0 || generic.micros <= MAX_TRIAL_MICROS)) {
+        && (generic.sampleCount == 0 || generic.totalMicros <= MAX_TRIAL_MICROS)) {
       return true;
     }
     long slowdown =
-        Math.max(generic.micros, custom.micros)
-            / Math.max(1, Math.min(generic.micros, custom.micros));
+        Math.max(generic.totalMicros, custom.totalMicros)
+            / Math.max(1, Math.min(generic.totalMicros, custom.totalMicros));
     return executionCount - lastTrial >= TRIAL_INTERVAL * slowdown;
   }
 

@@ -123,7 +123,7 @@ abstract sealed class PostgresStore extends ReadableStore implements BatchingSto
   @Override
   public Batch beginBatch() {
     Binding binding = getBinding();
-    ReadPipeline.QuickStatements statements = binding.pipeline().new QuickStatements();
+    ReadPipeline.PipelinedStatements statements = binding.pipeline().new PipelinedStatements();
     return new Batch() {
       @Override
       @SuppressWarnings("unchecked") // The result of Bounds is an IdRange.

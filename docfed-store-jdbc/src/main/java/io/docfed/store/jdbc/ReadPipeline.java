@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs subqueries that are one statement each, with the plans that {@link PlanChooser} selects.
- * Those of one {@link QuickStatements} share a round trip, a transaction and a check of the
+ * Those of one {@link PipelinedStatements} share a round trip, a transaction and a check of the
  * definitions. Thread-safe.
  */
 final class ReadPipeline {
@@ -83,7 +83,7 @@ final class ReadPipeline {
   }
 
   /** Quick statements that run together. For one thread and one use. */
-  final class QuickStatements {
+  final class PipelinedStatements {
     private final List<Entry<?>> entries = new ArrayList<>();
     private long expectedMicros;
     private int byteCount;

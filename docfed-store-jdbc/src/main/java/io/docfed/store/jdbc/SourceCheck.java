@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
-import io.docfed.source.mapping.IndexAdvice;
+import io.docfed.source.mapping.IndexRecommendation;
 import io.docfed.store.jdbc.table.CatalogColumn;
 import io.docfed.store.jdbc.table.CatalogTable;
 import io.docfed.store.jdbc.table.MappedColumn;
@@ -117,12 +117,13 @@ final class SourceCheck {
     }
     // The planner tells only whether one column has an index.
     List<List<FieldMapping>> missing =
-        IndexAdvice.listMissing(settings.getSource(), mapping, indexes, FieldMapping::getName)
+        IndexRecommendation.listMissing(
+                settings.getSource(), mapping, indexes, FieldMapping::getName)
             .stream()
             .filter(
                 fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
             .toList();
-    IndexAdvice.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
+    IndexRecommendation.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
         .ifPresent(warnings::add);
   }
 
@@ -167,7 +168,7 @@ final class SourceCheck {
   private void checkNullableColumns(MappedTable table) {
     List<String> names =
         table.listColumns().stream()
-            .filter(MappedColumn::canLackValue)
+            .filter(MappedColumn::mayOmitValue)
             .filter(
                 column ->
                     table.listKeyColumns().contains(column)

@@ -130,7 +130,7 @@ final class SumCache {
       Arrays.fill(slotIds, NO_ID);
     }
     for (DocumentChange change : write.changes()) {
-      long id = (Long) change.id().storedValue();
+      long id = (Long) change.id().getStoredValue();
       writeStamps[Math.floorMod(id, STAMP_COUNT)] = writeCount;
       slotIds[Math.floorMod(id, slotIds.length)] = NO_ID;
     }

@@ -132,15 +132,15 @@ final class TableChecksums {
     Layout layout =
         readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
     Entry entry = readEntry(connection);
-    boolean isSuspect = entry != null && mayHaveChanged(connection, entry.layout());
+    boolean needsVerification = entry != null && mayHaveChanged(connection, entry.layout());
     String checksum;
-    if (entry == null || isSuspect || !entry.signature().equals(formatSignature())) {
+    if (entry == null || needsVerification || !entry.signature().equals(formatSignature())) {
       LOG.info("Computing the checksum of table {}", table.getSqlName());
       checksum = sumHashes(Sql.of("{} t", table.getSqlName())).queryStrings(connection).getFirst();
     } else {
       checksum = entry.checksum();
     }
-    if (entry != null && isSuspect && !checksum.equals(entry.checksum())) {
+    if (entry != null && needsVerification && !checksum.equals(entry.checksum())) {
       throw Database.createUnreachable(
           settings,
           "the rows of table %s differ from those that docfed has written, since a change of its partitions or columns; undo that, or restore the database"

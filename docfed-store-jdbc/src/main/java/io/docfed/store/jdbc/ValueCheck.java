@@ -43,10 +43,10 @@ final class ValueCheck {
   private final Map<Fragment, Sql> invalidIds = new HashMap<>();
 
   /** The fields whose columns may hold an undecidable or inexact value. */
-  private final Set<Field> suspectFields = new HashSet<>();
+  private final Set<Field> fieldsToCheck = new HashSet<>();
 
   /** The indexes of the fragments that need a check whichever of their fields a subquery uses. */
-  private final BitSet suspectFragments = new BitSet();
+  private final BitSet fragmentsToCheck = new BitSet();
 
   ValueCheck(Connection connection, List<MappedTable> tables) throws SQLException {
     this.tables = tables;
@@ -62,17 +62,17 @@ final class ValueCheck {
           undecidableValues.put(field, column.matchUndecidableValue(connection, "t"));
           if (!Sql.or(List.of(matchUndecidableValue(field), column.matchInexactValue("t")))
               .equals(Sql.FALSE)) {
-            suspectFields.add(field);
+            fieldsToCheck.add(field);
           }
         }
       }
       Fragment fragment = table.getMapping().getFragment();
-      suspectFragments.set(
+      fragmentsToCheck.set(
           fragment.index(),
           !table.hasUniqueKey()
               || !Sql.FALSE.equals(invalidIds.get(fragment))
-              || (!table.isHeader() && suspectFields.contains(fragment.keyField()))
-              || hasSuspectField(table.getMapping().view().selection()));
+              || (!table.isHeader() && fieldsToCheck.contains(fragment.keyField()))
+              || hasFieldToCheck(table.getMapping().view().selection()));
     }
   }
 
@@ -81,39 +81,39 @@ final class ValueCheck {
    * find.
    */
   boolean isNeeded(Subquery<?> subquery) {
-    if (!suspectFragments.isEmpty()) {
+    if (!fragmentsToCheck.isEmpty()) {
       return true;
     }
     return switch (subquery) {
       case Subquery.Find find ->
-          !suspectFields.isEmpty()
-              && (isSuspect(find.selection())
-                  || suspectFields.contains(find.order().field())
-                  || find.outputs().stream().anyMatch(this::isSuspect));
+          !fieldsToCheck.isEmpty()
+              && (needsCheck(find.selection())
+                  || fieldsToCheck.contains(find.order().field())
+                  || find.outputs().stream().anyMatch(this::needsCheck));
       case Subquery.Fetch fetch ->
           fetch.projections().stream()
-              .anyMatch(projection -> hasSuspectField(projection.atom().filters()));
+              .anyMatch(projection -> hasFieldToCheck(projection.atom().filters()));
       case Subquery.Count(Selection selection) ->
-          isSuspect(selection) || countsNegativeIds(selection);
+          needsCheck(selection) || countsNegativeIds(selection);
       default -> false;
     };
   }
 
-  private boolean isSuspect(Selection selection) {
-    return selection.atoms().stream().anyMatch(atom -> hasSuspectField(atom.filters()));
+  private boolean needsCheck(Selection selection) {
+    return selection.atoms().stream().anyMatch(atom -> hasFieldToCheck(atom.filters()));
   }
 
-  private boolean isSuspect(Output output) {
+  private boolean needsCheck(Output output) {
     return switch (output) {
       case Output.HeaderValue _ -> false;
-      case Output.ItemCount(Atom atom) -> hasSuspectField(atom.filters());
+      case Output.ItemCount(Atom atom) -> hasFieldToCheck(atom.filters());
       case Output.ItemSum(Atom atom, Field field) ->
-          suspectFields.contains(field) || hasSuspectField(atom.filters());
+          fieldsToCheck.contains(field) || hasFieldToCheck(atom.filters());
     };
   }
 
-  private boolean hasSuspectField(List<FieldFilter> filters) {
-    return filters.stream().anyMatch(filter -> suspectFields.contains(filter.field()));
+  private boolean hasFieldToCheck(List<FieldFilter> filters) {
+    return filters.stream().anyMatch(filter -> fieldsToCheck.contains(filter.field()));
   }
 
   /** A find reports such an id when it returns it. */
@@ -177,7 +177,7 @@ final class ValueCheck {
   /** A continuation compares the key, so that is checked too. */
   private void checkFetch(Connection connection, Subquery.Fetch fetch) throws SQLException {
     for (RowProjection projection : fetch.projections()) {
-      Fragment fragment = projection.fragment();
+      Fragment fragment = projection.getFragment();
       checkRows(
           connection,
           projection.atom(),

@@ -66,7 +66,7 @@ final class ZoneMap {
 
   /** Adds the stored headers. The map must already receive every write. */
   void scanTable(ManagedStore store) {
-    ReadOptions options = ReadOptions.latest(Deadline.unlimited());
+    ReadOptions options = ReadOptions.createLatest(Deadline.unlimited());
     long idSpan = store.read(options, ZoneMap::queryIdSpan);
     int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(idSpan) - BLOCK_COUNT_BITS);
     synchronized (this) {
@@ -120,7 +120,7 @@ final class ZoneMap {
    */
   synchronized boolean tryAddWrite(StoreWrite write) {
     for (DocumentChange change : write.changes()) {
-      long id = (Long) change.id().storedValue();
+      long id = (Long) change.id().getStoredValue();
       for (RowChange row : change.rows()) {
         Row after = row.after();
         if (blockShift >= 0

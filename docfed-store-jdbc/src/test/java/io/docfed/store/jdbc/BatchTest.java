@@ -86,7 +86,7 @@ class BatchTest extends ReadOnlyFixture {
     for (int batchedCount = 0;
         batchedCount < 3;
         batchedCount += readBatch(store, 1).contains("1") ? 1 : 0) {
-      var _ = store.find(createFind(1), ReadOptions.latest(deadline));
+      var _ = store.find(createFind(1), ReadOptions.createLatest(deadline));
     }
   }
 
@@ -123,7 +123,7 @@ class BatchTest extends ReadOnlyFixture {
   /** The times are microseconds. A trial of the slower plan may take a small share of the total. */
   @ParameterizedTest
   @CsvSource({"50, 500", "5000, 500", "250000, 500", "1000000, 100000"})
-  void spendsLittleTimeOnTheSlowerPlan(long genericMicros, long customMicros) {
+  void boundsTheTimeSpentOnTheSlowerPlan(long genericMicros, long customMicros) {
     PlanChooser chooser = new PlanChooser(false);
     int executionCount = 100_000;
     long totalMicros = 0;

@@ -1,6 +1,6 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -63,14 +63,14 @@ class ConnectionTest extends ReadOnlyFixture {
             executor.submit(
                 () ->
                     assertFails(
-                        () -> store.count(Selection.of(), ReadOptions.latest(cancelled)),
+                        () -> store.count(Selection.of(), ReadOptions.createLatest(cancelled)),
                         ErrorCode.TIMEOUT,
                         "cancelled"));
         waitUntil(source, blockedCount.formatted(1));
         cancelled.cancel();
         blocked.get();
         assertFails(
-            () -> store.count(Selection.of(), ReadOptions.latest(Deadline.afterMillis(300))),
+            () -> store.count(Selection.of(), ReadOptions.createLatest(Deadline.afterMillis(300))),
             ErrorCode.TIMEOUT,
             "timeout");
         waitUntil(source, blockedCount.formatted(0));
@@ -117,7 +117,7 @@ class ConnectionTest extends ReadOnlyFixture {
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void abandonsSilentConnectionAndKeepsBusyOne(@TempDir Path directory) throws Exception {
+  void closesUnresponsiveConnectionAndKeepsActiveOne(@TempDir Path directory) throws Exception {
     TestSource source = createSource("integer", "INTEGER", "1");
     TestSource lockedSource = createSource("integer", "INTEGER", "1");
     try (TcpRelay relay = new TcpRelay(SERVER.get().getPort());
@@ -132,7 +132,7 @@ class ConnectionTest extends ReadOnlyFixture {
       String options =
           "url: 'jdbc:postgresql://127.0.0.1:%d/%s'".formatted(relay.getPort(), source.database);
       try (Store store = source.openManaged(options, directory)) {
-        relay.silenceConnections();
+        relay.blackholeConnections();
         assertFails(store::sync, ErrorCode.SOURCE_UNREACHABLE, "shop");
       }
       // The abandoned session held the lock that excludes other nodes.

@@ -1,8 +1,8 @@
 package io.docfed.store.jdbc;
 
 import static com.google.common.collect.Iterables.getOnlyElement;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 

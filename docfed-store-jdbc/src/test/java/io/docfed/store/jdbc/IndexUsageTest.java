@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** How many rows a subquery reads. */
 class IndexUsageTest extends ReadOnlyFixture {
   @Test
-  void looksForUnknownCodesThroughTheIndex() {
+  void findsUnknownCodesThroughTheIndex() {
     TestSource source = createSource("text", "VARCHAR", "'B'");
     source.execute(
         "INSERT INTO orders (v) SELECT (ARRAY['a', 'c'])[i % 2 + 1] FROM generate_series(1, 100000) i;"

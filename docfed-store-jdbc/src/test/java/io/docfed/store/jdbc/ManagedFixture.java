@@ -1,6 +1,6 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;

@@ -1,6 +1,6 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,7 +209,7 @@ class ManagedStoreTest extends ManagedFixture {
   }
 
   @Test
-  void noticesDisabledGuardWhileOpen() throws InterruptedException {
+  void detectsDisabledGuardWhileOpen() throws InterruptedException {
     try (Store store = source.openManaged("", directory)) {
       source.execute("ALTER TABLE lines DISABLE TRIGGER USER");
       // checkConnection sends nothing for 400 ms after its last check.

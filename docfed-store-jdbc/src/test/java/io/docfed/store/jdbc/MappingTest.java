@@ -1,7 +1,7 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +24,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
-import io.docfed.source.store.conformance.StoreExerciser;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -98,7 +98,7 @@ class MappingTest extends ReadOnlyFixture {
           ErrorCode.INVALID_REQUEST,
           "its ids");
       store.write(createWrite(5, create.apply(parseId.apply(createdId))));
-      StoreExerciser.stage(
+      RandomStoreWorkload.stage(
           store,
           "import",
           List.of(new Document(parseId.apply(importedId), List.of(List.of(Row.of(null, 7L))))));

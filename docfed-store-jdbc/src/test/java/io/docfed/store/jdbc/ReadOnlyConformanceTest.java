@@ -5,8 +5,8 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReadOnlyConformanceSuite;
-import io.docfed.source.store.conformance.StoreExerciser;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,8 +29,8 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
     try (Store loader =
         provider.open(
             schema, OwnerTables.configureShard(SERVER, source, database, false), directory, true)) {
-      StoreExerciser.stage(loader, "import", documents);
-      loader.write(StoreExerciser.createAttach(1, "import"));
+      RandomStoreWorkload.stage(loader, "import", documents);
+      loader.write(RandomStoreWorkload.createAttach(1, "import"));
     }
     SERVER.execute(database, "DROP SCHEMA \"Side's\" CASCADE");
     return provider.open(

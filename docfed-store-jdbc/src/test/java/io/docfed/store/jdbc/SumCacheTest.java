@@ -1,7 +1,7 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 

@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class TcpRelay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
-  private final Set<Socket> silencedSockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> blackholedSockets = ConcurrentHashMap.newKeySet();
 
   TcpRelay(int targetPort) throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(targetPort));
@@ -23,8 +23,8 @@ final class TcpRelay implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  void silenceConnections() {
-    silencedSockets.addAll(sockets);
+  void blackholeConnections() {
+    blackholedSockets.addAll(sockets);
   }
 
   private void acceptConnections(int targetPort) {
@@ -45,11 +45,11 @@ final class TcpRelay implements AutoCloseable {
     byte[] buffer = new byte[8192];
     try {
       for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
-        if (!silencedSockets.contains(input)) {
+        if (!blackholedSockets.contains(input)) {
           output.getOutputStream().write(buffer, 0, length);
         }
       }
-      if (!silencedSockets.contains(input)) {
+      if (!blackholedSockets.contains(input)) {
         output.close();
       }
     } catch (IOException _) {

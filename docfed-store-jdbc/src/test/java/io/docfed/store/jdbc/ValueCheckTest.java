@@ -246,7 +246,7 @@ class ValueCheckTest extends ReadOnlyFixture {
         "CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (1, 1)",
         "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD EXCLUDE USING gist (id WITH <>); INSERT INTO orders VALUES (1, 1)"
       })
-  void trustsNoIndexThatAllowsADuplicate(String sql, @TempDir Path directory) {
+  void ignoresUniqueIndexThatAllowsADuplicate(String sql, @TempDir Path directory) {
     TestSource source = createSource("integer", "INTEGER", "1");
     source.execute("CREATE EXTENSION btree_gist; ALTER TABLE orders ALTER v SET NOT NULL");
     assertChangeIsReported(source, sql, "two rows");
@@ -262,7 +262,7 @@ class ValueCheckTest extends ReadOnlyFixture {
           18 | 99 | ALTER TABLE orders ADD NOT NULL v NO INHERIT; CREATE TABLE archive () INHERITS (orders); INSERT INTO archive VALUES (2, NULL)
           18 | 99 | INSERT INTO orders VALUES (2, NULL); ALTER TABLE orders ADD NOT NULL v NOT VALID
           """)
-  void trustsNoNotNullConstraintThatSomeRowsEscape(int minVersion, int maxVersion, String sql) {
+  void ignoresNotNullConstraintThatExemptsSomeRows(int minVersion, int maxVersion, String sql) {
     TestSource source = createSource("integer", "INTEGER", "1");
     int version =
         Integer.parseInt(SERVER.queryStrings(source.database, "SHOW server_version_num").getFirst())

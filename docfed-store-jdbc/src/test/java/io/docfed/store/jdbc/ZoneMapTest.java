@@ -1,8 +1,8 @@
 package io.docfed.store.jdbc;
 
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.Deadline;

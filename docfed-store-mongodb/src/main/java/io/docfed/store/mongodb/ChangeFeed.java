@@ -55,7 +55,7 @@ final class ChangeFeed {
     if (cursor == null) {
       cursor =
           database
-              .database()
+              .getDatabase()
               .withReadConcern(ReadConcern.MAJORITY)
               .watch(pipeline, BsonDocument.class)
               .startAtOperationTime(startTime)

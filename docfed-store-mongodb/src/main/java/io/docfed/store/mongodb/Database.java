@@ -124,19 +124,19 @@ final class Database implements AutoCloseable {
     database = client.getDatabase(name);
   }
 
-  Source source() {
+  Source getSource() {
     return source;
   }
 
-  OperationGate gate() {
+  OperationGate getGate() {
     return gate;
   }
 
-  MongoClient client() {
+  MongoClient getClient() {
     return client;
   }
 
-  MongoDatabase database() {
+  MongoDatabase getDatabase() {
     return database;
   }
 
@@ -257,7 +257,7 @@ final class Database implements AutoCloseable {
   }
 
   DocfedException createUnreachableException(String reason) {
-    return DocfedException.sourceUnreachable(List.of(source.name()), reason);
+    return DocfedException.createSourceUnreachable(List.of(source.name()), reason);
   }
 
   DocfedException createError(String problem) {

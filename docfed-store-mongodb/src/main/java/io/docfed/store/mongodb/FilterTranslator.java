@@ -206,7 +206,7 @@ final class FilterTranslator {
   static @Nullable BsonValue toIdValue(BsonField identity, DocumentId id) {
     return id instanceof DocumentId.Numeric number
         ? new BsonInt64(number.value())
-        : identity.findBsonValue(id.storedValue());
+        : identity.findBsonValue(id.getStoredValue());
   }
 
   /**

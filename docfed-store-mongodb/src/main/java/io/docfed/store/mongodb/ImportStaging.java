@@ -53,7 +53,7 @@ final class ImportStaging {
   }
 
   /** Copies the finished loads: first the versions, which hide each document, and then the rows. */
-  void copyIntoPlace(String importId, long position) {
+  void copyToTarget(String importId, long position) {
     Bson isFinished = Aggregates.match(matchFinishedLoads(importId));
     Bson version =
         new org.bson.Document("$ifNull", List.of("$" + SideCollections.VERSION, position));
@@ -94,7 +94,7 @@ final class ImportStaging {
     }
   }
 
-  /** Returns the most rows that {@link #copyIntoPlace} adds to the fragment's collection. */
+  /** Returns the most rows that {@link #copyToTarget} adds to the fragment's collection. */
   long countRows(String importId, MappedFragment fragment) {
     return database
         .getCollectionWithoutTimeout(side.getStagedRowsName(importId, fragment.getFragment()))
@@ -227,7 +227,7 @@ final class ImportStaging {
           () -> {
             try {
               database
-                  .gate()
+                  .getGate()
                   .call(
                       Deadline.unlimited(),
                       () -> database.getCollection(collectionName).insertMany(records));

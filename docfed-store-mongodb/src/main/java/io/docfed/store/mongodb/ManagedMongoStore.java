@@ -115,7 +115,7 @@ final class ManagedMongoStore extends MongoStore {
   /** Throws if the database is an older copy, or another client has written to it. */
   private void verifyDatabase(
       MongoCollection<BsonDocument> states, long expectedWriteCount, Deadline deadline) {
-    try (ClientSession session = database.client().startSession()) {
+    try (ClientSession session = database.getClient().startSession()) {
       checkState(states.find(session).first(), expectedWriteCount);
       monitor.verifyWrites(session, deadline);
     }
@@ -148,7 +148,7 @@ final class ManagedMongoStore extends MongoStore {
           if (importId != null) {
             lastImportPosition = write.position();
             commit(Updates.set(SideCollections.IMPORT_POSITION, write.position()), _ -> {});
-            staging.copyIntoPlace(importId, write.position());
+            staging.copyToTarget(importId, write.position());
           }
           List<Bson> stateUpdates =
               new ArrayList<>(List.of(Updates.set(SideCollections.POSITION, write.position())));
@@ -222,7 +222,7 @@ final class ManagedMongoStore extends MongoStore {
     ScannedRow row = fragment.readRows(document, fragment.fields()).getFirst();
     ByteWriter output = new ByteWriter(64);
     output.writeVarLong(fragment.getFragment().index());
-    Values.write(output, row.id().storedValue());
+    Values.write(output, row.id().getStoredValue());
     fragment.fields().forEach(field -> Values.write(output, row.row().get(field.getField())));
     return Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
   }
@@ -287,7 +287,7 @@ final class ManagedMongoStore extends MongoStore {
    */
   private void commit(Bson stateUpdate, Consumer<ClientSession> action) {
     long nextWriteCount = writeCount + 1;
-    try (ClientSession session = database.client().startSession()) {
+    try (ClientSession session = database.getClient().startSession()) {
       session.withTransaction(
           () -> {
             Bson isExpected = Filters.eq(SideCollections.WRITE_COUNT, writeCount);

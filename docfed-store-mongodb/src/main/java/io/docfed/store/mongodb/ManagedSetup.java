@@ -86,7 +86,7 @@ final class ManagedSetup {
 
   private static void createIfAbsent(Database database, String name) {
     if (database.findCollectionInfo(name) == null) {
-      database.database().createCollection(name);
+      database.getDatabase().createCollection(name);
     }
   }
 
@@ -103,7 +103,7 @@ final class ManagedSetup {
       checkCollection(database, fragment.collectionName());
       checkPaths(fragment);
     }
-    if (database.source().shardCount() > 1 || database.source().replicaCount() > 1) {
+    if (database.getSource().shardCount() > 1 || database.getSource().replicaCount() > 1) {
       throw database.createError(
           "a managed MongoDB source has one shard and one replica; replicate it in MongoDB instead");
     }
@@ -198,7 +198,7 @@ final class ManagedSetup {
     originalSettings.keySet().retainAll(Set.of("validationLevel", "validationAction"));
     if (!validator.getArray("$and", new BsonArray()).contains(GUARD)) {
       database
-          .database()
+          .getDatabase()
           .runCommand(
               new BsonDocument("collMod", new BsonString(name))
                   .append(

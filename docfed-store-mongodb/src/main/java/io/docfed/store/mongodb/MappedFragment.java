@@ -162,7 +162,7 @@ record MappedFragment(
   BsonDocument matchRows(DocumentId id, List<Row> rows) {
     BsonDocument query =
         new BsonDocument(
-            identity.getPath(), identity.toBsonValue(mapping.toExternalId(id).storedValue()));
+            identity.getPath(), identity.toBsonValue(mapping.toExternalId(id).getStoredValue()));
     if (getFragment().isHeader()) {
       return query;
     }

@@ -58,7 +58,9 @@ abstract class MongoScanner implements RowScanner {
       Database database, List<MappedFragment> fragments, Deadline deadline, boolean readsSnapshot) {
     session =
         readsSnapshot
-            ? database.client().startSession(ClientSessionOptions.builder().snapshot(true).build())
+            ? database
+                .getClient()
+                .startSession(ClientSessionOptions.builder().snapshot(true).build())
             : null;
     this.database = database;
     this.fragments = fragments;
@@ -76,7 +78,7 @@ abstract class MongoScanner implements RowScanner {
     MongoCursor<BsonDocument> cursor =
         find(
                 fragment.collectionName(),
-                FilterTranslator.translate(fragment, scan, database.source().readOnly()))
+                FilterTranslator.translate(fragment, scan, database.getSource().readOnly()))
             .projection(fragment.createProjection(fields))
             .sort(scan.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
             .batchSize(Math.clamp(scan.expectedRowCount() + 1L, MIN_BATCH_SIZE, MAX_BATCH_SIZE))
@@ -207,7 +209,8 @@ abstract class MongoScanner implements RowScanner {
         .getCollection(name)
         .withTimeout(
             Math.min(
-                MAX_TIMEOUT_MILLIS, TimeUnit.NANOSECONDS.toMillis(deadline.remainingNanos()) + 100),
+                MAX_TIMEOUT_MILLIS,
+                TimeUnit.NANOSECONDS.toMillis(deadline.getRemainingNanos()) + 100),
             TimeUnit.MILLISECONDS);
   }
 

@@ -29,7 +29,7 @@ class MongoStore extends ScanningStore {
 
   @Override
   protected final <T> T runSubquery(ReadOptions options, Supplier<T> subquery) {
-    return database.gate().call(options.deadline(), subquery);
+    return database.getGate().call(options.deadline(), subquery);
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class MongoStoreProvider implements StoreProvider {
   }
 
   private static boolean isEmpty(Database database, List<MappedFragment> fragments) {
-    String stateName = new SideCollections(database.source()).getStateName();
+    String stateName = new SideCollections(database.getSource()).getStateName();
     BsonDocument state =
         Objects.requireNonNullElseGet(
             database.getCollection(stateName).find().first(), BsonDocument::new);

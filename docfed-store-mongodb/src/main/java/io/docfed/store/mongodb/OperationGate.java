@@ -73,12 +73,12 @@ final class OperationGate implements ClusterListener {
 
   private void acquirePermit(Deadline deadline) {
     try {
-      if (!permits.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+      if (!permits.tryAcquire(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
         throw deadline.toException();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw DocfedException.sourceUnreachable(
+      throw DocfedException.createSourceUnreachable(
           List.of(sourceName), "its MongoDB server does not answer");
     }
   }

@@ -119,7 +119,7 @@ final class OwnerValidator {
   }
 
   private String getStateName() {
-    return new SideCollections(database.source()).getStateName();
+    return new SideCollections(database.getSource()).getStateName();
   }
 
   /** Returns the stages that turn the one state record into the documents. */
@@ -147,7 +147,7 @@ final class OwnerValidator {
             .append("collation", collation)
             .append("cursor", new BsonDocument());
     if (!database
-        .database()
+        .getDatabase()
         .withTimeout(0, TimeUnit.MILLISECONDS)
         .runCommand(command, BsonDocument.class)
         .getDocument("cursor")
@@ -156,7 +156,7 @@ final class OwnerValidator {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "source %s refuses the data: a row of %s fails the validator of the collection %s"
-              .formatted(database.source(), fragment.getFragment(), fragment.collectionName()));
+              .formatted(database.getSource(), fragment.getFragment(), fragment.collectionName()));
     }
   }
 }

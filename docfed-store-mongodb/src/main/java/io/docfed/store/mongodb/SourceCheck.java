@@ -3,7 +3,7 @@ package io.docfed.store.mongodb;
 import com.mongodb.client.MongoCollection;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.mapping.FieldMapping;
-import io.docfed.source.mapping.IndexAdvice;
+import io.docfed.source.mapping.IndexRecommendation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -18,7 +18,7 @@ final class SourceCheck {
   /** Returns warnings. Without scansValues only the first documents are converted. */
   static List<String> check(
       Database database, List<MappedFragment> fragments, boolean scansValues) {
-    Source source = database.source();
+    Source source = database.getSource();
     if (!source.readOnly()) {
       ManagedSetup.checkDeployment(database, fragments);
     }
@@ -70,9 +70,9 @@ final class SourceCheck {
       }
       Function<FieldMapping, String> getPath =
           field -> fragment.getPath(fragment.getField(field.getField()));
-      IndexAdvice.formatWarning(
+      IndexRecommendation.formatWarning(
               fragment.collectionName(),
-              IndexAdvice.listMissing(source, fragment.mapping(), indexedPaths, getPath),
+              IndexRecommendation.listMissing(source, fragment.mapping(), indexedPaths, getPath),
               getPath)
           .ifPresent(warnings::add);
     }

@@ -63,7 +63,7 @@ final class WriteMonitor implements AutoCloseable {
       }
       collectionIds.add(info.getDocument("info").getBinary("uuid"));
     }
-    try (ClientSession session = database.client().startSession()) {
+    try (ClientSession session = database.getClient().startSession()) {
       BsonDocument stored = checkpoints.find(session).first();
       // mongorestore gives each collection a new UUID. If only some have one, the stream has a
       // drop.
@@ -160,7 +160,7 @@ final class WriteMonitor implements AutoCloseable {
 
   private void lockFeed(Deadline deadline) {
     try {
-      if (!feedLock.tryLock(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+      if (!feedLock.tryLock(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
         throw deadline.toException();
       }
     } catch (InterruptedException e) {
@@ -182,7 +182,7 @@ final class WriteMonitor implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.debug(
           "Cannot verify the change stream of source {}; the next read reports it",
-          database.source(),
+          database.getSource(),
           e);
     }
   }

@@ -1,7 +1,7 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.Deadline;
@@ -73,7 +73,7 @@ class ConnectionTest extends PaymentsFixture {
       Deadline deadline = Deadline.after(Duration.ofMinutes(2));
       CompletableFuture<Long> count =
           CompletableFuture.supplyAsync(
-              () -> store.count(Selection.of(), ReadOptions.latest(deadline)));
+              () -> store.count(Selection.of(), ReadOptions.createLatest(deadline)));
       while (!count.isDone()
           && admin
               .runCommand(
@@ -137,7 +137,7 @@ class ConnectionTest extends PaymentsFixture {
       assertThat(store.count(large, LATEST)).isEqualTo(1);
       server.sendSignal("STOP");
       try {
-        ReadOptions options = ReadOptions.latest(Deadline.after(Duration.ofMinutes(1)));
+        ReadOptions options = ReadOptions.createLatest(Deadline.after(Duration.ofMinutes(1)));
         assertFails(() -> store.count(large, options), ErrorCode.SOURCE_UNREACHABLE, "tested");
       } finally {
         server.sendSignal("CONT");

@@ -1,9 +1,9 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -58,7 +58,7 @@ class ForeignWriteTest extends PaymentsFixture {
   }
 
   @Test
-  void noticesDeleteDuringAmendment() {
+  void detectsDeleteDuringAmendment() {
     try (Store store = openFilledStore()) {
       CompletableFuture<Void> write =
           startBlockedWrite(
@@ -72,7 +72,7 @@ class ForeignWriteTest extends PaymentsFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {DELETE, UPDATE, INSERT})
-  void noticesWriteDuringImport(String command) {
+  void detectsWriteDuringImport(String command) {
     try (Store store = openFilledStore()) {
       CompletableFuture<Void> write = startBlockedImport(store);
       runCommand(command.replace("%d", "9"));
@@ -96,7 +96,7 @@ class ForeignWriteTest extends PaymentsFixture {
   }
 
   @Test
-  void noticesWriteWhileClosedUntilTheCheckpointIsDropped() {
+  void detectsWriteWhileClosedUntilTheCheckpointIsDropped() {
     openFilledStore().close();
     runCommand(UPDATE);
     for (int i = 0; i < 2; i++) {

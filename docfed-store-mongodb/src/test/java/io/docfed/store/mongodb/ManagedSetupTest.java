@@ -1,7 +1,7 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +19,7 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
-import io.docfed.source.store.conformance.StoreExerciser;
+import io.docfed.source.store.conformance.RandomStoreWorkload;
 import java.util.List;
 import java.util.Map;
 import org.bson.BsonDocument;
@@ -114,7 +114,7 @@ class ManagedSetupTest extends PaymentsFixture {
     openStore(false).close();
     try (Database killed =
             new Database(server.createShard(createSource(false), database, Map.of()).source());
-        ClientSession session = killed.client().startSession()) {
+        ClientSession session = killed.getClient().startSession()) {
       session.startTransaction();
       killed
           .getCollection("docfed_tested_state")
@@ -150,7 +150,7 @@ class ManagedSetupTest extends PaymentsFixture {
       assertValidation(false, () -> store.checkChanges(createAmountChange(3, null, 900)));
       assertValidation(
           checksValidRows, () -> store.checkChanges(createAmountChange(3, null, 9900)));
-      StoreExerciser.stage(
+      RandomStoreWorkload.stage(
           store,
           "import",
           List.of(

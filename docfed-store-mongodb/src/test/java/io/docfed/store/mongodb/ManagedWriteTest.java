@@ -1,9 +1,9 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

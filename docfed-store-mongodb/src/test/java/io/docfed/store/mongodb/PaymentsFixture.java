@@ -96,7 +96,7 @@ abstract class PaymentsFixture {
     return new Source(
         "tested",
         List.of(FragmentView.of(fragment)),
-        Capabilities.unrestricted(fragment.fields()),
+        Capabilities.createUnrestricted(fragment.fields()),
         readOnly,
         1,
         1,

@@ -1,7 +1,7 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.model.Filters;

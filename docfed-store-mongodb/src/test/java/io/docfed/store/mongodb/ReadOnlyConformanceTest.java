@@ -34,7 +34,7 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
     for (Document document : documents) {
       BsonDocument whole =
           new BsonDocument(
-              "no", fragments.getFirst().identity().toBsonValue(document.id().storedValue()));
+              "no", fragments.getFirst().identity().toBsonValue(document.id().getStoredValue()));
       for (MappedFragment fragment : fragments) {
         List<BsonDocument> rows =
             document.getRows(fragment.getFragment()).reversed().stream()

@@ -1,6 +1,6 @@
 package io.docfed.store.mongodb;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * {TYPE} is another value, {ZONE} is a time zone, and ‹a‖b› is one of the alternatives.
  */
 final class FunctionGenerator {
-  private static final Pattern HOLE = Pattern.compile("@|\\{([A-Z]+)}");
+  private static final Pattern PLACEHOLDER = Pattern.compile("@|\\{([A-Z]+)}");
   private static final Pattern CHOICE = Pattern.compile("‹([^‹›]*)›");
   private static final String ANY = "‹{TEXT}‖{INTEGER}‖{DECIMAL}‖{DATE}‖{TIMESTAMP}›";
   private static final String ZONED = "({TIMESTAMP} AT TIME ZONE {ZONE})";
@@ -108,16 +108,18 @@ final class FunctionGenerator {
           choice.replaceFirst(
               Matcher.quoteReplacement(generator.pick(choice.group(1).split("‖", -1))));
     }
-    return HOLE.matcher(text)
+    return PLACEHOLDER
+        .matcher(text)
         .replaceAll(
-            hole ->
+            placeholder ->
                 Matcher.quoteReplacement(
-                    switch (hole.group(1)) {
+                    switch (placeholder.group(1)) {
                       case null -> operand;
                       case "ZONE" ->
                           generator.pick(
                               "'Europe/Berlin'", "'asia/kolkata'", "'UTC'", "'CET'", "'UTC+3'");
-                      default -> generator.generateValue(ColumnType.valueOf(hole.group(1)), depth);
+                      default ->
+                          generator.generateValue(ColumnType.valueOf(placeholder.group(1)), depth);
                     }));
   }
 }

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An aggregate function call as SQL text and as its meaning. */
-record Aggregate(String sql, ValueType type, Function<List<Bindings>, Object> meaning) {
+record Aggregate(String sql, ValueType type, Function<List<Bindings>, Object> evaluator) {
   static final Aggregate COUNT_ALL =
       new Aggregate("count(*)", ValueType.SMALL_INTEGER, rows -> BigDecimal.valueOf(rows.size()));
 
@@ -27,11 +27,11 @@ record Aggregate(String sql, ValueType type, Function<List<Bindings>, Object> me
           values -> values.map(BigDecimal.class::cast).reduce(BigDecimal::add).orElse(null));
     }
     if (choice < 9 && type != ValueType.BOOLEAN) {
-      return draws.drawChance(50)
+      return draws.drawBernoulli(50)
           ? of("min(%s)", type, argument, values -> values.min(ValueType.ORDER).orElse(null))
           : of("max(%s)", type, argument, values -> values.max(ValueType.ORDER).orElse(null));
     }
-    return draws.drawChance(50)
+    return draws.drawBernoulli(50)
         ? of(
             "count(%s)",
             ValueType.SMALL_INTEGER, argument, values -> BigDecimal.valueOf(values.count()))

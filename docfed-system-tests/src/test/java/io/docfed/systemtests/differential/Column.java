@@ -6,7 +6,7 @@ import java.util.List;
 record Column(String name, ValueType type, boolean nullable, List<Object> values) {
   /** Draws a value; the first values are commoner, so that selectivities differ. */
   Object drawValue(Draws draws) {
-    if (nullable && draws.drawChance(25)) {
+    if (nullable && draws.drawBernoulli(25)) {
       return null;
     }
     return values.get(

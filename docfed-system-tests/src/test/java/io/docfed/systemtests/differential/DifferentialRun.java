@@ -83,7 +83,7 @@ final class DifferentialRun implements AutoCloseable {
   void runSteps(int stepCount) throws Exception {
     Analyst analyst = Analyst.createUnrestricted(federation);
     for (int step = 1; step <= stepCount && mismatches.size() < MAXIMUM_MISMATCH_COUNT; step++) {
-      disturbViewNode(step, stepCount);
+      injectViewNodeFault(step, stepCount);
       if (step % (stepCount / 2) == stepCount / 4) {
         String source = draws.drawFrom(layout.getSourceNames());
         federation.stopSource(source);
@@ -93,7 +93,7 @@ final class DifferentialRun implements AutoCloseable {
         federation.startStoppedSources();
       } else if (step == stepCount * 2 / 3) {
         importDocuments();
-      } else if (draws.drawChance(25)) {
+      } else if (draws.drawBernoulli(25)) {
         amendDocument();
       } else {
         checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws));
@@ -102,7 +102,7 @@ final class DifferentialRun implements AutoCloseable {
   }
 
   /** A view node is dead for some steps. It returns empty, and builds while queries continue. */
-  private void disturbViewNode(int step, int stepCount) throws Exception {
+  private void injectViewNodeFault(int step, int stepCount) throws Exception {
     for (ClusterFile.Node node : Iterables.limit(federation.getClusterFile().getNodes("view"), 1)) {
       if (step == stepCount * 2 / 5) {
         federation.eraseNode(node.name());
@@ -178,7 +178,7 @@ final class DifferentialRun implements AutoCloseable {
 
   private void amendDocument() {
     List<Object> ids = schema.identity().values();
-    Object id = draws.drawFrom(draws.drawChance(50) ? ids.subList(0, 10) : ids);
+    Object id = draws.drawFrom(draws.drawBernoulli(50) ? ids.subList(0, 10) : ids);
     Map<Object, Map<String, Object>> documents =
         new LinkedHashMap<>(snapshots.lastEntry().getValue());
     RandomAmendment amendment = RandomAmendment.draw(schema, draws, id, documents.get(id));
@@ -208,7 +208,7 @@ final class DifferentialRun implements AutoCloseable {
   private void checkQuery(Analyst analyst, RandomQuery query) {
     ObjectNode request = createRequest(query.sql(), query.parameters());
     long snapshot = snapshots.lastKey();
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       snapshot = draws.drawFrom(List.copyOf(snapshots.keySet()));
       request.put("snapshot", snapshot);
     }
@@ -216,7 +216,7 @@ final class DifferentialRun implements AutoCloseable {
         ValueType.toJson(
             query.evaluate(
                 snapshots.get(snapshot).values().stream().filter(analyst::canRead).toList()));
-    if (draws.drawChance(40)) {
+    if (draws.drawBernoulli(40)) {
       request.put("page_size", Math.max(1, expected.size() / draws.drawInt(1, 6)));
     }
     // Nothing is drawn for each page, so that a wrong page count changes no later query.
@@ -253,8 +253,8 @@ final class DifferentialRun implements AutoCloseable {
   private void checkPartialAnswer(Analyst analyst, String stoppedSource) {
     TermGenerator terms = new TermGenerator(schema, draws);
     Term filter = terms.drawFilter(draws.drawInt(0, 2));
-    boolean isWhole = draws.drawChance(40);
-    boolean allowsPartial = draws.drawChance(80);
+    boolean isWhole = draws.drawBernoulli(40);
+    boolean allowsPartial = draws.drawBernoulli(80);
     ObjectNode request =
         createRequest(
                 "SELECT " + (isWhole ? "*" : "d.id") + " FROM docs d WHERE " + filter.sql(),
@@ -338,7 +338,7 @@ final class DifferentialRun implements AutoCloseable {
 
   private ObjectNode createRequest(String sql, List<Object> parameters) {
     return ApiClient.createQuery(sql)
-        .put("use_views", viewDraws.drawChance(70))
+        .put("use_views", viewDraws.drawBernoulli(70))
         .set("parameters", ValueType.toJson(parameters));
   }
 

@@ -16,7 +16,7 @@ final class Draws {
   }
 
   /** Returns true in {@code percent} of 100 calls. */
-  boolean drawChance(int percent) {
+  boolean drawBernoulli(int percent) {
     return random.nextInt(100) < percent;
   }
 
@@ -39,7 +39,7 @@ final class Draws {
   }
 
   <T> List<T> drawSubset(List<T> options, int percent) {
-    return options.stream().filter(_ -> drawChance(percent)).toList();
+    return options.stream().filter(_ -> drawBernoulli(percent)).toList();
   }
 
   <T> List<T> shuffleCopy(Collection<T> values) {

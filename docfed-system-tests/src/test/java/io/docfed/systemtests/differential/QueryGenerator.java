@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class QueryGenerator {
   /** A FROM and WHERE clause; {@code keys} identify a row, and {@code columns} are all others. */
   private record Relation(
-      String sql, List<Term> keys, List<Term> columns, UnaryOperator<List<Bindings>> meaning) {}
+      String sql, List<Term> keys, List<Term> columns, UnaryOperator<List<Bindings>> evaluator) {}
 
   private record Ordering(List<String> sql, Comparator<Bindings> comparator) {}
 
@@ -56,8 +56,8 @@ final class QueryGenerator {
 
   private Relation drawDocuments() {
     List<Term> columns = createColumnTerms("d", schema.header());
-    Term filter = draws.drawChance(95) ? terms.drawFilter(draws.drawInt(0, 2)) : null;
-    if (filter != null && draws.drawChance(50)) {
+    Term filter = draws.drawBernoulli(95) ? terms.drawFilter(draws.drawInt(0, 2)) : null;
+    if (filter != null && draws.drawBernoulli(50)) {
       filter = Term.connect(false, List.of(commonFilter, filter));
     }
     return applyFilter(new Relation("docs d", List.of(identity), columns, rows -> rows), filter);
@@ -68,7 +68,7 @@ final class QueryGenerator {
     List<Column> itemColumns = schema.collections().get(collection);
     List<Term> columns = createColumnTerms("j", itemColumns);
     Term key = columns.getFirst();
-    if (draws.drawChance(20)) {
+    if (draws.drawBernoulli(20)) {
       // The collection alone, as a table.
       Term filter = columns.get(1).compareWith(">=", createLiteral(itemColumns.get(1)));
       List<Term> keys = List.of(identity.withSql("j.id"), key);
@@ -81,8 +81,8 @@ final class QueryGenerator {
                   rows.stream().flatMap(row -> row.bindItems("j", collection).stream()).toList()),
           filter);
     }
-    boolean isLeft = draws.drawChance(40);
-    Term condition = draws.drawChance(50) ? terms.drawRowFilter("j", itemColumns) : null;
+    boolean isLeft = draws.drawBernoulli(40);
+    Term condition = draws.drawBernoulli(50) ? terms.drawRowFilter("j", itemColumns) : null;
     String sql =
         "docs d %sJOIN %s j ON j.id = d.id%s"
             .formatted(
@@ -106,7 +106,7 @@ final class QueryGenerator {
           case 2 -> terms.drawRowFilter("j", itemColumns);
           default ->
               Term.connect(
-                  draws.drawChance(40),
+                  draws.drawBernoulli(40),
                   List.of(terms.drawFilter(0), terms.drawRowFilter("j", itemColumns)));
         };
     return applyFilter(
@@ -122,7 +122,7 @@ final class QueryGenerator {
             input.sql + " WHERE " + filter.sql(),
             input.keys,
             input.columns,
-            rows -> input.meaning.apply(rows).stream().filter(filter::isTrue).toList());
+            rows -> input.evaluator.apply(rows).stream().filter(filter::isTrue).toList());
   }
 
   private RandomQuery drawDocumentQuery() {
@@ -141,18 +141,18 @@ final class QueryGenerator {
         new Ordering(
             explicit.sql,
             explicit.comparator.thenComparing(identity::evaluate, ValueType.ORDER.reversed()));
-    if (draws.drawChance(60)) {
+    if (draws.drawBernoulli(60)) {
       return createQuery("*", row -> row.rows().get("d"), relation, ordering);
     }
     List<Term> selected = new ArrayList<>(draws.drawSubset(relation.columns, 30));
     selected.add(identity);
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       selected.add(terms.drawScalarAggregate());
     }
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       selected.add(terms.drawFunctionOf(draws.drawFrom(relation.columns)));
     }
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       String collection = schema.drawCollection(draws);
       selected.add(new Term("d." + collection, null, row -> row.rows().get("d").get(collection)));
     }
@@ -175,25 +175,25 @@ final class QueryGenerator {
   /** Draws DISTINCT, GROUP BY, or aggregates over all rows. */
   private RandomQuery drawGroupQuery(Relation input) {
     List<Term> keys = draws.shuffleCopy(input.columns).subList(0, draws.drawOneOf(0, 1, 1, 1, 2));
-    boolean isDistinct = !keys.isEmpty() && draws.drawChance(15);
+    boolean isDistinct = !keys.isEmpty() && draws.drawBernoulli(15);
     List<Aggregate> aggregates = new ArrayList<>();
     for (int count = isDistinct ? 0 : draws.drawOneOf(1, 1, 2, 3); count > 0; count--) {
       aggregates.add(
-          draws.drawChance(40)
+          draws.drawBernoulli(40)
               ? Aggregate.COUNT_ALL
               : Aggregate.draw(draws, draws.drawFrom(input.columns)));
     }
     int minimumSize =
-        !keys.isEmpty() && !isDistinct && draws.drawChance(25) ? draws.drawInt(2, 9) : 0;
+        !keys.isEmpty() && !isDistinct && draws.drawBernoulli(25) ? draws.drawInt(2, 9) : 0;
     // A group is its first row, with the aggregates' values bound to the alias "group".
-    UnaryOperator<List<Bindings>> meaning =
+    UnaryOperator<List<Bindings>> evaluator =
         rows -> {
           Map<Map<String, Object>, List<Bindings>> groups = new HashMap<>();
           if (keys.isEmpty()) {
             groups.put(Map.of(), new ArrayList<>());
           }
           input
-              .meaning
+              .evaluator
               .apply(rows)
               .forEach(
                   row ->
@@ -206,7 +206,8 @@ final class QueryGenerator {
                   group -> {
                     Map<String, Object> values = new HashMap<>();
                     aggregates.forEach(
-                        aggregate -> values.put(aggregate.sql(), aggregate.meaning().apply(group)));
+                        aggregate ->
+                            values.put(aggregate.sql(), aggregate.evaluator().apply(group)));
                     return (group.isEmpty() ? Bindings.of(Map.of()) : group.getFirst())
                         .bindRow("group", values);
                   })
@@ -230,7 +231,7 @@ final class QueryGenerator {
     return createQuery(
         (isDistinct ? "DISTINCT " : "") + formatSelectList(selected),
         row -> projectRow(selected, row),
-        new Relation(sql, keys, results, meaning),
+        new Relation(sql, keys, results, evaluator),
         drawOrdering(sortKeys));
   }
 
@@ -246,7 +247,9 @@ final class QueryGenerator {
         terms.getParameters(),
         rows ->
             slice.applyTo(
-                relation.meaning.apply(rows).stream().sorted(ordering.comparator).map(projection)));
+                relation.evaluator.apply(rows).stream()
+                    .sorted(ordering.comparator)
+                    .map(projection)));
   }
 
   private Ordering drawOrdering(List<Term> keys) {
@@ -254,7 +257,7 @@ final class QueryGenerator {
     Comparator<Bindings> comparator = (_, _) -> 0;
     for (Term key : keys) {
       String direction = draws.drawOneOf("", " ASC", " DESC", " DESC");
-      String nulls = draws.drawChance(85) ? "" : draws.drawOneOf(" NULLS FIRST", " NULLS LAST");
+      String nulls = draws.drawBernoulli(85) ? "" : draws.drawOneOf(" NULLS FIRST", " NULLS LAST");
       boolean isDescending = direction.equals(" DESC");
       Comparator<Object> order = isDescending ? ValueType.ORDER.reversed() : ValueType.ORDER;
       boolean areNullsFirst = nulls.isEmpty() ? isDescending : nulls.equals(" NULLS FIRST");
@@ -273,9 +276,9 @@ final class QueryGenerator {
 
   private Slice drawSlice() {
     int limit = draws.drawOneOf(0, 1, 1, 3, 3, 10, 10, 50, 50, 500);
-    int offset = draws.drawChance(15) ? draws.drawInt(1, 20) : 0;
+    int offset = draws.drawBernoulli(15) ? draws.drawInt(1, 20) : 0;
     String offsetSql = offset == 0 ? "" : " OFFSET " + offset;
-    return draws.drawChance(30)
+    return draws.drawBernoulli(30)
         ? new Slice(offsetSql, offset, Integer.MAX_VALUE)
         : new Slice(" LIMIT " + limit + offsetSql, offset, limit);
   }

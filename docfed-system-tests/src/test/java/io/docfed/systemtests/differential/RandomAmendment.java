@@ -21,7 +21,7 @@ record RandomAmendment(Map<String, Object> changes, Map<String, Object> result) 
       Map<String, Object> document = schema.drawDocument(draws, id);
       return new RandomAmendment(Map.of("create", document), new HashMap<>(document));
     }
-    if (draws.drawChance(10)) {
+    if (draws.drawBernoulli(10)) {
       return new RandomAmendment(Map.of("drop", true), null);
     }
     Map<String, Object> result = new HashMap<>(current);
@@ -35,10 +35,10 @@ record RandomAmendment(Map<String, Object> changes, Map<String, Object> result) 
       List<Object> deleted = new ArrayList<>();
       for (Object key : draws.drawSubset(columns.getFirst().values(), 30)) {
         Map<String, Object> existing = items.get(key);
-        if (existing != null && draws.drawChance(40)) {
+        if (existing != null && draws.drawBernoulli(40)) {
           items.remove(key);
           deleted.add(key);
-        } else if (existing != null || draws.drawChance(30)) {
+        } else if (existing != null || draws.drawBernoulli(30)) {
           Map<String, Object> fields =
               RandomSchema.drawRow(
                   draws, existing == null ? columns : draws.drawSubset(columns, 50));

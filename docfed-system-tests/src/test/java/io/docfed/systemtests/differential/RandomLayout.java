@@ -33,7 +33,7 @@ final class RandomLayout {
     this.schema = schema;
     this.draws = draws;
     List<Column> header = schema.header();
-    int rootSize = draws.drawChance(50) ? header.size() : draws.drawInt(1, header.size() - 1);
+    int rootSize = draws.drawBernoulli(50) ? header.size() : draws.drawInt(1, header.size() - 1);
     rootFields = header.subList(0, rootSize);
     List<String> withRoot = new ArrayList<>();
     List<String> withRest = new ArrayList<>();
@@ -121,7 +121,7 @@ final class RandomLayout {
                     drawSource(
                         name,
                         view,
-                        draws.drawChance(75) ? typicalPercent : draws.drawInt(0, 100))));
+                        draws.drawBernoulli(75) ? typicalPercent : draws.drawInt(0, 100))));
     return federation;
   }
 
@@ -142,9 +142,9 @@ final class RandomLayout {
     ObjectNode capabilities =
         source
             .putObject("capabilities")
-            .put("count", draws.drawChance(capabilityPercent))
-            .put("aggregates", draws.drawChance(capabilityPercent));
-    if (draws.drawChance(30)) {
+            .put("count", draws.drawBernoulli(capabilityPercent))
+            .put("aggregates", draws.drawBernoulli(capabilityPercent));
+    if (draws.drawBernoulli(30)) {
       capabilities.put("max_bound_ids", draws.drawOneOf(7, 50, 1000));
     }
     ObjectNode store = source.putObject("store");
@@ -165,15 +165,15 @@ final class RandomLayout {
               if (filter.equals("range")
                   && prefix.isEmpty()
                   && !column.nullable()
-                  && draws.drawChance(80)) {
+                  && draws.drawBernoulli(80)) {
                 capabilities.withArrayProperty("top_k").add(field);
               }
             }
-            if (!prefix.isEmpty() && column.type().isNumeric() && draws.drawChance(40)) {
+            if (!prefix.isEmpty() && column.type().isNumeric() && draws.drawBernoulli(40)) {
               store.withArrayProperty("stored_sums").add(field);
             }
           }
-          if (columns.size() > 1 && draws.drawChance(40)) {
+          if (columns.size() > 1 && draws.drawBernoulli(40)) {
             ArrayNode index = store.withArrayProperty("composite_indexes").addArray();
             draws
                 .shuffleCopy(columns)
@@ -181,7 +181,7 @@ final class RandomLayout {
                 .forEach(column -> index.add(prefix + column.name()));
           }
         });
-    if (!name.startsWith("root") && draws.drawChance(40)) {
+    if (!name.startsWith("root") && draws.drawBernoulli(40)) {
       ArrayNode bindings = capabilities.putArray("required_binding").add("id");
       draws.drawSubset(filterable.stream().distinct().toList(), 30).forEach(bindings::add);
     }
@@ -199,7 +199,7 @@ final class RandomLayout {
     if (count == 1) {
       return List.of(Selection.ALL);
     }
-    boolean byRange = column.type() != ValueType.VARCHAR && draws.drawChance(50);
+    boolean byRange = column.type() != ValueType.VARCHAR && draws.drawBernoulli(50);
     List<Object> values =
         byRange ? column.type().getStorableValues() : draws.shuffleCopy(column.values());
     String field = prefix + column.name();

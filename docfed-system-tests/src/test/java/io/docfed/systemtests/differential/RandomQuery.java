@@ -9,8 +9,8 @@ import java.util.function.Function;
 record RandomQuery(
     String sql,
     List<Object> parameters,
-    Function<List<Bindings>, List<Map<String, Object>>> meaning) {
+    Function<List<Bindings>, List<Map<String, Object>>> evaluator) {
   List<Map<String, Object>> evaluate(Collection<Map<String, Object>> documents) {
-    return meaning.apply(documents.stream().map(Bindings::of).toList());
+    return evaluator.apply(documents.stream().map(Bindings::of).toList());
   }
 }

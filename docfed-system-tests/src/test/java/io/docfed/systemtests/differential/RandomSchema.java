@@ -38,12 +38,12 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
       ValueType type =
           index == 0
               ? draws.drawOneOf(ValueType.VARCHAR, ValueType.SMALL_INTEGER, ValueType.DATE)
-              : draws.drawChance(25) ? ValueType.VARCHAR : draws.drawOneOf(ValueType.values());
+              : draws.drawBernoulli(25) ? ValueType.VARCHAR : draws.drawOneOf(ValueType.values());
       columns.add(
           new Column(
               prefix + index,
               type,
-              index > 0 && draws.drawChance(40),
+              index > 0 && draws.drawBernoulli(40),
               draws.shuffleCopy(type.getStorableValues())));
     }
     return columns;
@@ -52,11 +52,13 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
   /** Draws text ids, dense numbers, clusters of numbers, or numbers spread over the whole range. */
   private static Column drawIdentity(Draws draws, int idCount) {
     Set<Object> ids = new TreeSet<>(ValueType.ORDER);
-    if (draws.drawChance(25)) {
+    if (draws.drawBernoulli(25)) {
       List<Object> parts = ValueType.VARCHAR.getStorableValues().stream().skip(1).toList();
       while (ids.size() < idCount) {
         ids.add(
-            draws.drawFrom(parts) + "" + (draws.drawChance(10) ? "" : draws.drawInt(0, idCount)));
+            draws.drawFrom(parts)
+                + ""
+                + (draws.drawBernoulli(10) ? "" : draws.drawInt(0, idCount)));
       }
       return new Column("id", ValueType.VARCHAR, false, draws.shuffleCopy(ids));
     }
@@ -68,7 +70,7 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
     long id = 0;
     while (ids.size() < idCount) {
       id =
-          draws.drawChance(jumpPercent)
+          draws.drawBernoulli(jumpPercent)
               ? draws.drawNonNegativeLong() >>> draws.drawOneOf(0, 0, 20, 31, 45)
               : id + draws.drawInt(1, 3);
       ids.add(BigDecimal.valueOf(id));

@@ -53,7 +53,7 @@ final class RandomViews {
         .forEach(
             (name, columns) ->
                 draws
-                    .drawSubset(columns, draws.drawChance(80) ? fieldPercent : 0)
+                    .drawSubset(columns, draws.drawBernoulli(80) ? fieldPercent : 0)
                     .forEach(column -> fields.add(name + "." + column.name())));
     ObjectNode view = Json.createObject();
     view.set("fields", Json.MAPPER.valueToTree(fields));
@@ -69,7 +69,7 @@ final class RandomViews {
                   .collect(Collectors.joining())
                   .replaceFirst("^ \\+", ""));
     }
-    if (draws.drawChance(50)) {
+    if (draws.drawBernoulli(50)) {
       view.set("indexes", Json.MAPPER.valueToTree(draws.drawSubset(fields, 50)));
     }
     return view;
@@ -80,10 +80,10 @@ final class RandomViews {
     List<Column> columns = schema.collections().get(collection);
     Column column = draws.drawFrom(columns);
     boolean isSum = column.type().isNumeric();
-    String condition = draws.drawChance(50) ? "" : "WHERE " + formatEquality(columns.get(1));
-    String wrapper = draws.drawChance(50) ? "%s" : "coalesce(%s, 0)";
+    String condition = draws.drawBernoulli(50) ? "" : "WHERE " + formatEquality(columns.get(1));
+    String wrapper = draws.drawBernoulli(50) ? "%s" : "coalesce(%s, 0)";
     return new Summand(
-        draws.drawChance(40),
+        draws.drawBernoulli(40),
         wrapper.formatted(
             (isSum ? "sum(" + collection + "." + column.name() + ")" : "count(" + collection + ")")
                 + (condition.isEmpty() ? "" : " FILTER (" + condition + ")")),
@@ -106,7 +106,7 @@ final class RandomViews {
                     .drawOneOf(ValueType.SMALL_INTEGER, ValueType.MONEY, ValueType.WIDE_DECIMAL)
                     .drawConstant(draws)));
     for (Summand summand : draws.shuffleCopy(draws.drawFrom(expressions))) {
-      boolean isOnLeft = draws.drawChance(50);
+      boolean isOnLeft = draws.drawBernoulli(50);
       (isOnLeft ? left : right)
           .append(summand.negated() == isOnLeft ? " - " : " + ")
           .append(summand.subquery());

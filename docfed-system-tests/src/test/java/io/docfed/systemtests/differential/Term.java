@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
  * An expression as SQL text and as its meaning. A condition's value is TRUE, FALSE or null, and any
  * value is {@link #UNKNOWN} if it depends on an unreachable source.
  */
-record Term(String sql, ValueType type, Function<Bindings, Object> meaning) {
+record Term(String sql, ValueType type, Function<Bindings, Object> evaluator) {
   static final Object UNKNOWN = new Object();
 
   static Term ofColumn(String alias, Column column) {
@@ -22,7 +22,7 @@ record Term(String sql, ValueType type, Function<Bindings, Object> meaning) {
   }
 
   Object evaluate(Bindings bindings) {
-    return meaning.apply(bindings);
+    return evaluator.apply(bindings);
   }
 
   boolean isTrue(Bindings bindings) {
@@ -74,7 +74,7 @@ record Term(String sql, ValueType type, Function<Bindings, Object> meaning) {
   }
 
   Term withSql(String equivalentSql) {
-    return new Term(equivalentSql, type, meaning);
+    return new Term(equivalentSql, type, evaluator);
   }
 
   static Term connect(boolean isOr, List<Term> operands) {

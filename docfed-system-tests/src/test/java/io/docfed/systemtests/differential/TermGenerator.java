@@ -54,7 +54,7 @@ final class TermGenerator {
   /** Draws an equality on a required field of the header or of some item, with no parameter. */
   Term drawEquality() {
     String collection = schema.drawCollection(draws);
-    boolean isOnHeader = draws.drawChance(30);
+    boolean isOnHeader = draws.drawBernoulli(30);
     Column column =
         isOnHeader ? schema.header().getFirst() : schema.collections().get(collection).get(1);
     Term equality =
@@ -74,7 +74,7 @@ final class TermGenerator {
         drawFormula(
             draws.drawOneOf(0, 0, 1, 2),
             () ->
-                draws.drawChance(15)
+                draws.drawBernoulli(15)
                     ? drawIdentityPredicate()
                     : drawPredicate("d", schema.header()));
     String sql = filter.sql();
@@ -89,19 +89,19 @@ final class TermGenerator {
         depth == 0
             ? leaves.get()
             : Term.connect(
-                draws.drawChance(35),
+                draws.drawBernoulli(35),
                 IntStream.range(0, draws.drawOneOf(2, 2, 3))
                     .mapToObj(_ -> drawFormula(draws.drawInt(0, depth - 1), leaves))
                     .toList());
-    return draws.drawChance(15) ? term.negate() : term;
+    return draws.drawBernoulli(15) ? term.negate() : term;
   }
 
   private Term drawPredicate(String alias, List<Column> columns) {
     Term column = Term.ofColumn(alias, draws.drawFrom(columns));
-    if (draws.drawChance(8)) {
+    if (draws.drawBernoulli(8)) {
       // Compares two fields, possibly of different sources.
       Term other =
-          draws.drawChance(50)
+          draws.drawBernoulli(50)
               ? Term.ofColumn("d", draws.drawFrom(schema.header()))
               : Term.ofColumn(alias, draws.drawFrom(columns));
       if (other.type() == column.type()
@@ -109,7 +109,7 @@ final class TermGenerator {
         return column.compareWith(drawOperator(), other);
       }
     }
-    return drawTest(draws.drawChance(12) ? drawFunctionOf(column) : column);
+    return drawTest(draws.drawBernoulli(12) ? drawFunctionOf(column) : column);
   }
 
   /** Draws a test of one value against constants. */
@@ -125,9 +125,11 @@ final class TermGenerator {
                   value.evaluate(bindings) == Term.UNKNOWN
                       ? Term.UNKNOWN
                       : value.evaluate(bindings) == null);
-      return draws.drawChance(50) ? isNull : isNull.negate().withSql(value.sql() + " IS NOT NULL");
+      return draws.drawBernoulli(50)
+          ? isNull
+          : isNull.negate().withSql(value.sql() + " IS NOT NULL");
     }
-    if (choice <= 3 && value.type() == ValueType.VARCHAR && draws.drawChance(70)) {
+    if (choice <= 3 && value.type() == ValueType.VARCHAR && draws.drawBernoulli(70)) {
       return drawLike(value);
     }
     return drawComparison(value, constants, choice);
@@ -152,20 +154,20 @@ final class TermGenerator {
               false, List.of(value.compareWith(">=", constant), value.compareWith("<=", high)));
       return drawNegation(value, between, "BETWEEN " + constant.sql() + " AND " + high.sql());
     }
-    return draws.drawChance(85)
+    return draws.drawBernoulli(85)
         ? value.compareWith(drawOperator(), constant)
         : constant.compareWith(drawOperator(), value);
   }
 
   private Term drawNegation(Term value, Term test, String testSql) {
-    return draws.drawChance(25)
+    return draws.drawBernoulli(25)
         ? test.negate().withSql(value.sql() + " NOT " + testSql)
         : test.withSql(value.sql() + " " + testSql);
   }
 
   private Term drawLike(Term value) {
     String pattern = draws.drawFrom(PATTERNS);
-    boolean ignoresCase = draws.drawChance(20);
+    boolean ignoresCase = draws.drawBernoulli(20);
     StringBuilder regex = new StringBuilder();
     for (int index = 0; index < pattern.length(); index++) {
       char character = pattern.charAt(index);
@@ -190,7 +192,7 @@ final class TermGenerator {
     return drawComparison(
         Term.ofColumn("d", identity),
         () ->
-            draws.drawChance(90)
+            draws.drawBernoulli(90)
                 ? createConstant(identity.type(), draws.drawFrom(identity.values()))
                 : drawConstant(identity.type()),
         draws.drawInt(1, 6));
@@ -199,14 +201,14 @@ final class TermGenerator {
   /** Draws a function call or arithmetic expression whose argument is {@code value}. */
   Term drawFunctionOf(Term value) {
     ValueType type = value.type();
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       return createCoalesce(value, createLiteral(type, draws.drawFrom(type.getStorableValues())));
     }
     if (type.supportsArithmetic()) {
       return drawArithmetic(value, createLiteral(type, draws.drawFrom(type.getStorableValues())));
     }
     if (type == ValueType.VARCHAR) {
-      return draws.drawChance(50)
+      return draws.drawBernoulli(50)
           ? value.applyStrict(
               "lower(" + value.sql() + ")", type, text -> ((String) text).toLowerCase(Locale.ROOT))
           : value.applyStrict(
@@ -220,7 +222,7 @@ final class TermGenerator {
                       .collect(Collectors.joining()));
     }
     if (type == ValueType.TIMESTAMP) {
-      return draws.drawChance(50)
+      return draws.drawBernoulli(50)
           ? value.applyStrict(
               "date_trunc('day', " + value.sql() + ")",
               type,
@@ -266,15 +268,15 @@ final class TermGenerator {
     String collection = schema.drawCollection(draws);
     String alias = "x" + aliasCount++;
     Term filter =
-        draws.drawChance(90) ? drawRowFilter(alias, schema.collections().get(collection)) : null;
+        draws.drawBernoulli(90) ? drawRowFilter(alias, schema.collections().get(collection)) : null;
     Term exists = createExists(collection, alias, filter);
-    if (draws.drawChance(15)) {
+    if (draws.drawBernoulli(15)) {
       String subquery =
           "IN (SELECT %s.id FROM %s %s%s)"
               .formatted(alias, collection, alias, filter == null ? "" : " WHERE " + filter.sql());
       return drawNegation(Term.ofColumn("d", schema.identity()), exists, subquery);
     }
-    return draws.drawChance(20) ? exists.negate().withSql("NOT " + exists.sql()) : exists;
+    return draws.drawBernoulli(20) ? exists.negate().withSql("NOT " + exists.sql()) : exists;
   }
 
   private Term createExists(String collection, String alias, Term filter) {
@@ -295,14 +297,14 @@ final class TermGenerator {
     List<Column> columns = schema.collections().get(collection);
     String alias = "x" + aliasCount++;
     Aggregate aggregate = Aggregate.draw(draws, Term.ofColumn(alias, draws.drawFrom(columns)));
-    Term filter = draws.drawChance(50) ? drawRowFilter(alias, columns) : null;
+    Term filter = draws.drawBernoulli(50) ? drawRowFilter(alias, columns) : null;
     return new Term(
         "(SELECT " + aggregate.sql() + " " + drawFromClause(collection, alias, filter) + ")",
         aggregate.type(),
         bindings ->
             bindings.incompleteCollections().contains(collection)
                 ? Term.UNKNOWN
-                : aggregate.meaning().apply(selectItems(bindings, collection, alias, filter)));
+                : aggregate.evaluator().apply(selectItems(bindings, collection, alias, filter)));
   }
 
   private Term drawAggregateDifference() {
@@ -317,7 +319,7 @@ final class TermGenerator {
 
   /** Draws one of the two spellings of a document's collection. */
   private String drawFromClause(String collection, String alias, Term filter) {
-    if (draws.drawChance(50)) {
+    if (draws.drawBernoulli(50)) {
       return "FROM d."
           + collection
           + " "
@@ -346,7 +348,7 @@ final class TermGenerator {
   }
 
   private Term drawConstant(ValueType type) {
-    return createConstant(type, draws.drawChance(3) ? null : type.drawConstant(draws));
+    return createConstant(type, draws.drawBernoulli(3) ? null : type.drawConstant(draws));
   }
 
   /** Writes a constant as a literal or as a parameter. */
@@ -356,7 +358,7 @@ final class TermGenerator {
         !(value instanceof BigDecimal)
             || type.getStorableValues().contains(value)
             || type == ValueType.MONEY;
-    if (draws.drawChance(60) || !fitsType) {
+    if (draws.drawBernoulli(60) || !fitsType) {
       return createLiteral(type, value);
     }
     parameters.add(value);

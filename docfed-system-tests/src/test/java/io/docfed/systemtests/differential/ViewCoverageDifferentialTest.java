@@ -51,7 +51,7 @@ class ViewCoverageDifferentialTest {
     ObjectNode config = layout.drawFederation();
     RandomViews views = new RandomViews(schema, layout.getRootFields(), draws);
     config.set("materialized_views", views.drawViews());
-    if (draws.drawChance(30)) {
+    if (draws.drawBernoulli(30)) {
       config
           .withObject("/sources/" + draws.drawFrom(layout.getSourceNames()))
           .put("allow_copies", false);
@@ -73,14 +73,14 @@ class ViewCoverageDifferentialTest {
       for (int index = 0; index < QUERY_COUNT; index++) {
         String coverage = drawCoverage(federation.getViews(), ids, draws);
         RandomQuery query =
-            draws.drawChance(15)
+            draws.drawBernoulli(15)
                 ? new RandomQuery(
                     "SELECT id FROM docs d WHERE " + views.drawExpressionCondition(),
                     List.of(),
                     null)
                 : QueryGenerator.drawQuery(schema, commonFilter, draws);
         Principal user =
-            draws.drawChance(25) ? drawRestrictedUser(schema, draws) : Principal.ADMINISTRATOR;
+            draws.drawBernoulli(25) ? drawRestrictedUser(schema, draws) : Principal.ADMINISTRATOR;
         List<JsonNode> expected = readRows(federation, query, QueryRequest.UNPAGED, false, user);
         long pageSize = Math.max(1, expected.size() / draws.drawOneOf(1, 1, 3));
         assertThat(readRows(federation, query, pageSize, true, user))
@@ -126,7 +126,7 @@ class ViewCoverageDifferentialTest {
           case "half built" ->
               index -> index < firstBuiltSlice ? SliceState.UNCOVERED : SliceState.COVERED;
           case "lagging" ->
-              _ -> readDraws.drawChance(25) ? SliceState.UNCOVERED : SliceState.COVERED;
+              _ -> readDraws.drawBernoulli(25) ? SliceState.UNCOVERED : SliceState.COVERED;
           case "damaged" -> _ -> readDraws.drawOneOf(SliceState.values());
           default -> _ -> SliceState.COVERED;
         };

@@ -62,7 +62,7 @@ final class FaultRun {
     HistoryChecker.Report report =
         HistoryChecker.checkHistory(() -> HistoryFile.readEvents(historyPath));
     System.out.println(report);
-    boolean hasMadeProgress =
+    boolean hasProgress =
         report.countEvents("read complete") > 0
             && report.countEvents("amendment COMMITTED") > 0
             && (viewPlacement.equals("none")
@@ -70,9 +70,7 @@ final class FaultRun {
     // The checker permits this refusal, but no fault of this test makes a write to disk fail.
     boolean hasAuditFailure = report.countEvents("read failed AUDIT_LOG_UNAVAILABLE") > 0;
     System.exit(
-        hasRecovered && hasMadeProgress && !hasAuditFailure && report.violations().isEmpty()
-            ? 0
-            : 1);
+        hasRecovered && hasProgress && !hasAuditFailure && report.violations().isEmpty() ? 0 : 1);
   }
 
   private static boolean recordHistory(

@@ -97,7 +97,7 @@ public final class DocumentBatch implements Iterable<Document> {
   }
 
   private static boolean holdsHeader(ReadPlan.ShardRead read) {
-    return !read.projections().isEmpty() && read.projections().getFirst().fragment().isHeader();
+    return !read.projections().isEmpty() && read.projections().getFirst().getFragment().isHeader();
   }
 
   /** Returns the ids that the batch answers for. Any other may lie in an unreachable partition. */
@@ -260,7 +260,7 @@ public final class DocumentBatch implements Iterable<Document> {
     for (Part part = firstPart; part != null; part = part.next()) {
       List<RowProjection> projections = part.rows().read().projections();
       for (int block = 0; block < projections.size(); block++) {
-        int fragmentIndex = projections.get(block).fragment().index();
+        int fragmentIndex = projections.get(block).getFragment().index();
         rows.set(
             fragmentIndex, StreamedRows.merge(rows.get(fragmentIndex), readBlock(id, part, block)));
       }

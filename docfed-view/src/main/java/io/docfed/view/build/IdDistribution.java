@@ -46,7 +46,7 @@ public final class IdDistribution {
         federation.rootGroup().sources().stream()
             .filter(
                 source ->
-                    federation.materializedViews().stream()
+                    federation.getMaterializedViews().stream()
                         .anyMatch(view -> !view.excludedPartitions().contains(source)))
             .flatMap(source -> federation.getShards(source).stream())
             .toList();
@@ -77,7 +77,7 @@ public final class IdDistribution {
               SourceStatistics statistics = SourceStatistics.of(driver.shard().source(), sample);
               return sample.documentCount()
                   * statistics.estimateDocumentCount(driver.atoms())
-                  / Math.max(1, statistics.documentCount());
+                  / Math.max(1, statistics.getDocumentCount());
             })
         .stream()
         .mapToDouble(Double::doubleValue)

@@ -30,7 +30,7 @@ final class StreamedRows extends AbstractList<Row> {
   /** Returns the {@code rowCount} rows that a shard has of one document's fragment. */
   static List<Row> fetch(
       SourceCalls calls, Shard shard, DocumentId id, RowProjection limited, int rowCount) {
-    RowProjection projection = RowProjection.of(limited.fragment(), limited.fields());
+    RowProjection projection = RowProjection.of(limited.getFragment(), limited.fields());
     Iterable<List<Row>> pages =
         () ->
             new AbstractIterator<>() {

@@ -109,7 +109,7 @@ final class DocumentUpdate {
    * Returns whether the changes are left unread, because reading them would delay later commits.
    */
   boolean isLarge() {
-    return commit.chunked();
+    return commit.isChunked();
   }
 
   boolean isCreation() {
@@ -129,7 +129,7 @@ final class DocumentUpdate {
     return view.filter() == null || addsFilterMatch || leavesExcludedPartition;
   }
 
-  boolean mayLeaveFilter() {
+  boolean mayStopMatchingFilter() {
     return removesFilterMatch;
   }
 

@@ -87,7 +87,7 @@ final class PageReplay {
       collected.add(new DocumentUpdate(writer.getSlice().getView(), commit));
       updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
     }
-    if (collected.isEmpty() || commit.chunked()) {
+    if (collected.isEmpty() || commit.isChunked()) {
       return;
     }
     for (ShardChange change : commit.changes()) {

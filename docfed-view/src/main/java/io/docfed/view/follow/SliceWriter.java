@@ -113,7 +113,7 @@ final class SliceWriter {
       List<RowChange> changes = update.listChanges(header);
       batch.put(SliceState.toVersion(number), new DocumentChange(id, changes));
       batchHeaders.put(id, requireNonNull(changes.getLast().after()));
-      if (update.mayLeaveFilter()) {
+      if (update.mayStopMatchingFilter()) {
         evictionCandidates.remove(id);
         evictionCandidates.put(id, number);
       }
@@ -141,7 +141,7 @@ final class SliceWriter {
    */
   synchronized void closeGaps(IdList ids, Map<DocumentId, Document> documents, Snapshot snapshot) {
     SliceState state = slice.getState();
-    long version = state.findSpareVersion();
+    long version = state.findUnusedVersion();
     List<DocumentChange> parts = new ArrayList<>();
     List<SliceState.Gap> closed = new ArrayList<>();
     for (DocumentId id : ids) {
@@ -172,7 +172,7 @@ final class SliceWriter {
     for (var entries = evictionCandidates.entrySet().iterator();
         filter != null && entries.hasNext(); ) {
       Map.Entry<DocumentId, Long> candidate = entries.next();
-      long version = slice.getState().findSpareVersion();
+      long version = slice.getState().findUnusedVersion();
       if (candidate.getValue() > horizon || version < 0) {
         break;
       }

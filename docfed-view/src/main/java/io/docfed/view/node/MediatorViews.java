@@ -34,7 +34,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private static final Logger LOG = LoggerFactory.getLogger(MediatorViews.class);
   public static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
-  private static final List<ViewShard> UNSERVED =
+  private static final List<ViewShard> NO_SHARDS =
       List.of(new ViewShard(IdRange.ALL, false, List.of(), 0));
 
   private final ViewHost host;
@@ -124,7 +124,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
 
   @Override
   public List<ViewShard> listShards(String viewName) {
-    return shardsByView.getOrDefault(viewName, UNSERVED);
+    return shardsByView.getOrDefault(viewName, NO_SHARDS);
   }
 
   @Override
@@ -171,7 +171,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
                 remoteViews.forEach(
                     view ->
                         publishShards(view.name(), listRemoteShards(view.name(), layout, known))),
-            () -> remoteViews.forEach(view -> publishShards(view.name(), UNSERVED)));
+            () -> remoteViews.forEach(view -> publishShards(view.name(), NO_SHARDS)));
     statuses.put(peer, status);
   }
 
@@ -205,7 +205,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   }
 
   private void publishShards(String viewName, List<ViewShard> shards) {
-    shardsByView.merge(viewName, shards, (old, fresh) -> old.equals(fresh) ? old : fresh);
+    shardsByView.merge(viewName, shards, (old, updated) -> old.equals(updated) ? old : updated);
   }
 
   @Override

@@ -128,11 +128,11 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   public ViewRead read(Request request, Deadline deadline) {
     StoredView view = views.get(request.viewName());
     if (view == null || !isVerified) {
-      return ViewRead.uncovered(request.range());
+      return ViewRead.createUncovered(request.range());
     }
     throttle.recordSearch();
     follower.awaitProgress(
-        () -> view.isLagging(request), Math.min(MAX_LAG_NANOS, deadline.remainingNanos()));
+        () -> view.isLagging(request), Math.min(MAX_LAG_NANOS, deadline.getRemainingNanos()));
     return view.read(request);
   }
 
@@ -174,7 +174,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         range,
         gaps.isEmpty() ? 1 : slices.isEmpty() ? 0 : estimateCoverage(range, gaps),
         slices.size(),
-        slices.stream().mapToLong(slice -> (long) slice.getStatistics().documentCount()).sum(),
+        slices.stream().mapToLong(slice -> (long) slice.getStatistics().getDocumentCount()).sum(),
         slices.stream().mapToLong(Slice::getByteCount).sum(),
         position,
         Math.max(0, headNumber - position),

@@ -125,7 +125,7 @@ public record ViewLayout(List<DocumentId> boundaries) {
   public static List<MaterializedView> listViews(
       Federation federation, Topology topology, Topology.Role role) {
     boolean hasViewNodes = countShards(topology) > 0;
-    return federation.materializedViews().stream()
+    return federation.getMaterializedViews().stream()
         .filter(
             view ->
                 role

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class FieldOrderRace {
-  private static final int GROWTH = 4;
+  private static final int GROWTH_FACTOR = 4;
 
   /** Walking to one candidate and probing it costs as much as listing and ranking this many ids. */
   private static final int LISTED_IDS_PER_CANDIDATE = 8;
@@ -77,12 +77,12 @@ final class FieldOrderRace {
       if (walkWindow(windowSize)) {
         return walkedMatches;
       }
-      windowSize *= GROWTH;
+      windowSize *= GROWTH_FACTOR;
     }
     Listing listing = listingFactory.get();
     Supplier<MatchStream> stream = Suppliers.memoize(listing.opener()::get);
     List<Scan.Position> ranked = List.of();
-    for (long budget = 0; ; windowSize = Math.min(windowSize * GROWTH, Subquery.MAX_IDS)) {
+    for (long budget = 0; ; windowSize = Math.min(windowSize * GROWTH_FACTOR, Subquery.MAX_IDS)) {
       budget += windowSize * LISTED_IDS_PER_CANDIDATE;
       for (long rest = windowSize * LISTED_IDS_PER_CANDIDATE;
           rest > 0 && listing.expectedCount() <= (double) budget * MAX_OVERESTIMATE;

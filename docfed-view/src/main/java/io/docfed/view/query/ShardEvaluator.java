@@ -26,7 +26,7 @@ final class ShardEvaluator {
   ShardEvaluator(Federation federation, ViewReader reader) {
     this.reader = reader;
     federation
-        .materializedViews()
+        .getMaterializedViews()
         .forEach(view -> federationsByView.put(view.name(), new SliceFederation(federation, view)));
   }
 

@@ -126,7 +126,7 @@ final class SliceAggregation implements SliceVisitor.Work {
     while (headers.size() < result.ids().size() && result.getRowCount(headers.size(), 0) > 0) {
       headers.add(
           RowCodec.read(
-              result.openBlock(headers.size(), 0), projection.fragment(), projection.fields()));
+              result.openBlock(headers.size(), 0), projection.getFragment(), projection.fields()));
     }
     int count = headers.size();
     IdList fetchedIds = result.ids().slice(0, count);

@@ -55,7 +55,7 @@ final class SliceFederation {
         new Source(
             stored.name(),
             stored.views(),
-            Capabilities.unrestricted(fields),
+            Capabilities.createUnrestricted(fields),
             false,
             1,
             1,

@@ -16,7 +16,7 @@ record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
   /** Returns ascending parts that cover the slice's range. Text ids are not divided. */
   static List<PinnedSlice> split(PinnedSlice slice) {
     SourceStatistics statistics = slice.getStatistics();
-    int partCount = (int) (statistics.documentCount() / DOCUMENTS_PER_PART);
+    int partCount = (int) (statistics.getDocumentCount() / DOCUMENTS_PER_PART);
     if (partCount < 2
         || !(statistics.getIdRange()
             instanceof IdRange(DocumentId.Numeric(long first), DocumentId.Numeric(long end)))) {

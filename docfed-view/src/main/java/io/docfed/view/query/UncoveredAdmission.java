@@ -65,7 +65,7 @@ final class UncoveredAdmission {
           "too many queries wait for ids that no materialized view covers; retry later");
     }
     if (!Uninterruptibles.tryAcquireUninterruptibly(
-        permits, deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+        permits, deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
       throw deadline.toException();
     }
   }

@@ -96,7 +96,7 @@ final class ViewClient {
       List<ViewDirectory.ViewShard> shards,
       Function<IdRange, ViewOperation<R>> operationFactory) {
     context.getDeadline().check();
-    boolean bulk = context.getGovernor().beforeWork(context);
+    boolean bulk = context.getGovernor().admitWork(context);
     long fingerprint = planner.getDirectory().getFingerprint(view.name());
     int round = trace == null ? 0 : trace.getNextRound();
     List<Call<R>> calls = new ArrayList<>(shards.size());
@@ -187,7 +187,7 @@ final class ViewClient {
                 if (idCount > reportedIdCount[0]) {
                   context.recordProcessedIds(Ints.saturatedCast(idCount - reportedIdCount[0]));
                   reportedIdCount[0] = idCount;
-                  context.getGovernor().beforeWork(context);
+                  context.getGovernor().admitWork(context);
                 }
               });
     }

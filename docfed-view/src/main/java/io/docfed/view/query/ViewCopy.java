@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /** Fetches rows from a view of all documents. */
 record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.Copy {
   static boolean holds(MaterializedView view, RowProjection projection) {
-    FragmentView stored = view.source().findView(projection.fragment());
+    FragmentView stored = view.source().findView(projection.getFragment());
     return view.filter() == null
         && stored != null
         && stored.fields().containsAll(projection.fields())

@@ -50,7 +50,7 @@ public final class ViewPlanner implements ViewAccess {
     this.federation = federation;
     this.directory = directory;
     evaluator = new ShardEvaluator(federation, reader);
-    definitionHashes = Maps.toMap(federation.materializedViews(), ViewCodec::hashDefinition);
+    definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
     locationProjection =
         RowProjection.of(
             federation.schema().header(),
@@ -65,7 +65,7 @@ public final class ViewPlanner implements ViewAccess {
   }
 
   @Override
-  public @Nullable Row guessLocation(DocumentId id, Snapshot snapshot) {
+  public @Nullable Row predictLocation(DocumentId id, Snapshot snapshot) {
     MaterializedView view =
         locationProjection.fields().isEmpty() ? null : findCopy(List.of(locationProjection));
     if (view == null) {
@@ -89,7 +89,7 @@ public final class ViewPlanner implements ViewAccess {
   /** Returns the best view that holds what the projections read of all documents, or null. */
   @Nullable MaterializedView findCopy(List<RowProjection> projections) {
     MaterializedView best = null;
-    for (MaterializedView view : federation.materializedViews()) {
+    for (MaterializedView view : federation.getMaterializedViews()) {
       if (projections.stream().allMatch(projection -> ViewCopy.holds(view, projection))
           && isServed(view)
           && (best == null || compareViews(view, best) < 0)) {

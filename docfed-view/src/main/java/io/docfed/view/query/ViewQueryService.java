@@ -46,7 +46,7 @@ public final class ViewQueryService implements AutoCloseable {
 
   public ViewQueryService(Federation federation, ViewReader reader) {
     evaluator = new ShardEvaluator(federation, reader);
-    for (MaterializedView view : federation.materializedViews()) {
+    for (MaterializedView view : federation.getMaterializedViews()) {
       definitionsByName.put(
           view.name(), new Definition(view.schema(), ViewCodec.hashDefinition(view)));
     }
@@ -108,7 +108,7 @@ public final class ViewQueryService implements AutoCloseable {
         close();
         holdsPermit =
             Uninterruptibles.tryAcquireUninterruptibly(
-                heavyPermits, deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+                heavyPermits, deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
         if (!holdsPermit) {
           throw deadline.toException();
         }

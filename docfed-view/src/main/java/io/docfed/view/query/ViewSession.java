@@ -151,7 +151,7 @@ final class ViewSession implements ViewAccess.Session {
 
   /** The partitions that no view may copy are searched beside the views. */
   private PagedSearch planSearch(Condition condition, Needs needs) {
-    List<MaterializedView> views = federation.materializedViews();
+    List<MaterializedView> views = federation.getMaterializedViews();
     List<Source> excluded = views.getFirst().excludedPartitions();
     if (excluded.isEmpty()) {
       return planCopiedSearch(condition, needs, views);
@@ -160,10 +160,10 @@ final class ViewSession implements ViewAccess.Session {
     copied.removeAll(excluded);
     PagedSearch viewSearch =
         planCopiedSearch(Conditions.and(condition, selectPartitions(copied)), needs, views);
-    SourceSearch everything = new SourceSearch(sources, condition, needs.checksExistence());
+    SourceSearch unrestrictedSearch = new SourceSearch(sources, condition, needs.checksExistence());
     Condition uncopied = Conditions.and(condition, selectPartitions(excluded));
     if (viewSearch instanceof SourceSearch) {
-      return everything;
+      return unrestrictedSearch;
     }
     return uncopied.equals(Condition.Any.FALSE)
         ? viewSearch

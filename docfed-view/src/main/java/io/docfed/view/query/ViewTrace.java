@@ -48,7 +48,7 @@ final class ViewTrace {
                   Conditions.format(aggregate.condition(), schema, noParameters),
                   aggregate.grouping().keyFields());
       case ViewOperation.Fetch(Subquery.Fetch fetch) ->
-          "fetch " + Lists.transform(fetch.projections(), RowProjection::fragment);
+          "fetch " + Lists.transform(fetch.projections(), RowProjection::getFragment);
     };
   }
 

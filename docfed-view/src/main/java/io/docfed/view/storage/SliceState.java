@@ -53,7 +53,7 @@ public record SliceState(
   }
 
   /** Returns the version for a write between two commits, or -1 if all have been used. */
-  public long findSpareVersion() {
+  public long findUnusedVersion() {
     return version + 1 < toVersion(position.number() + 1) ? version + 1 : -1;
   }
 

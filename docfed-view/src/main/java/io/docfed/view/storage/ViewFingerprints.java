@@ -60,7 +60,7 @@ public final class ViewFingerprints {
 
   private Entry computeEntry(Map<String, byte[]> metadata) {
     Map<String, Long> fingerprints = new HashMap<>();
-    for (MaterializedView view : federation.materializedViews()) {
+    for (MaterializedView view : federation.getMaterializedViews()) {
       List<String> parts = new ArrayList<>(List.of(view.describeContent()));
       listInputSources(federation, view).stream()
           .filter(source -> !source.store().isEmbedded())

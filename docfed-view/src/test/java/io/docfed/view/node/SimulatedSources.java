@@ -220,7 +220,8 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
 
   private static Document withVersion(Document document, long version) {
     List<List<Row>> rows = new ArrayList<>(document.rowsByFragment());
-    rows.set(Schema.HEADER_INDEX, List.of(document.header().with(Schema.VERSION_FIELD, version)));
+    rows.set(
+        Schema.HEADER_INDEX, List.of(document.getHeader().with(Schema.VERSION_FIELD, version)));
     return new Document(document.id(), rows);
   }
 

@@ -84,7 +84,7 @@ abstract class ViewFixture {
   ViewHost startHost() throws IOException {
     return startHost(
         "views",
-        new ViewHost.Assignment(sources.federation.materializedViews(), 0, 1, Replicas.NONE),
+        new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
         SETTINGS);
   }
 
@@ -121,7 +121,7 @@ abstract class ViewFixture {
 
   /** Checks every read on the way too. */
   void waitUntilComplete(ViewHost host) {
-    for (MaterializedView view : sources.federation.materializedViews()) {
+    for (MaterializedView view : sources.federation.getMaterializedViews()) {
       waitUntil(
           () -> checkRead(host, view.name(), sources.readSnapshot(), IdRange.ALL).isComplete());
     }
@@ -135,7 +135,7 @@ abstract class ViewFixture {
   /** Asserts that the read has exactly the reference's documents, for what it covers. */
   Coverage checkRead(ViewHost host, String viewName, Snapshot snapshot, IdRange range) {
     MaterializedView view =
-        sources.federation.materializedViews().stream()
+        sources.federation.getMaterializedViews().stream()
             .filter(any -> any.name().equals(viewName))
             .findFirst()
             .orElseThrow();
@@ -163,7 +163,7 @@ abstract class ViewFixture {
         if (range.contains(id)
             && uncovered.stream().noneMatch(part -> part.contains(id))
             && !read.uncoveredIds().contains(id)
-            && !"X".equals(document.header().get(1))
+            && !"X".equals(document.getHeader().get(1))
             && (filter == null
                 || actual.containsKey(id)
                 || Selection.of(filter).matches(document))) {
@@ -198,7 +198,7 @@ abstract class ViewFixture {
           new ArrayList<>(Collections.nCopies(view.schema().fragments().size(), List.of()));
       for (int block = 0; block < projections.size(); block++) {
         rows.set(
-            projections.get(block).fragment().index(),
+            projections.get(block).getFragment().index(),
             result.readRows(result.ids().indexOf(id), block, projections.get(block)));
       }
       documents.put(id, new Document(id, rows));

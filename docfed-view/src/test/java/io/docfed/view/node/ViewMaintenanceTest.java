@@ -179,7 +179,7 @@ class ViewMaintenanceTest extends ViewFixture {
     ViewHost host =
         startHost(
             "views",
-            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 1, Replicas.NONE),
+            new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
             new BuildSettings(50, 50, 2, Duration.ofMinutes(1), 100, Long.MAX_VALUE));
     waitUntilComplete(host);
 

@@ -41,14 +41,14 @@ class ViewRecoveryTest extends ViewFixture {
   }
 
   @Test
-  void buildGoesNewestFirstAndResumesAfterARestart() throws IOException {
+  void buildStartsWithTheNewestIdsAndResumesAfterARestart() throws IOException {
     sources.isRefused =
         subquery ->
             subquery instanceof Subquery.Fetch fetch
                 && fetch.ids().getFirst().compareTo(DocumentId.of(100)) < 0;
     ViewHost.Assignment assignment =
         new ViewHost.Assignment(
-            sources.federation.materializedViews().subList(0, 1), 0, 1, Replicas.NONE);
+            sources.federation.getMaterializedViews().subList(0, 1), 0, 1, Replicas.NONE);
     BuildSettings oneThread =
         new BuildSettings(50, 50, 1, Duration.ofMinutes(1), 1000, Long.MAX_VALUE);
     ViewHost host = startHost("views", assignment, oneThread);
@@ -68,11 +68,11 @@ class ViewRecoveryTest extends ViewFixture {
   }
 
   @Test
-  void slowSourcesCutSlicesShortOfTheirSnapshotsExpiry() throws IOException {
+  void slicesFromSlowSourcesEndBeforeTheirSnapshotsExpire() throws IOException {
     ViewHost host =
         startHost(
             "views",
-            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 1, Replicas.NONE),
+            new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
             new BuildSettings(20, 1000, 4, Duration.ZERO, 1000, Long.MAX_VALUE));
 
     waitUntilComplete(host);
@@ -81,12 +81,12 @@ class ViewRecoveryTest extends ViewFixture {
   }
 
   @Test
-  void buildStopsAtTheByteLimitAndSaysSo() throws IOException {
+  void buildStopsAtTheByteLimitAndReportsIt() throws IOException {
     ViewHost host =
         startHost(
             "views",
             new ViewHost.Assignment(
-                sources.federation.materializedViews().subList(0, 1), 0, 1, Replicas.NONE),
+                sources.federation.getMaterializedViews().subList(0, 1), 0, 1, Replicas.NONE),
             new BuildSettings(50, 50, 1, Duration.ofMinutes(1), 1000, 1));
 
     waitUntil(() -> host.getStatus().views().getFirst().state() == ViewStatus.State.BLOCKED);
@@ -97,7 +97,7 @@ class ViewRecoveryTest extends ViewFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {".segment", "slice", "CURRENT"})
-  void damagedSliceAloneIsBuiltAgain(String suffix) throws IOException {
+  void onlyTheDamagedSliceIsRebuilt(String suffix) throws IOException {
     buildAndStop();
     List<Path> descriptors = listFiles("views/all", "slice");
     Path file = listFiles("views/all", suffix).getFirst();

@@ -34,7 +34,7 @@ class ViewReplicaTest extends ViewFixture {
           startHost(
               "shard" + shard,
               new ViewHost.Assignment(
-                  sources.federation.materializedViews(), shard, 3, Replicas.NONE),
+                  sources.federation.getMaterializedViews(), shard, 3, Replicas.NONE),
               SETTINGS));
     }
     waitUntil(() -> hosts.stream().allMatch(host -> isBuilt(host, 0)));
@@ -49,8 +49,8 @@ class ViewReplicaTest extends ViewFixture {
                         isBuilt(host, 1)
                             && host.getStatus().views().getFirst().documentCount() > 0));
     ViewLayout layout = requireNonNull(hosts.getFirst().getStatus().layout());
-    assertThat((long) layout.boundaries().getFirst().storedValue()).isBetween(480L, 520L);
-    assertThat((long) layout.boundaries().getLast().storedValue()).isBetween(280L, 320L);
+    assertThat((long) layout.boundaries().getFirst().getStoredValue()).isBetween(480L, 520L);
+    assertThat((long) layout.boundaries().getLast().getStoredValue()).isBetween(280L, 320L);
     for (int step = 0; step < 30; step++) {
       DocumentId id = DocumentId.of(random.nextInt(540, 600));
       sources.amendDocument(id, Orders.createRandomOrder(id, random));
@@ -73,7 +73,7 @@ class ViewReplicaTest extends ViewFixture {
     ViewHost host =
         startHost(
             "shard0",
-            new ViewHost.Assignment(sources.federation.materializedViews(), 0, 3, Replicas.NONE),
+            new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 3, Replicas.NONE),
             SETTINGS);
     waitUntil(() -> host.getStatus().views().getFirst().problem() != null);
     assertThat(host.getStatus().layout()).isNull();
@@ -89,7 +89,7 @@ class ViewReplicaTest extends ViewFixture {
     startSources(Orders.CONFIG);
     importOrders(LongStream.range(0, 300));
     Topology topology = createTopology();
-    List<MaterializedView> views = sources.federation.materializedViews();
+    List<MaterializedView> views = sources.federation.getMaterializedViews();
     ViewHost first = startReplica(topology, 0, views.subList(0, 1), SETTINGS);
     waitUntil(() -> isBuilt(first, 1));
     CountDownLatch release = new CountDownLatch(1);
@@ -140,8 +140,8 @@ class ViewReplicaTest extends ViewFixture {
   void replicasReadEachDocumentFromTheSourcesAboutOnce() throws IOException {
     startSources(Orders.CONFIG);
     importOrders(LongStream.range(0, 600));
-    try (ViewHost alone = startHost()) {
-      waitUntilComplete(alone);
+    try (ViewHost singleReplica = startHost()) {
+      waitUntilComplete(singleReplica);
     }
     long singleCount = sources.fetchedIdCount.getAndSet(0);
     Topology topology = createTopology();
@@ -170,7 +170,7 @@ class ViewReplicaTest extends ViewFixture {
   }
 
   private ViewHost startReplica(Topology topology, int index) throws IOException {
-    return startReplica(topology, index, sources.federation.materializedViews(), SETTINGS);
+    return startReplica(topology, index, sources.federation.getMaterializedViews(), SETTINGS);
   }
 
   private ViewHost startReplica(

@@ -51,7 +51,7 @@ class ConditionTranslatorTest {
     ConditionTranslator translator =
         new ConditionTranslator(
             FEDERATION,
-            FEDERATION.materializedViews().getFirst(),
+            FEDERATION.getMaterializedViews().getFirst(),
             new ReaderOptions(parameters, false, true, false, analyzeFilter(ROW_FILTER)));
     Condition condition =
         new FilterNormalizer(FEDERATION, parameters)

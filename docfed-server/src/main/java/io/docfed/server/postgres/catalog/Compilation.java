@@ -70,7 +70,7 @@ final class Compilation {
     return new PostgresException(PostgresException.SYNTAX_ERROR, message);
   }
 
-  void charge(long steps) {
+  void countSteps(long steps) {
     stepCount += steps;
     if (stepCount > MAX_STEPS) {
       throw new DocfedException(
@@ -81,9 +81,9 @@ final class Compilation {
 
   /** Charges for values that stay in memory, and returns them. */
   <T extends List<?>> T retain(T values) {
-    charge(STEPS_PER_RETAINED_VALUE);
+    countSteps(STEPS_PER_RETAINED_VALUE);
     for (Object value : values) {
-      charge(STEPS_PER_RETAINED_VALUE + STEPS_PER_RETAINED_CHARACTER * measureSize(value));
+      countSteps(STEPS_PER_RETAINED_VALUE + STEPS_PER_RETAINED_CHARACTER * measureSize(value));
     }
     return values;
   }
@@ -103,7 +103,7 @@ final class Compilation {
         type,
         () -> {
           Object value = supplier.get();
-          charge(1 + measureSize(value) / 4);
+          countSteps(1 + measureSize(value) / 4);
           return value;
         },
         -1);

@@ -345,19 +345,19 @@ final class ExpressionCompiler {
   }
 
   /** Combines with OR if {@code decisiveValue} is true, and with AND if it is false. */
-  private Operand combineConditions(List<Operand> conditions, boolean decisiveValue) {
+  private Operand combineConditions(List<Operand> conditions, boolean shortCircuitValue) {
     return compilation.createOperand(
         BOOL,
         () -> {
           boolean hasUnknown = false;
           for (Operand condition : conditions) {
             Object value = condition.evaluate();
-            if (value != null && value.equals(decisiveValue)) {
-              return decisiveValue;
+            if (value != null && value.equals(shortCircuitValue)) {
+              return shortCircuitValue;
             }
             hasUnknown |= value == null;
           }
-          return hasUnknown ? null : !decisiveValue;
+          return hasUnknown ? null : !shortCircuitValue;
         });
   }
 }

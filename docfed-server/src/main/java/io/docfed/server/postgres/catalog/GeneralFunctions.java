@@ -103,7 +103,7 @@ final class GeneralFunctions {
     if (separator == null) {
       return text.codePoints().mapToObj(Character::toString).toList();
     }
-    compilation.charge((long) text.length() * separator.length());
+    compilation.countSteps((long) text.length() * separator.length());
     if (text.isEmpty()) {
       return List.of();
     }
@@ -113,7 +113,7 @@ final class GeneralFunctions {
   private String joinElements(List<?> arguments) {
     List<?> elements = Casts.getElements(arguments.getFirst());
     String separator = (String) arguments.getLast();
-    compilation.charge((long) elements.size() * separator.length());
+    compilation.countSteps((long) elements.size() * separator.length());
     return elements.stream()
         .filter(Objects::nonNull)
         .map(Casts::formatOutput)

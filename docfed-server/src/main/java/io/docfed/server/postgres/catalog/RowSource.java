@@ -54,7 +54,7 @@ abstract class RowSource {
 
     @Override
     boolean open() {
-      compilation.charge(1);
+      compilation.countSteps(1);
       rows = isLateral ? List.of() : relation.rows().get();
       return isLateral || !rows.isEmpty();
     }
@@ -62,7 +62,7 @@ abstract class RowSource {
     @Override
     void scanUnfiltered(Runnable consumer) {
       for (List<@Nullable Object> row : isLateral ? relation.rows().get() : rows) {
-        compilation.charge(1);
+        compilation.countSteps(1);
         bindings.getFirst().row = row;
         consumer.run();
       }

@@ -48,7 +48,7 @@ final class Scope {
   /** Returns the column of the innermost level that has it, or null. */
   @Nullable Slot findSlot(@Nullable String alias, String name, Compilation compilation) {
     List<Slot> slots = listSlots(alias);
-    compilation.charge(bindings.size() + slots.size());
+    compilation.countSteps(bindings.size() + slots.size());
     List<Slot> matches =
         slots.stream().filter(slot -> slot.getColumn().name().equals(name)).toList();
     if (matches.size() > 1) {

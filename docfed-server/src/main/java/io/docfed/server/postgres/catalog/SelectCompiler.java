@@ -169,7 +169,7 @@ final class SelectCompiler {
   }
 
   private void setCurrentRows(List<@Nullable List<@Nullable Object>> rows) {
-    compilation.charge(1 + rows.size());
+    compilation.countSteps(1 + rows.size());
     for (int i = 0; i < rows.size(); i++) {
       scope.bindings.get(i).row = rows.get(i);
     }

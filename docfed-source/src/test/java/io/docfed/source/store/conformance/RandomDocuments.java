@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * those that collations and number conversions get wrong.
  */
 public final class RandomDocuments {
-  private static final List<String> AWKWARD_STRINGS =
+  private static final List<String> EDGE_CASE_STRINGS =
       List.of(
           "",
           "a",
@@ -48,7 +48,7 @@ public final class RandomDocuments {
       List.of(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE - 1, (1L << 53) + 1, -1L, 0L);
   private static final long FIRST_TIMESTAMP = 1_700_000_000_000_000L;
   private static final long MICROS_PER_HOUR = 3_600_000_000L;
-  private static final int LARGE_DOCUMENT_ODDS = 150;
+  private static final int LARGE_DOCUMENT_INVERSE_PROBABILITY = 150;
 
   private final Schema schema;
   private final Source source;
@@ -87,7 +87,7 @@ public final class RandomDocuments {
 
   public DocumentId getId(int number) {
     if (schema.identityType().isText()) {
-      return DocumentId.of(AWKWARD_STRINGS.get(number % AWKWARD_STRINGS.size()) + number);
+      return DocumentId.of(EDGE_CASE_STRINGS.get(number % EDGE_CASE_STRINGS.size()) + number);
     }
     return DocumentId.of(number == idCount - 1 ? Long.MAX_VALUE : number * idSpacing);
   }
@@ -104,7 +104,7 @@ public final class RandomDocuments {
       int rowCount =
           view.fragment().isHeader()
               ? 1
-              : random.nextInt(LARGE_DOCUMENT_ODDS) == 0
+              : random.nextInt(LARGE_DOCUMENT_INVERSE_PROBABILITY) == 0
                   ? random.nextInt(largeRowCount)
                   : nextSkewed(8);
       TreeMap<Object, Row> byKey = new TreeMap<>(Values::compare);
@@ -134,7 +134,7 @@ public final class RandomDocuments {
             .getRows(view.fragment())
             .forEach(row -> changes.add(new RowChange(fragmentIndex, row, null)));
       } else if (view.fragment().isHeader()) {
-        changes.add(new RowChange(fragmentIndex, current.header(), nextRow(view, number, 1)));
+        changes.add(new RowChange(fragmentIndex, current.getHeader(), nextRow(view, number, 1)));
       } else {
         changes.addAll(nextItemChanges(view, number, current.getRows(view.fragment())));
       }
@@ -173,7 +173,7 @@ public final class RandomDocuments {
 
   private String nextString(Field field) {
     if (random.nextInt(15) == 0) {
-      return pick(AWKWARD_STRINGS);
+      return pick(EDGE_CASE_STRINGS);
     }
     return switch (field.name()) {
       case "reference" -> Long.toString(random.nextLong(1L << 50), 36);
@@ -212,8 +212,8 @@ public final class RandomDocuments {
       values[0] =
           !view.fragment().keyField().type().isText()
               ? (Object) (key - 2L)
-              : AWKWARD_STRINGS.get(key % AWKWARD_STRINGS.size())
-                  + (key < AWKWARD_STRINGS.size() ? "" : key);
+              : EDGE_CASE_STRINGS.get(key % EDGE_CASE_STRINGS.size())
+                  + (key < EDGE_CASE_STRINGS.size() ? "" : key);
     }
     return new Row(values);
   }

@@ -65,17 +65,17 @@ public abstract class ReadOnlyConformanceSuite {
     List<Document> documents =
         IntStream.range(0, random.getIdCount())
             .filter(number -> number % 5 != 1)
-            .mapToObj(number -> StoreExerciser.withVersion(random.nextDocument(number), 0L))
+            .mapToObj(number -> RandomStoreWorkload.withVersion(random.nextDocument(number), 0L))
             .toList();
     documents.stream()
         .map(source::select)
         .filter(document -> !document.isEmpty())
         .forEach(reference::attach);
     try (Store store = openStore(schema, source, documents)) {
-      StoreExerciser exerciser = new StoreExerciser(random, reference);
-      exerciser.checkContent(store);
-      exerciser.checkSubqueries(store, 40);
-      return store.count(Selection.of(), StoreExerciser.LATEST);
+      RandomStoreWorkload workload = new RandomStoreWorkload(random, reference);
+      workload.checkContent(store);
+      workload.checkSubqueries(store, 40);
+      return store.count(Selection.of(), RandomStoreWorkload.LATEST);
     }
   }
 

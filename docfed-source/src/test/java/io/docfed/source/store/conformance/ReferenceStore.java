@@ -156,7 +156,8 @@ public final class ReferenceStore {
       fetch
           .projections()
           .forEach(
-              projection -> result.addBlock(projection, document.getRows(projection.fragment())));
+              projection ->
+                  result.addBlock(projection, document.getRows(projection.getFragment())));
     }
     return result.build();
   }

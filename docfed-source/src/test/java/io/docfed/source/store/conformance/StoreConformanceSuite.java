@@ -1,9 +1,9 @@
 package io.docfed.source.store.conformance;
 
-import static io.docfed.source.store.conformance.StoreExerciser.LATEST;
-import static io.docfed.source.store.conformance.StoreExerciser.createAttach;
-import static io.docfed.source.store.conformance.StoreExerciser.createWrite;
-import static io.docfed.source.store.conformance.StoreExerciser.stage;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,20 +82,20 @@ public abstract class StoreConformanceSuite {
                 .map(Integer::parseInt)
                 .map(tested::getFragment)
                 .toList());
-    StoreExerciser exerciser =
-        new StoreExerciser(
+    RandomStoreWorkload workload =
+        new RandomStoreWorkload(
             new RandomDocuments(tested, held, new Random(seed), 4000 / getSizeDivisor(), 3000),
             new ReferenceStore(tested));
     for (int restart = 0; restart < 3; restart++) {
       try (Store store = openStore(tested, held)) {
-        exerciser.checkContent(store);
-        exerciser.checkSubqueries(store, getRoundCount() / 4);
-        exerciser.importDocuments(store, seed % 2 == 0 ? 1 : 0.5);
+        workload.checkContent(store);
+        workload.checkSubqueries(store, getRoundCount() / 4);
+        workload.importDocuments(store, seed % 2 == 0 ? 1 : 0.5);
         for (int batch = 0; batch < 3; batch++) {
-          exerciser.checkSubqueries(store, getRoundCount());
-          exerciser.applyWrites(store, 100 / getSizeDivisor());
+          workload.checkSubqueries(store, getRoundCount());
+          workload.applyWrites(store, 100 / getSizeDivisor());
         }
-        exerciser.checkContent(store);
+        workload.checkContent(store);
         store.sync();
       }
     }
@@ -186,7 +186,7 @@ public abstract class StoreConformanceSuite {
               () ->
                   store.count(
                       Selection.of(Atom.of(schema.getCollection("lines"))),
-                      ReadOptions.latest(cancelled)))
+                      ReadOptions.createLatest(cancelled)))
           .isInstanceOfSatisfying(
               DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TIMEOUT));
     }

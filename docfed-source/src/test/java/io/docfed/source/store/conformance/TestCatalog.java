@@ -66,7 +66,7 @@ public final class TestCatalog {
     return new Source(
         "tested",
         fragments.stream().map(FragmentView::of).toList(),
-        Capabilities.unrestricted(fields),
+        Capabilities.createUnrestricted(fields),
         false,
         1,
         1,

@@ -70,7 +70,7 @@ final class BlockWriter {
         if (!batch.hasNext()) {
           loadBatch(index, rowCount);
         }
-        batch.writeNext(result.data());
+        batch.writeNext(result.getData());
       }
       result.endBlock(rowCount, rows.size());
     } else {
@@ -112,7 +112,7 @@ final class BlockWriter {
           result.endBlock(rowCount, afterKey == null ? atom.count(rows) : rowCount + 1);
           return;
         }
-        cursor.encode(projection.fields(), result.data());
+        cursor.encode(projection.fields(), result.getData());
         rowCount++;
       }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher {
   private static final int EXPECTED_BYTES_PER_VALUE = 9;
   private static final int MAX_INITIAL_BYTES = 1 << 20;
-  private static final int SPARE_BYTES = 256;
+  private static final int EXTRA_CAPACITY_BYTES = 256;
 
   private Fetcher() {}
 
@@ -46,7 +46,7 @@ public final class Fetcher {
       for (int i = 0; i < sets.length; i++) {
         DocumentSource source = sources[i];
         sets[i] =
-            source == null ? null : source.getRows(ordinals[i], projection.fragment().index());
+            source == null ? null : source.getRows(ordinals[i], projection.getFragment().index());
       }
       writers.add(new BlockWriter(projection, fetch.afterKey(), sets, context));
       valueCount += writers.getLast().getValueCountBound();
@@ -59,7 +59,7 @@ public final class Fetcher {
                     Math.min(
                         valueCount * EXPECTED_BYTES_PER_VALUE,
                         Math.min(fetch.maxBytes(), MAX_INITIAL_BYTES))
-                + SPARE_BYTES);
+                + EXTRA_CAPACITY_BYTES);
     for (int i = 0; i < sources.length; i++) {
       if (i % BatchSink.BATCH_SIZE == 0 && !result.isFull()) {
         for (BlockWriter writer : writers) {

@@ -21,10 +21,10 @@ public final class Sampler {
 
   public static StatisticsResult getStatistics(
       StoreState state, int sampleSize, ReadContext context) {
-    long documentCount = state.delta().size();
+    long documentCount = state.delta().getDocumentCount();
     IdRange idRange = IdRange.empty(state.schema().schema().identityType());
     for (SegmentView view : state.segments()) {
-      documentCount += view.size() - view.shadowed().getCardinality();
+      documentCount += view.getDocumentCount() - view.shadowed().getCardinality();
     }
     for (DocumentSource source : state.getSources(false)) {
       idRange = idRange.span(source.getIdRange());
@@ -45,14 +45,16 @@ public final class Sampler {
   private static IdList sampleIds(StoreState state, int sampleSize) {
     List<DocumentSource> sources = state.getSources(false);
     long step =
-        1 + sources.stream().mapToLong(DocumentSource::size).sum() / Math.max(1, sampleSize);
+        1
+            + sources.stream().mapToLong(DocumentSource::getDocumentCount).sum()
+                / Math.max(1, sampleSize);
     IdList.Builder ids = new IdList.Builder(sampleSize);
     long ordinal = 0;
     for (DocumentSource source : sources) {
-      for (; ordinal < source.size(); ordinal += step) {
+      for (; ordinal < source.getDocumentCount(); ordinal += step) {
         source.addIdTo(ids, (int) ordinal);
       }
-      ordinal -= source.size();
+      ordinal -= source.getDocumentCount();
     }
     return ids.build();
   }
@@ -100,7 +102,7 @@ public final class Sampler {
                 row -> context.isVisible(view, table.getOrdinal(row)) ? table.readRow(row) : null));
       }
     }
-    for (int ordinal = 0; ordinal < state.delta().size(); ordinal++) {
+    for (int ordinal = 0; ordinal < state.delta().getDocumentCount(); ordinal++) {
       RowSet rows = state.delta().getRows(ordinal, fragmentIndex);
       if (context.isVisible(state.delta(), ordinal)) {
         runs.add(new RowRun(rows.addedRows().length, index -> rows.addedRows()[index]));

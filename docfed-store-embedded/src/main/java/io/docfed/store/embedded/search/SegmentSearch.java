@@ -178,7 +178,8 @@ final class SegmentSearch extends SourceSearch {
     if (matcherIndex >= matchers.length) {
       return 0;
     }
-    double rowCount = (double) matchers[matcherIndex].getTable().getRowCount() / source.size();
+    double rowCount =
+        (double) matchers[matcherIndex].getTable().getRowCount() / source.getDocumentCount();
     return rowCount + RowMatcher.estimateTestCost(documentGap * rowCount);
   }
 

@@ -69,7 +69,7 @@ final class TopHits {
 
   private void offerKey(long key, long location) {
     if (size == limit) {
-      if (comesLater(keys[0], locations[0], key, location)) {
+      if (sortsAfter(keys[0], locations[0], key, location)) {
         siftDown(0, key, location);
       }
       return;
@@ -89,10 +89,10 @@ final class TopHits {
     int index = startIndex;
     for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
       if (child + 1 < size
-          && comesLater(keys[child + 1], locations[child + 1], keys[child], locations[child])) {
+          && sortsAfter(keys[child + 1], locations[child + 1], keys[child], locations[child])) {
         child++;
       }
-      if (!comesLater(keys[child], locations[child], key, location)) {
+      if (!sortsAfter(keys[child], locations[child], key, location)) {
         break;
       }
       keys[index] = keys[child];
@@ -103,11 +103,11 @@ final class TopHits {
     locations[index] = location;
   }
 
-  private boolean comesLater(long key, long location, long otherKey, long otherLocation) {
-    return key != otherKey ? key < otherKey : comesLaterInTie(location, otherLocation);
+  private boolean sortsAfter(long key, long location, long otherKey, long otherLocation) {
+    return key != otherKey ? key < otherKey : sortsAfterInTie(location, otherLocation);
   }
 
-  private boolean comesLaterInTie(long location, long otherLocation) {
+  private boolean sortsAfterInTie(long location, long otherLocation) {
     if ((location < 0) != (otherLocation < 0)) {
       return (location < 0) != descending;
     }

@@ -5,16 +5,16 @@ import java.math.BigInteger;
 
 /** A sum of longs that cannot overflow: low + carries * 2^64. */
 final class WideSum {
-  private long low;
-  private long carries;
+  private long lowBits;
+  private long carryCount;
   private boolean empty = true;
 
   void add(long value) {
-    long sum = low + value;
-    if (((low ^ sum) & (value ^ sum)) < 0) {
-      carries += value < 0 ? -1 : 1;
+    long sum = lowBits + value;
+    if (((lowBits ^ sum) & (value ^ sum)) < 0) {
+      carryCount += value < 0 ? -1 : 1;
     }
-    low = sum;
+    lowBits = sum;
     empty = false;
   }
 
@@ -26,11 +26,12 @@ final class WideSum {
   void writeTo(Column output, int index) {
     if (empty) {
       output.set(index, null);
-    } else if (carries != 0) {
+    } else if (carryCount != 0) {
       output.set(
-          index, BigInteger.valueOf(carries).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
+          index,
+          BigInteger.valueOf(carryCount).shiftLeft(Long.SIZE).add(BigInteger.valueOf(lowBits)));
     } else {
-      output.setLong(index, low);
+      output.setLong(index, lowBits);
     }
   }
 }

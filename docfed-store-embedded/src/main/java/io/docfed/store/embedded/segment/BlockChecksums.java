@@ -84,12 +84,12 @@ final class BlockChecksums {
       touchBlocks(offset, stride, indexes, count);
     }
     // The last element's final block is known to be intact.
-    long intactStart = Long.MIN_VALUE / 2;
+    long validStart = Long.MIN_VALUE / 2;
     for (int i = 0; i < count; i++) {
       long start = offset + (long) indexes[i] * stride;
-      if (start < intactStart || start + length > intactStart + BLOCK_BYTES) {
+      if (start < validStart || start + length > validStart + BLOCK_BYTES) {
         verifyRange(start, length);
-        intactStart = (start + length - 1) & -BLOCK_BYTES;
+        validStart = (start + length - 1) & -BLOCK_BYTES;
       }
     }
   }

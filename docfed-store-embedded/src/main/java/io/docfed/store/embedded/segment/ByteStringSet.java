@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 final class ByteStringSet {
 
   private static final int OVERHEAD_BYTES_PER_STRING = 40;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Random, so that no input can be prepared to collide. */
   private final long seed = ThreadLocalRandom.current().nextLong();
@@ -132,6 +132,6 @@ final class ByteStringSet {
   }
 
   private static long mixBits(long value) {
-    return Math.unsignedMultiplyHigh(value, MULTIPLIER) ^ (value * MULTIPLIER);
+    return Math.unsignedMultiplyHigh(value, HASH_MULTIPLIER) ^ (value * HASH_MULTIPLIER);
   }
 }

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  */
 final class IndexPlanner {
   /** Changes with the rules of this class, so that older segments get the new indexes. */
-  static final int VERSION = 2;
+  static final int PLANNER_VERSION = 2;
 
   private static final int MAX_PAIR_COUNT = 8;
   private static final int MAX_GROUP_KEY_COUNT = 64;
@@ -109,7 +109,7 @@ final class IndexPlanner {
     }
     for (List<Field> fields : schema.getCompositeIndexes(view)) {
       indexes.add(
-          fitParts(
+          coarsenParts(
               fields.stream()
                   .map(field -> new IndexPart(field.index(), getKeyCount(field)))
                   .toList()));
@@ -171,17 +171,17 @@ final class IndexPlanner {
         parts.add(new IndexPart(part.fieldIndex(), Math.min(part.keyCount(), maxKeyCount)));
       }
     }
-    List<IndexPart> fitted = fitParts(parts);
-    IndexPart last = fitted.getLast();
+    List<IndexPart> coarsenedParts = coarsenParts(parts);
+    IndexPart last = coarsenedParts.getLast();
     if (last.keyCount() < Math.min(MIN_PAIRED_KEY_COUNT, parts.getLast().keyCount())) {
       return;
     }
-    addIndex(fitted);
+    addIndex(coarsenedParts);
     if (isLongCollection
         && last.keyCount() <= COARSE_RANGE_KEY_COUNT
         && !getColumn(last.fieldIndex()).hasNulls()) {
       // The pair also serves its leading fields alone, by merging a few lists for each key.
-      indexes.remove(fitted.subList(0, fitted.size() - 1));
+      indexes.remove(coarsenedParts.subList(0, coarsenedParts.size() - 1));
     }
   }
 
@@ -197,19 +197,19 @@ final class IndexPlanner {
   }
 
   /** Gives later parts coarser keys, so that their product is at most keyLimit. */
-  private List<IndexPart> fitParts(List<IndexPart> parts) {
+  private List<IndexPart> coarsenParts(List<IndexPart> parts) {
     int remainingKeyCount = keyLimit;
-    List<IndexPart> fitted = new ArrayList<>();
+    List<IndexPart> coarsenedParts = new ArrayList<>();
     for (IndexPart part : parts) {
       int keyCount = Math.min(remainingKeyCount, part.keyCount());
-      fitted.add(new IndexPart(part.fieldIndex(), keyCount));
+      coarsenedParts.add(new IndexPart(part.fieldIndex(), keyCount));
       remainingKeyCount /= keyCount;
     }
-    return fitted;
+    return coarsenedParts;
   }
 
   private Dimension createDimension(Kind kind, Field field, int keyCount) {
-    return new Dimension(kind, fitParts(List.of(new IndexPart(field.index(), keyCount))));
+    return new Dimension(kind, coarsenParts(List.of(new IndexPart(field.index(), keyCount))));
   }
 
   private int getKeyCount(Field field) {

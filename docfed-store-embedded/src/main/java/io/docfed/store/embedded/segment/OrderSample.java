@@ -28,13 +28,13 @@ final class OrderSample {
 
   /** One outlier makes this false, because one in a few hundred rows defeats a zone map. */
   boolean isClustered() {
-    boolean rises = false;
-    boolean falls = false;
+    boolean hasIncrease = false;
+    boolean hasDecrease = false;
     int distance = size / DISTANCE_DIVISOR + 1;
     for (int i = distance; i < size; i++) {
-      rises |= values[i] > values[i - distance];
-      falls |= values[i] < values[i - distance];
+      hasIncrease |= values[i] > values[i - distance];
+      hasDecrease |= values[i] < values[i - distance];
     }
-    return !rises || !falls;
+    return !hasIncrease || !hasDecrease;
   }
 }

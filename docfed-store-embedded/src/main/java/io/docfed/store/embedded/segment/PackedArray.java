@@ -32,9 +32,9 @@ record PackedArray(Memory memory, long offset, int width, long mask, long base) 
   }
 
   /** Like {@link #findLowerBound}, in time logarithmic in the distance of the result from guess. */
-  int findLowerBoundNear(int from, int to, int guess, long value) {
-    int low = guess;
-    int high = guess;
+  int findLowerBoundNear(int from, int to, int estimate, long value) {
+    int low = estimate;
+    int high = estimate;
     for (long step = 8; low > from && get(low - 1) >= value; step *= 4) {
       high = low - 1;
       low = (int) Math.max(from, low - step);

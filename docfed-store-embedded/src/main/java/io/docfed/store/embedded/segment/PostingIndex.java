@@ -151,7 +151,7 @@ final class PostingIndex {
     }
 
     /** Returns whether this lookup applies a filter that the other does not, or has finer keys. */
-    boolean mayImproveOn(Lookup other) {
+    boolean mayBeMoreSelectiveThan(Lookup other) {
       if ((filterMask & ~other.filterMask) != 0) {
         return true;
       }

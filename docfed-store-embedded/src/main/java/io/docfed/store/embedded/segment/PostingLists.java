@@ -109,8 +109,8 @@ final class PostingLists {
       position--;
       for (int range = 0; range < rangeCount; ) {
         if (row < starts[range]) {
-          int guess = (int) Math.min(end, position + 1 + (starts[range] - row) * density);
-          position = postings.findLowerBoundNear(position + 1, end, guess, starts[range]);
+          int estimate = (int) Math.min(end, position + 1 + (starts[range] - row) * density);
+          position = postings.findLowerBoundNear(position + 1, end, estimate, starts[range]);
         } else if (row >= ends[range]) {
           range = findRangeAfter(ends, range + 1, rangeCount, row);
           continue;
@@ -161,8 +161,8 @@ final class PostingLists {
     for (int list = 0; list < listCount; list++) {
       int start = getStart(list);
       int end = getEnd(list);
-      int guess = start + (int) ((long) (end - start) * firstRow / tableRowCount);
-      int position = postings.findLowerBoundNear(start, end, guess, firstRow);
+      int estimate = start + (int) ((long) (end - start) * firstRow / tableRowCount);
+      int position = postings.findLowerBoundNear(start, end, estimate, firstRow);
       positions[list] = descending ? position - 1 : position;
       stops[list] = descending ? start - 1 : end;
     }

@@ -354,11 +354,11 @@ public final class RowMatcher {
       double bestCost = table.getRowCount() + PostingLists.MIN_LIST_COST;
       for (int i = 0; i < lookups.size(); i++) {
         PostingIndex.Lookup lookup = lookups.get(i);
-        boolean isUseful = lookup.listCount() <= 1 + bestCost / PostingLists.MIN_LIST_COST;
-        for (int earlier = 0; isUseful && earlier < i; earlier++) {
-          isUseful = lookup.mayImproveOn(lookups.get(earlier));
+        boolean shouldIntersect = lookup.listCount() <= 1 + bestCost / PostingLists.MIN_LIST_COST;
+        for (int earlier = 0; shouldIntersect && earlier < i; earlier++) {
+          shouldIntersect = lookup.mayBeMoreSelectiveThan(lookups.get(earlier));
         }
-        if (isUseful) {
+        if (shouldIntersect) {
           candidates.add(lookup.readLists());
           bestCost = Math.min(bestCost, candidates.getLast().estimateCost(1));
         }

@@ -17,7 +17,7 @@ final class SectionAllocator {
   }
 
   /** Returns an allocator whose sections can be measured but not accessed. */
-  static SectionAllocator createUnbacked() {
+  static SectionAllocator createSizeOnly() {
     return new SectionAllocator(new Memory(MemorySegment.NULL, null, null));
   }
 

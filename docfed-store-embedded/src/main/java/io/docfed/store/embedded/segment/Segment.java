@@ -100,7 +100,7 @@ public final class Segment {
     checksums.loadTable();
   }
 
-  public Path path() {
+  public Path getPath() {
     return path;
   }
 

@@ -48,7 +48,7 @@ final class SegmentFile {
       Path path, Schema schema, SegmentLayout layout, boolean durable, SectionWriter writer)
       throws IOException {
     long sectionBytes =
-        SegmentData.allocate(schema, layout, 0, SectionAllocator.createUnbacked()).byteCount();
+        SegmentData.allocate(schema, layout, 0, SectionAllocator.createSizeOnly()).byteCount();
     byte[] footer = encodeFooter(layout, sectionBytes);
     long footerOffset = getFooterOffset(sectionBytes);
     long size = footerOffset + footer.length;

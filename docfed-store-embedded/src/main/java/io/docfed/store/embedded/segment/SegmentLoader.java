@@ -49,7 +49,7 @@ final class SegmentLoader {
       segment.buildBitmaps();
     } catch (IOException | UncheckedIOException e) {
       // A merge has deleted the file, or it is damaged, which a read or the scrub will report.
-      LOG.debug("Cannot load {}", segment.path(), e);
+      LOG.debug("Cannot load {}", segment.getPath(), e);
     } finally {
       segment.release();
     }
@@ -64,7 +64,7 @@ final class SegmentLoader {
     if (system.getFreeMemorySize() - mapping.byteSize()
         > system.getTotalMemorySize() / RESERVE_DIVISOR) {
       // The mapping has no read-ahead, but a channel has.
-      try (FileChannel channel = FileChannel.open(segment.path())) {
+      try (FileChannel channel = FileChannel.open(segment.getPath())) {
         ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
         while (channel.read(buffer) >= 0) {
           buffer.clear();

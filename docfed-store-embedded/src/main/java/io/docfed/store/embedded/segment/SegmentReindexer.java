@@ -33,7 +33,7 @@ public final class SegmentReindexer {
             .allMatch(
                 table ->
                     getView(table).fields().stream()
-                        .allMatch(field -> hasSuitableColumn(table, field)));
+                        .allMatch(field -> hasCompatibleColumn(table, field)));
   }
 
   /** Must run within {@link ReadValidator#runRead}. */
@@ -67,7 +67,7 @@ public final class SegmentReindexer {
         });
   }
 
-  private boolean hasSuitableColumn(SegmentLayout.TableLayout table, Field field) {
+  private boolean hasCompatibleColumn(SegmentLayout.TableLayout table, Field field) {
     return table.columns().stream()
         .filter(column -> column.fieldIndex() == field.index())
         .anyMatch(

@@ -55,7 +55,7 @@ public record StoreSchema(Schema schema, Source source) {
     Capabilities capabilities = source.capabilities();
     return "rules=%d filters=%s bindings=%s indexes=%s zones=%s sums=%s"
         .formatted(
-            IndexPlanner.VERSION,
+            IndexPlanner.PLANNER_VERSION,
             Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
             capabilities.scan()
                 ? "none"

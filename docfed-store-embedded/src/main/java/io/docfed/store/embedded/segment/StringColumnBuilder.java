@@ -20,7 +20,7 @@ final class StringColumnBuilder implements ColumnBuilder {
   private static final int MAX_INLINE_TAIL_LENGTH = 64;
 
   /** About the size of the offset that an inline tail saves. */
-  private static final int INLINE_SLACK_BYTES = 8;
+  private static final int INLINE_MARGIN_BYTES = 8;
 
   private final Field field;
   private final boolean needsOrder;
@@ -49,8 +49,8 @@ final class StringColumnBuilder implements ColumnBuilder {
       hasNulls = true;
       return;
     }
-    byte[] array = input.array();
-    int offset = input.position();
+    byte[] array = input.getArray();
+    int offset = input.getPosition();
     input.skip(length);
     valueCount++;
     if (values != null) {
@@ -82,7 +82,7 @@ final class StringColumnBuilder implements ColumnBuilder {
     }
     boolean inline =
         maxTailLength
-            <= Math.min(MAX_INLINE_TAIL_LENGTH, tailByteCount / valueCount + INLINE_SLACK_BYTES);
+            <= Math.min(MAX_INLINE_TAIL_LENGTH, tailByteCount / valueCount + INLINE_MARGIN_BYTES);
     return new SegmentLayout.Text(
         field.index(), hasNulls, heads.getLayout(), maxTailLength, tailByteCount, inline);
   }
@@ -99,8 +99,8 @@ final class StringColumnBuilder implements ColumnBuilder {
   @Override
   public void write(int row, ByteReader input) {
     int length = input.readVarInt() - 1;
-    byte[] array = input.array();
-    int offset = input.position();
+    byte[] array = input.getArray();
+    int offset = input.getPosition();
     input.skip(Math.max(0, length));
     if (column instanceof DictionaryColumn strings) {
       strings.set(

@@ -61,10 +61,15 @@ public final class Table {
         sections.allocateArray(
             oneRowPerDocument ? 0 : (rowCount >> BLOCK_BITS) + 1L, documentCount);
 
-    SectionAllocator unbacked = SectionAllocator.createUnbacked();
-    RowAllocator measured = new RowAllocator(unbacked, 0, 0);
+    SectionAllocator sizeOnlyAllocator = SectionAllocator.createSizeOnly();
+    RowAllocator measured = new RowAllocator(sizeOnlyAllocator, 0, 0);
     allocateRow(
-        fragment, layout, 0, measured, unbacked, new StoredColumn[fragment.fields().size()]);
+        fragment,
+        layout,
+        0,
+        measured,
+        sizeOnlyAllocator,
+        new StoredColumn[fragment.fields().size()]);
     columns = new StoredColumn[fragment.fields().size()];
     Arrays.fill(columns, DictionaryColumn.createAllNull(sections.getMemory()));
     RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());

@@ -104,7 +104,7 @@ public final class Delta implements DocumentSource {
   }
 
   @Override
-  public int size() {
+  public int getDocumentCount() {
     return documents.length;
   }
 

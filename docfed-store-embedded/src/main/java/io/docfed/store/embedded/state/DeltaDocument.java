@@ -94,7 +94,7 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
   }
 
   /** Returns one change that turns the stored version of this document into this one. */
-  DocumentChange diffFrom(SegmentView segment, int ordinal) {
+  DocumentChange computeChange(SegmentView segment, int ordinal) {
     List<RowChange> changes = new ArrayList<>();
     for (int fragmentIndex = 0; fragmentIndex < rows.length; fragmentIndex++) {
       RowSet current = rows[fragmentIndex];

@@ -13,7 +13,7 @@ import java.io.IOException;
  * sources.
  */
 public sealed interface DocumentSource permits SegmentView, Delta {
-  int size();
+  int getDocumentCount();
 
   /** Returns the range of a non-empty source's ids. */
   IdRange getIdRange();
@@ -71,7 +71,7 @@ public sealed interface DocumentSource permits SegmentView, Delta {
 
   /** Returns the ordinal after the last one in the range. */
   default int findEnd(IdRange range) {
-    return range.end() == null ? size() : findLowerBound(range.end());
+    return range.end() == null ? getDocumentCount() : findLowerBound(range.end());
   }
 
   /** Appends a document to the segments being written. */

@@ -25,7 +25,7 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
   }
 
   public double getLiveFraction() {
-    return 1 - (double) shadowed.getCardinality() / size();
+    return 1 - (double) shadowed.getCardinality() / getDocumentCount();
   }
 
   public SegmentView shadow(int... ordinals) {
@@ -98,7 +98,7 @@ public record SegmentView(Segment segment, PagedBitSet shadowed) implements Docu
   }
 
   @Override
-  public int size() {
+  public int getDocumentCount() {
     return segment.getDocumentCount();
   }
 

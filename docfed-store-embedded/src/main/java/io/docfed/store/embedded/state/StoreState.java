@@ -27,7 +27,7 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
     for (int i = 0; i < segments.size(); i++) {
       sources.add(segments.get(descending ? segments.size() - 1 - i : i));
     }
-    if (delta.size() > 0) {
+    if (delta.getDocumentCount() > 0) {
       sources.add(delta);
     }
     return sources;
@@ -66,7 +66,7 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
   /** Returns the change that turns a segment's live version of the document into the given one. */
   public DocumentChange computePatch(DeltaDocument document) {
     Location location = Objects.requireNonNull(locate(document.id()));
-    return document.diffFrom(segments.get(location.segmentIndex()), location.ordinal());
+    return document.computeChange(segments.get(location.segmentIndex()), location.ordinal());
   }
 
   /** A document in one of the segments. */

@@ -83,7 +83,7 @@ public abstract class MappedColumn implements SqlField {
    * is not among them, because it compares correctly with every value of the field.
    */
   public Sql matchUndecidableValue(Connection connection, String alias) throws SQLException {
-    return canLackValue() ? Sql.of("{} IS NULL", getReference(alias)) : Sql.FALSE;
+    return mayOmitValue() ? Sql.of("{} IS NULL", getReference(alias)) : Sql.FALSE;
   }
 
   /** Returns an expression whose text is the same for equal values in any type of the family. */
@@ -194,7 +194,7 @@ public abstract class MappedColumn implements SqlField {
       return Sql.bind(numbers, "bigint[]");
     }
     return Sql.bindArray(
-        ids.toList().stream().map(id -> findLiteral(id.storedValue())).toList(), getValueType());
+        ids.toList().stream().map(id -> findLiteral(id.getStoredValue())).toList(), getValueType());
   }
 
   /** Like {@link #bindIds}, but the planner cannot see the length, so one plan serves all ids. */
@@ -222,7 +222,7 @@ public abstract class MappedColumn implements SqlField {
 
   /** Wraps the sum of an expression, so that a required value that is null makes it NaN. */
   Sql requireAllValues(String alias, Sql condition, Sql sum) {
-    return canLackValue()
+    return mayOmitValue()
         ? Sql.of(
             "CASE WHEN {} THEN 'NaN'::numeric ELSE {} END",
             Sql.of("bool_or({} IS NULL)", getReference(alias)).filterRows(condition),
@@ -231,7 +231,7 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /** Returns whether the column allows null although the field does not. */
-  public boolean canLackValue() {
+  public boolean mayOmitValue() {
     return column.nullable() && !mapping.getField().nullable();
   }
 

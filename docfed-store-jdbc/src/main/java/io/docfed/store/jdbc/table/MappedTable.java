@@ -105,7 +105,7 @@ public final class MappedTable {
               .formatted(
                   mapping.name(),
                   field.getName(),
-                  Suggestions.forName(field.getName(), catalog.columns().keySet())));
+                  Suggestions.suggestName(field.getName(), catalog.columns().keySet())));
     }
     MappedColumn mapped = MappedColumn.create(field, column);
     if (isWritten && !mapped.isWritable()) {
@@ -172,7 +172,7 @@ public final class MappedTable {
    */
   public List<@Nullable String> formatRow(DocumentId id, Row row) {
     List<@Nullable String> literals = new ArrayList<>(columns.size() + 1);
-    literals.add(identity.formatValue(mapping.toExternalId(id).storedValue()));
+    literals.add(identity.formatValue(mapping.toExternalId(id).getStoredValue()));
     for (FieldMapping field : mapping.fields()) {
       Object value = row.get(field.getField());
       if (getField(field.getField()) instanceof MappedColumn column) {
@@ -187,7 +187,7 @@ public final class MappedTable {
   /** Returns the literals of a row that are aligned with {@link #listKeyColumns}. */
   public List<@Nullable String> formatKey(DocumentId id, Row row) {
     List<@Nullable String> literals = new ArrayList<>(2);
-    literals.add(identity.formatValue(mapping.toExternalId(id).storedValue()));
+    literals.add(identity.formatValue(mapping.toExternalId(id).getStoredValue()));
     if (!isHeader()) {
       literals.add(columns.getFirst().formatValue(row.key()));
     }
@@ -212,8 +212,8 @@ public final class MappedTable {
         ? Sql.TRUE
         : identity.matchRange(
             alias,
-            start == null ? null : start.storedValue(),
-            end == null ? null : end.storedValue());
+            start == null ? null : start.getStoredValue(),
+            end == null ? null : end.getStoredValue());
   }
 
   /** Matches the rows with one of the global ids. */
@@ -318,7 +318,7 @@ public final class MappedTable {
 
   /** Matches a negative or empty identity. */
   public Sql matchIdBelowSmallest(String alias) {
-    return identity.matchRange(alias, null, getSmallestExternalId().storedValue());
+    return identity.matchRange(alias, null, getSmallestExternalId().getStoredValue());
   }
 
   /**
@@ -326,17 +326,17 @@ public final class MappedTable {
    * the row's identity, or the first of the suspect fields whose value does not fit.
    */
   public void checkNoRow(
-      Connection connection, Sql checkedRelation, Sql condition, List<Field> suspectFields)
+      Connection connection, Sql checkedRelation, Sql condition, List<Field> fieldsToCheck)
       throws SQLException {
     List<DocumentId> unexplained =
         Sql.of(
                 "SELECT {}{}{} FROM {} t WHERE {} LIMIT 1",
                 identity.getValue("t"),
-                suspectFields.isEmpty() ? "" : ", ",
-                selectFields("t", suspectFields),
+                fieldsToCheck.isEmpty() ? "" : ", ",
+                selectFields("t", fieldsToCheck),
                 checkedRelation,
                 condition)
-            .queryRows(connection, false, row -> checkRow(suspectFields, row));
+            .queryRows(connection, false, row -> checkRow(fieldsToCheck, row));
     if (!unexplained.isEmpty()) {
       throw mapping
           .identity()

@@ -163,7 +163,7 @@ final class NumberColumn extends MappedColumn {
     Sql sum =
         Sql.of(
                 "sum({})",
-                isInteger || !canLackValue()
+                isInteger || !mayOmitValue()
                     ? getValue(alias)
                     : "coalesce(" + getValue(alias) + ", 'NaN')")
             .filterRows(condition);

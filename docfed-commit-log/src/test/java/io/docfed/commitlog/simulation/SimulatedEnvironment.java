@@ -10,10 +10,10 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** Virtual time, and a network that loses, delays, reorders and duplicates messages. */
-final class World {
+final class SimulatedEnvironment {
   /** A process. Its events wait while it is paused, and end with its incarnation. */
   static class Host {
-    boolean up = true;
+    boolean isRunning = true;
     int incarnation;
     long pausedUntil;
     double clockRate = 1;
@@ -31,7 +31,7 @@ final class World {
   private final Set<Direction> cuts = new HashSet<>();
   private long sequence;
 
-  World(long seed) {
+  SimulatedEnvironment(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
   }
 
@@ -52,7 +52,7 @@ final class World {
   private void enqueue(Host host, int incarnation, long time, Runnable action) {
     Runnable guarded =
         () -> {
-          if (!host.up || host.incarnation != incarnation) {
+          if (!host.isRunning || host.incarnation != incarnation) {
             return;
           }
           if (now < host.pausedUntil) {
@@ -86,11 +86,11 @@ final class World {
     }
   }
 
-  void cut(Host from, Host to) {
+  void blockLink(Host from, Host to) {
     cuts.add(new Direction(from, to));
   }
 
-  void heal() {
+  void unblockLinks() {
     cuts.clear();
   }
 

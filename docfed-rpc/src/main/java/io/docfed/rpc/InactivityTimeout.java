@@ -8,7 +8,7 @@ import java.lang.management.OperatingSystemMXBean;
  * of this process is never blamed on the peer. The limit is about a second, and up to four times
  * that on an oversubscribed machine, where a healthy peer can wait that long for a processor.
  */
-final class SilenceTimeout {
+final class InactivityTimeout {
   static final int TICK_MILLIS = 200;
   static final int PING_TICKS = 2;
 
@@ -21,7 +21,7 @@ final class SilenceTimeout {
   /** Giving up on a long transfer costs more than waiting out a collector's pause at its peer. */
   private static final int BULK_FACTOR = 3;
 
-  private SilenceTimeout() {}
+  private InactivityTimeout() {}
 
   static boolean isExceeded(int silentTicks, Lane lane, boolean duringHandshake) {
     int limit =

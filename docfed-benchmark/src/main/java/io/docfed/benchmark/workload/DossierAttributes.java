@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the filters and orders read from a dossier, whether generated or parsed from an answer. */
-public interface DossierFacts {
+public interface DossierAttributes {
   long getId();
 
   String getMrn();

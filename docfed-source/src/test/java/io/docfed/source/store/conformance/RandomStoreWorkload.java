@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the same random writes to a store and to the reference, and compares their answers. */
-public final class StoreExerciser {
-  public static final ReadOptions LATEST = ReadOptions.latest(Deadline.unlimited());
+public final class RandomStoreWorkload {
+  public static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.unlimited());
 
   private final RandomDocuments documents;
   private final ReferenceStore reference;
@@ -40,7 +40,7 @@ public final class StoreExerciser {
   private final Random random;
   private final Map<DocumentId, Integer> numbersById = new HashMap<>();
 
-  public StoreExerciser(RandomDocuments documents, ReferenceStore reference) {
+  public RandomStoreWorkload(RandomDocuments documents, ReferenceStore reference) {
     this.documents = documents;
     this.reference = reference;
     subqueries = new RandomSubqueries(documents, reference);

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
  * The indexes with which an external database answers its declared filters in time that follows the
  * matches.
  */
-public final class IndexAdvice {
-  private IndexAdvice() {}
+public final class IndexRecommendation {
+  private IndexRecommendation() {}
 
   /**
    * Returns the leading fields of each needed index that no existing one begins with: one for each
@@ -75,7 +75,7 @@ public final class IndexAdvice {
         .capabilities()
         .filters()
         .entrySet()
-        .containsAll(Capabilities.unrestricted(fields).filters().entrySet());
+        .containsAll(Capabilities.createUnrestricted(fields).filters().entrySet());
   }
 
   private static boolean accepts(Source source, FieldMapping field, FieldFilter.Operator operator) {

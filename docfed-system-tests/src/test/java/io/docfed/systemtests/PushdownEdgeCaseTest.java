@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
-class PushdownPitfallsTest {
+class PushdownEdgeCaseTest {
   private static final long ABOVE_DOUBLE_PRECISION = (1L << 53) + 1;
 
   private static LocalFederation federation;
