@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Usage: FIRST_PORT. Calls two replicas 300 times a second. 88% of the calls take 3 ms and the others
- * 80 ms, and once a second each replica in turn stalls for 150 ms. Prints the short calls' latency.
+ * 80 ms, and once a second one replica, chosen round-robin, stalls for 150 ms. Prints the short calls' latency.
  */
 final class HedgeBenchmark {
   private static final int WORK = 1;

@@ -12,7 +12,7 @@ import java.util.function.*;
 import org.rocksdb.*;
 
 /**
- * Usage: DIRECTORY DOSSIER_COUNT. The alternative layout for the tariff source: one LZ4-compressed RocksDB value for each dossier, already in the fetch encoding. It has no index, which favours it.
+ * Usage: DIRECTORY DOSSIER_COUNT. The alternative layout for the tariff source: one LZ4-compressed RocksDB value for each dossier, already in the fetch encoding. It has no index, which biases the comparison toward it.
  */
 final class RocksRowBenchmark {
   private static final long BLOCK_CACHE_BYTES = 256 << 20;

@@ -82,7 +82,7 @@ testInBrowser("a collection whose snapshot has expired continues at the latest",
   await openConsole(page, `#/document/${LARGE_DOSSIER_ID}`);
   const card = getCard(page, "Line items");
   await waitForText(card, "H12");
-  // A snapshot lives for 10 minutes, so the mediator's refusal is simulated.
+  // A snapshot expires after 10 minutes, so the mediator's refusal is simulated.
   const json = { error: { code: "SNAPSHOT_EXPIRED", message: "expired" } };
   await page.route("**/v1/query", (route) => route.fulfill({ status: 410, json }), { times: 1 });
   await card.getByRole("group").evaluate((viewport) => (viewport.scrollTop = viewport.scrollHeight));

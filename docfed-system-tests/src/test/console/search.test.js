@@ -42,7 +42,7 @@ testInBrowser("a link reproduces a search on another mediator, and a reload keep
   assert.deepEqual(await getResultIds(page), ["80", "120"]);
 });
 
-testInBrowser("a link that is cut off or names a hidden field runs nothing", async (page) => {
+testInBrowser("a link that is truncated or names a hidden field runs nothing", async (page) => {
   const { token } = await createUser({ role: "analyst", hidden_fields: ["carrier"] });
   const search = JSON.stringify({ conditions: [{ where: [{ field: "carrier", operator: "=", text: "C0001" }] }] });
   await openConsole(page, `#/search?q=${encodeURIComponent(search)}`, token);

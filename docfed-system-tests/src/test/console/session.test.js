@@ -67,7 +67,7 @@ testInBrowser("a token revoked on another mediator leads to the sign-in, and the
   assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length), 0);
 });
 
-testInBrowser("a dead mediator is named, and a retry works", async (page) => {
+testInBrowser("an unreachable mediator is named, and a retry works", async (page) => {
   await openConsole(page, "#/sql");
   await page.route("**/v1/**", (route) => route.abort("connectionrefused"));
   await runSql(page, "SELECT dossier_id FROM dossiers WHERE dossier_id = 3");

@@ -19,7 +19,7 @@ testInBrowser("a view shows its coverage, size, lag and build progress", async (
   await openConsole(page, "#/sources");
   const card = getCard(page, "Materialized views");
   await waitForText(card.locator("tr", { hasText: "all_dossiers" }), "100%");
-  // These views are built at once, so a build in progress is simulated.
+  // These views are built immediately, so a build in progress is simulated.
   const figures = { coverage: 0.999, document_count: 1234, byte_count: 56e6, lag: 7, problem: "lab is unreachable" };
   const views = [{ name: "large", node: "view-1", shard: 2, state: "blocked", ...figures }];
   await page.route("**/v1/views", (route) => route.fulfill({ json: { views } }));

@@ -111,7 +111,7 @@ final class AmendCommand implements Callable<Integer> {
     return false;
   }
 
-  /** Any other error, such as a proxy's 502 or 504, says nothing about the outcome. */
+  /** Any other error, such as a proxy's 502 or 504, leaves the outcome unknown. */
   private static boolean isRefusal(MediatorClient.Response response) {
     return response.status() / 100 == 4
         || response.body().path("status").asText().equals("aborted");

@@ -58,7 +58,10 @@ final class DemoCommand implements Callable<Integer> {
     POSTGRESQL,
     MIXED;
 
-    /** The mixed federation deals out the ports in turn, and has one authority on each store. */
+    /**
+     * The mixed federation assigns the ports to the stores round-robin, and has one authority on
+     * each store.
+     */
     String chooseStore(Source source) {
       if (this != MIXED) {
         return name().toLowerCase(Locale.ROOT);

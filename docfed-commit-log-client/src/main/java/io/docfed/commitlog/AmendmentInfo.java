@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who made an amendment, and why.
  *
- * @param bodyHash identifies the request's content, to tell a retry from a reused amendmentId
+ * @param bodyHash identifies the request's content, to distinguish a retry from a reused
+ *     amendmentId
  */
 public record AmendmentInfo(
     String amendmentId, HashCode bodyHash, Kind kind, String user, @Nullable String reason) {

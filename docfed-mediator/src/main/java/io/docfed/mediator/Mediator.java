@@ -35,7 +35,7 @@ public final class Mediator implements AutoCloseable {
 
   private final AmendmentCoordinator amendments;
 
-  /** The two sides of the connection to the sources, and the views that answer in their place. */
+  /** The two sides of the connection to the sources, and the views that answer instead of them. */
   public record Sources(SourceClient reader, ShardWriter writer, ViewAccess views) {}
 
   /**

@@ -31,8 +31,8 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
- * Issues the certificates of a new cluster. Its private key exists only in memory, so nobody can
- * issue another certificate that the cluster trusts.
+ * Issues the certificates of a new cluster. Its private key exists only in memory, so no further
+ * certificate that the cluster trusts can be issued.
  */
 public final class CertificateAuthority {
   private static final Duration VALIDITY_PERIOD = Duration.ofDays(825);

@@ -273,7 +273,8 @@ final class ClientConnection extends FramedConnection {
 
   private void handleTimer() {
     timerScheduled = false;
-    // The timer outlives cancelled and expired calls, so that they cannot hide a silent peer.
+    // The timer outlives cancelled and expired calls, so that they cannot hide an unresponsive
+    // peer.
     boolean idle = sentCalls.isEmpty() && unsentCalls.isEmpty() && !awaitingFrame;
     if (failureReason != null || (authenticated && idle)) {
       return;

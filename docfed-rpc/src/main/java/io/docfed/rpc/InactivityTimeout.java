@@ -4,9 +4,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.OperatingSystemMXBean;
 
 /**
- * Decides when a silent peer counts as unreachable. Silence is counted in timer ticks, so a pause
- * of this process is never blamed on the peer. The limit is about a second, and up to four times
- * that on an oversubscribed machine, where a healthy peer can wait that long for a processor.
+ * Decides when an unresponsive peer counts as unreachable. Inactivity is counted in timer ticks, so
+ * a pause of this process is never attributed to the peer. The limit is about a second, and up to
+ * four times that on an oversubscribed machine, where a healthy peer can wait that long for a
+ * processor.
  */
 final class InactivityTimeout {
   static final int TICK_MILLIS = 200;

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutionException;
  * A thread-safe client for one other node. Connections open on first use and after a failure.
  *
  * <p>Every call ends at its deadline, and within 200 ms of that deadline's cancellation. A peer
- * that stays silent for a second (longer on the bulk lane, and while this machine is
+ * that sends nothing for a second (longer on the bulk lane, and while this machine is
  * oversubscribed) fails its calls, and further calls fail at once until it answers again. Calls are
  * never retried here.
  */
@@ -100,7 +100,7 @@ public final class Peer implements AutoCloseable {
     return interactive.lastReadNanos - startNanos < 0;
   }
 
-  /** Makes a running peer end its silence, however long its calls take. */
+  /** Makes a running peer send a frame, however long its calls take. */
   public void sendPing() {
     interactive.sendPing();
   }

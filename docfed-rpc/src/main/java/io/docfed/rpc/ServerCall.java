@@ -58,7 +58,7 @@ public final class ServerCall {
   }
 
   /**
-   * Sends one item of a stream, after waiting until the reader has room for more.
+   * Sends one item of a stream, after waiting until the reader has granted credit for it.
    *
    * @throws DocfedException {@code TIMEOUT} if the call was cancelled or passed its deadline
    */

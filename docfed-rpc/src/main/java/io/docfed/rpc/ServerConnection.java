@@ -103,7 +103,8 @@ final class ServerConnection extends FramedConnection {
         new BulkWindow(channel).limitSendBuffer();
       }
     } else {
-      throw new CorruptedFrameException("the peer did not prove that it knows the cluster secret");
+      throw new CorruptedFrameException(
+          "peer " + channel.remoteAddress() + " did not prove that it knows the cluster secret");
     }
   }
 

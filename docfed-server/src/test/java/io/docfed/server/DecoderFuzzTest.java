@@ -72,7 +72,7 @@ class DecoderFuzzTest extends ClusterTestBase {
     assertThat(admin.search().status()).isEqualTo(200);
   }
 
-  /** Mutates text in which each character stands for one byte. */
+  /** Mutates text in which each character represents one byte. */
   private String mutate(String input) {
     StringBuilder text = new StringBuilder(input);
     for (int count = 1 + random.nextInt(2); count > 0 && !text.isEmpty(); count--) {

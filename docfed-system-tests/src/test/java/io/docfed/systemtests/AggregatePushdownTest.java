@@ -14,7 +14,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A document's counts and sums are computed by its sources, in whichever clause they stand. */
+/** A document's counts and sums are computed by its sources, in whichever clause they appear. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AggregatePushdownTest {
   private static final int ITEM_COUNT = 5000;

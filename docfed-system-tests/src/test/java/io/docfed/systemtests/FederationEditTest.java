@@ -316,7 +316,9 @@ class FederationEditTest {
     second = federation.getClient(1);
   }
 
-  /** Nodes that start later cannot reach the second mediator, as if it were cut off from them. */
+  /**
+   * Nodes that start later cannot reach the second mediator, as if it were partitioned from them.
+   */
   private void omitSecondMediator() throws IOException {
     ClusterFile file = federation.getClusterFile();
     JsonNode cluster = new YAMLMapper().readTree(file.path().toFile());

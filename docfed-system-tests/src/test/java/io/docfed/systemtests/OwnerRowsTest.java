@@ -62,7 +62,7 @@ class OwnerRowsTest {
                   .sendQuery("SELECT count(*) FROM orders WHERE reference = '5'")
                   .getColumn("count"))
           .containsExactly("1");
-      // The node remembers the id, so these fail although they do not ask north.
+      // The node caches the id, so these fail although they do not query north.
       federation.stopSource("north");
       for (String selectList : List.of("*", "id", "count(*)")) {
         assertThat(
@@ -214,7 +214,7 @@ class OwnerRowsTest {
             .containsExactlyInAnyOrder(200, 400, 400, 400);
       }
 
-      // A value that its row has given up is free at once.
+      // A value that its row no longer holds is available immediately.
       setReference(client, 1, "reused").requireSuccess();
       setReference(client, 1, "other").requireSuccess();
       setReference(client, 2, "reused").requireSuccess();

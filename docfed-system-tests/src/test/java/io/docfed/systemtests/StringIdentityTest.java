@@ -223,7 +223,7 @@ class StringIdentityTest {
     }
   }
 
-  /** Reads one row a page, from the two mediators in turn. */
+  /** Reads one row a page, alternating between the two mediators. */
   private static List<String> readPages(String sql) {
     ApiResponse page = client.sendQuery(ApiClient.createQuery(sql).put("page_size", 1));
     List<String> ids = new ArrayList<>(page.getColumn("code"));

@@ -5,8 +5,8 @@ import io.docfed.rpc.Peer;
 import java.util.List;
 
 /**
- * Tells a mediator where each view is served. Only {@link #getFingerprint} affects answers: the
- * rest is a hint, and each read reports its own coverage. Thread-safe, and never blocks.
+ * Reports to a mediator where each view is served. Only {@link #getFingerprint} affects answers:
+ * the rest is a hint, and each read reports its own coverage. Thread-safe, and never blocks.
  */
 public interface ViewDirectory {
   /**

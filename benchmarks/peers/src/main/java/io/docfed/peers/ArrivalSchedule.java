@@ -16,7 +16,7 @@ final class ArrivalSchedule {
   private final SplittableRandom random;
   private long lastTime;
 
-  /** At {@code rate} 0, every arrival is due at once. */
+  /** At {@code rate} 0, every arrival is due immediately. */
   ArrivalSchedule(RunRecorder recorder, double rate, SplittableRandom random) {
     this.rate = rate;
     this.random = random;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The databases of the one PostgreSQL server: one for each source, and the postgres_fdw
- * coordinator. The central warehouse lives in the tariff database, so that the largest table is
+ * coordinator. The central warehouse is stored in the tariff database, so that the largest table is
  * stored once.
  */
 record Databases(int port) {

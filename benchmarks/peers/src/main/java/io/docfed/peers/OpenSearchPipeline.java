@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 
 /**
- * Stands in for the sources and the pipeline that copies their changes to OpenSearch. It commits an
- * amendment to the journal, and then indexes the whole dossier with the commit's number as its
+ * Substitutes for the sources and the pipeline that copies their changes to OpenSearch. It commits
+ * an amendment to the journal, and then indexes the whole dossier with the commit's number as its
  * external version, so that concurrent writes end in commit order. Thread-safe.
  */
 final class OpenSearchPipeline {

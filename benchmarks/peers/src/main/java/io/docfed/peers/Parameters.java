@@ -15,7 +15,7 @@ final class Parameters {
   Parameters(CustomsGenerator data, Search search) {
     this.search = search;
     Search.Window window = search.window();
-    // The id range of a date window stands in for a zone map.
+    // The id range of a date window substitutes for a zone map.
     setValue("low", window == null ? 1 : data.computeMinId(window.start()));
     setValue(
         "high",

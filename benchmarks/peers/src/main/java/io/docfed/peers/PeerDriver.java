@@ -39,7 +39,7 @@ final class PeerDriver {
 
   /** One connection for searches. */
   interface Client {
-    /** Returns the unparsed response, since parsing it would be charged to the peer. */
+    /** Returns the unparsed response, since parsing it would count toward the peer's latency. */
     String runSearch(Search search) throws SQLException, IOException;
 
     /** Returns a response's rows as a JSON array. */

@@ -23,7 +23,7 @@ abstract class PeerSession implements AutoCloseable {
    * A search of the headers of all ports, or of one.
    *
    * @param table {@code dossiers} or {@code party_dossiers}
-   * @param pushLimit whether each port should sort and limit, which pays only if it has many
+   * @param pushLimit whether each port should sort and limit, which is faster only if it has many
    *     matches
    */
   record HeaderSearch(

@@ -21,7 +21,7 @@ final class TrinoSession extends PeerSession {
                 + "s;statistics_precalculation_for_pushdown_enabled:false;enable_stats_calculator:false;join_reordering_strategy:NONE;join_distribution_type:BROADCAST"));
   }
 
-  /** The views live in the memory connector, so they must be created after each start. */
+  /** The views are stored in the memory connector, so they must be created after each start. */
   void createViews() throws SQLException {
     for (String table : List.of("dossiers", "parties")) {
       executeSql(
@@ -123,7 +123,7 @@ final class TrinoSession extends PeerSession {
         parameters);
   }
 
-  /** Repeats {@code branch} for each port, with the port's table in place of {@code %s}. */
+  /** Repeats {@code branch} for each port, with the port's table instead of {@code %s}. */
   private static String formatUnion(List<String> ports, String table, String branch) {
     return ports.stream()
         .map(port -> branch.replace("%s", Databases.getPortDatabase(port) + ".public." + table))

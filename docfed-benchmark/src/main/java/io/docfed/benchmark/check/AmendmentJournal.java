@@ -148,7 +148,7 @@ public final class AmendmentJournal implements Closeable {
     try {
       output.write((Json.MAPPER.writeValueAsString(value) + "\n").getBytes(UTF_8));
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot append to the amendment journal", e);
+      throw new UncheckedIOException("cannot append " + value + " to the amendment journal", e);
     }
   }
 }

@@ -24,15 +24,17 @@ import java.util.stream.LongStream;
 
 /**
  * Finds missing rows at any data size, without knowing the amendments. It sends a query that is
- * derived from one dossier, the witness. The answer must hold the witness and the other generated
- * matches among nearby ids. An absent one is read from the sources at the answer's snapshot, and is
- * excused only if an amendment took it out of the page. Thread-safe.
+ * derived from one expected dossier. The answer must hold the expected dossier and the other
+ * generated matches among nearby ids. An absent one is read from the sources at the answer's
+ * snapshot, and is accepted only if an amendment removed it from the page. Thread-safe.
  */
 public final class ProbeChecker {
-  /** The ids on each side of the witness, and of the page's last row, that are evaluated. */
+  /**
+   * The ids on each side of the expected dossier, and of the page's last row, that are evaluated.
+   */
   private static final int NEIGHBOR_COUNT = 20_000;
 
-  /** A full page may end before the witness, and an amendment may have changed it. */
+  /** A full page may end before the expected dossier, and an amendment may have changed it. */
   private static final int MAX_ATTEMPTS = 30;
 
   private final CustomsGenerator data;
@@ -49,7 +51,9 @@ public final class ProbeChecker {
     this.useViews = useViews;
   }
 
-  /** Counts one answer as checked only if it is wrong, or if its witness had to be in it. */
+  /**
+   * Counts one answer as checked only if it is wrong, or if its expected dossier had to be in it.
+   */
   public void runProbe(SearchKind kind, RandomGenerator random) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Optional<Probe> probe = probes.drawProbe(kind, 1.0 / (1 + attempt % 3), random);
@@ -75,7 +79,7 @@ public final class ProbeChecker {
     return result.build();
   }
 
-  /** Returns whether the answer holds the witness. */
+  /** Returns whether the answer holds the expected dossier. */
   private boolean checkProbe(Probe probe) throws IOException {
     Query query = probe.query();
     byte[] body = sender.sendQuery(query, useViews, null);
@@ -105,7 +109,7 @@ public final class ProbeChecker {
     return rowIds.contains(probe.expectedId());
   }
 
-  /** The matches near the witness are a lower bound of each port's count. */
+  /** The matches near the expected dossier are a lower bound of each port's count. */
   private boolean checkCounts(Probe probe, JsonNode rows, long snapshot) throws IOException {
     Map<String, Long> counts = new HashMap<>();
     rows.forEach(row -> counts.put(row.path("port").asText(), row.path("dossier_count").asLong()));

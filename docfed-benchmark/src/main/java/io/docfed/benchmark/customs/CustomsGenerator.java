@@ -45,7 +45,7 @@ public final class CustomsGenerator {
   private static final AliasTable STATUS_TABLE = new AliasTable(94, 3, 2, 1);
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-  /** The independent random sequences. New ones go last, or every data set changes. */
+  /** The independent random sequences. Append new ones, or every data set changes. */
   private enum Sequence {
     CARRIER_TABLES,
     NOMENCLATURE,
@@ -75,7 +75,7 @@ public final class CustomsGenerator {
   private final ZipfDistribution traders;
   private final double secondsPerId;
 
-  /** The ids are cut into this many segments of equal length, and each has one huge dossier. */
+  /** The ids are divided into this many segments of equal length, and each has one huge dossier. */
   private final long hugeCount;
 
   private final long segmentLength;
@@ -276,7 +276,7 @@ public final class CustomsGenerator {
     return payments;
   }
 
-  /** Tells whether {@link #generatePayments} has that status, without computing the amounts. */
+  /** Returns whether {@link #generatePayments} has that status, without computing the amounts. */
   public boolean hasPaymentStatus(long id, String status) {
     long bits = drawBits(Sequence.PAYMENTS, id);
     for (int index = 0; index < computePaymentCount(bits); index++) {

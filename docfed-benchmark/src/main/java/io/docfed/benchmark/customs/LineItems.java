@@ -85,8 +85,8 @@ public final class LineItems extends AbstractList<LineItem> implements RandomAcc
   }
 
   /**
-   * Tells whether one item has the code prefix, of at least two digits, and the origin unless that
-   * is empty, and passes {@code valueFilter}.
+   * Returns whether one item has the code prefix, of at least two digits, and the origin unless
+   * that is empty, and passes {@code valueFilter}.
    */
   public boolean containsCommodity(
       String codePrefix, String originCountry, ValueFilter valueFilter) {

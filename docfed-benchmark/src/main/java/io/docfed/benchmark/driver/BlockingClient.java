@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Blocking requests to the mediators in turn, for everything outside the open loop. Thread-safe.
+ * Blocking requests to the mediators, round-robin, for everything outside the open loop.
+ * Thread-safe.
  */
 public final class BlockingClient {
   /** A whole response. */

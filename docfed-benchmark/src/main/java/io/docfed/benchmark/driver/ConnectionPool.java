@@ -42,8 +42,9 @@ import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keep-alive connections on one event loop, each with at most one request. Connections are used in
- * turn, a request waits when all are busy, and a lost connection is reopened. Confined to its loop.
+ * Keep-alive connections on one event loop, each with at most one request. Connections are used
+ * round-robin, a request waits when all are busy, and a lost connection is reopened. Confined to
+ * its loop.
  */
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -301,7 +302,7 @@ final class ConnectionPool {
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
     SslHandler handler = new SslHandler(engine);
-    // Thousands of connections open at once, and each request has its own timeout.
+    // Thousands of connections are open concurrently, and each request has its own timeout.
     handler.setHandshakeTimeoutMillis(0);
     return handler;
   }

@@ -33,7 +33,7 @@ final class HugeFetcher implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("huge-fetch-", 0).daemon().factory());
 
-  /** Starts the fetches, which go on until the recorder's end time. */
+  /** Starts the fetches, which continue until the recorder's end time. */
   HugeFetcher(Workload workload, RunRecorder recorder) {
     this.workload = workload;
     this.recorder = recorder;

@@ -54,7 +54,9 @@ public record LoadSettings(
   public LoadSettings {
     checkArgument(
         duration.isPositive() && timeout.isPositive(),
-        "the duration and the timeout must be positive");
+        "the duration and the timeout must be positive, but are %s and %s",
+        duration,
+        timeout);
     checkArgument(
         threadCount >= 1 && connectionCount >= threadCount,
         "%s threads need at least one connection each, but there are %s",

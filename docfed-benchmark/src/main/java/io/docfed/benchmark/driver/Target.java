@@ -9,12 +9,14 @@ import java.util.List;
  *
  * @param mediators base URLs, such as {@code http://127.0.0.1:8080}. An https URL is checked with
  *     the default {@link javax.net.ssl.SSLContext}
- * @param tokens given to the connections in turn, so that each can be a different user
+ * @param tokens assigned to the connections round-robin, so that each can be a different user
  */
 public record Target(List<URI> mediators, List<String> tokens, CpuMeter cpuMeter) {
   public Target {
     if (mediators.isEmpty() || tokens.isEmpty()) {
-      throw new IllegalArgumentException("the benchmark needs at least one mediator and one token");
+      throw new IllegalArgumentException(
+          "the benchmark needs at least one mediator and one token, but has %d and %d"
+              .formatted(mediators.size(), tokens.size()));
     }
     for (URI mediator : mediators) {
       if (!String.valueOf(mediator.getScheme()).matches("https?")

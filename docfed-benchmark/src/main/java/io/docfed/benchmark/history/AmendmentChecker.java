@@ -32,7 +32,9 @@ final class AmendmentChecker {
 
   private record Response(Event.Call call, Outcome outcome, boolean isPoll) {}
 
-  /** A committed amendment; {@code start} is that of the earliest attempt that can have won. */
+  /**
+   * A committed amendment; {@code start} is that of the earliest attempt that can have committed.
+   */
   private record Commit(Amendment firstAttempt, long start, Response firstResult) {}
 
   private final Map<String, Amendment> firstAttempts = new HashMap<>();

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * A dossier reduced to one hash for each {@link Part}, which keeps a history small and lets the
- * checker tell which version each part came from.
+ * checker identify which version each part came from.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record DocumentDigest(long id, long version, int[] hashes) {

@@ -148,7 +148,8 @@ public final class Workload implements AutoCloseable {
     }
     amendmentIds.add(amendmentId);
     Outcome outcome = sendAmendment(request);
-    // Settled amendments are repeated too: a retry must not apply twice or change the result.
+    // Amendments with a known outcome are repeated too: a retry must not apply twice or change the
+    // result.
     for (int retry = 0; retry < 2 && random.nextInt(100) < (isFinal(outcome) ? 5 : 80); retry++) {
       if (random.nextBoolean()) {
         outcome = sendAmendment(request);

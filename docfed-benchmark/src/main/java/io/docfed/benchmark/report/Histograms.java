@@ -25,7 +25,7 @@ final class Histograms {
       return Histogram.decodeFromCompressedByteBuffer(
           ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0);
     } catch (DataFormatException e) {
-      throw new IllegalArgumentException("a report has a damaged histogram", e);
+      throw new IllegalArgumentException("a report has a damaged histogram: " + e.getMessage(), e);
     }
   }
 }

@@ -64,7 +64,7 @@ public final class LatencyPlot {
             points.stream().mapToDouble(point -> point.searches().p99()).toArray(), BOTTOM, TOP);
   }
 
-  /** Leaves out runs that answered nothing or gave a wrong answer. */
+  /** Omits runs that answered nothing or gave a wrong answer. */
   public static String drawSvg(List<BenchmarkReport> reports) {
     List<RunReport.Period> points =
         reports.stream().flatMap(report -> listPoints(report).stream()).toList();

@@ -15,7 +15,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Merges the reports of drivers that ran at the same time. Percentiles come from the sum of the
- * histograms. Node CPU is left out, since two drivers on one machine measure the same processes.
+ * histograms. Node CPU is omitted, since two drivers on one machine measure the same processes.
  */
 public final class ReportMerger {
   private ReportMerger() {}

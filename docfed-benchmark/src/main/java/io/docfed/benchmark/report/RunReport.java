@@ -123,8 +123,9 @@ public record RunReport(
   }
 
   /**
-   * Tells whether the run is correct, with p99 within {@code bound} overall and {@code classBound}
-   * in each class, and with at most 1% of its amendments and of its scheduled fetches missed.
+   * Returns whether the run is correct, with p99 within {@code bound} overall and {@code
+   * classBound} in each class, and with at most 1% of its amendments and of its scheduled fetches
+   * missed.
    */
   public boolean meetsBounds(double bound, double classBound) {
     return wrongCount == 0

@@ -18,8 +18,7 @@ import java.util.Set;
 
 /**
  * One execution of a shape, as one statement or by a hand-made plan of single-source statements.
- * Its cost is the mediator's own elapsed time, so that a plan is not charged for its HTTP round
- * trips.
+ * Its cost is the mediator's own elapsed time, which excludes the plan's HTTP round trips.
  */
 final class PlanExecution {
   private static final int FIRST_BATCH_SIZE = 100;
@@ -101,7 +100,7 @@ final class PlanExecution {
     return fetchDossiers(matches);
   }
 
-  /** Sends the ids to each step's source in turn (bind joins), and keeps their order. */
+  /** Sends the ids to each step's source sequentially (bind joins), and keeps their order. */
   private List<Long> applySteps(List<Long> ids, List<String> steps) throws IOException {
     List<Long> remaining = ids;
     for (String step : steps) {

@@ -22,7 +22,10 @@ public final class ProbeGenerator {
   /** The rarest filter, a failed radiological test, matches one dossier in 80,000. */
   private static final long MAX_CANDIDATE_COUNT = 2_000_000;
 
-  /** Amendments have changed most of the newest dossiers, which makes them poor witnesses. */
+  /**
+   * Amendments have changed most of the newest dossiers, so their generated values predict few
+   * matches.
+   */
   private static final long MIN_AGE = 1000;
 
   private static final long MAX_WINDOW_SECONDS = 1096 * DAY_SECONDS;
@@ -39,8 +42,8 @@ public final class ProbeGenerator {
   /**
    * Returns nothing if no dossier near the drawn id can match a query of {@code kind}.
    *
-   * @param breadth in (0, 1]; a smaller one gives shorter windows, or newer witnesses for a query
-   *     without a window, so that fewer matches precede the witness
+   * @param breadth in (0, 1]; a smaller one gives shorter windows, or newer expected dossiers for a
+   *     query without a window, so that fewer matches precede the expected dossier
    */
   public Optional<Probe> drawProbe(SearchKind kind, double breadth, RandomGenerator random) {
     long count = data.getDossierCount();
@@ -65,7 +68,9 @@ public final class ProbeGenerator {
     return Optional.empty();
   }
 
-  /** Takes the parameters that have many values from {@code witness}, and draws the others. */
+  /**
+   * Takes the parameters that have many values from {@code expectedDossier}, and draws the others.
+   */
   private Query deriveQuery(
       SearchKind kind,
       RevisedDossier expectedDossier,
@@ -113,7 +118,9 @@ public final class ProbeGenerator {
         : expectedDossier.getInspections().getFirst().inspectedAt() - expectedDossier.getLodgedAt();
   }
 
-  /** Returns the highest threshold that the witness passes, which also tests the boundary. */
+  /**
+   * Returns the highest threshold that the expected dossier passes, which also tests the boundary.
+   */
   private static Query raiseThreshold(Query query, DossierAttributes expectedDossier) {
     long passed = 0;
     long failed = MAX_THRESHOLD + 1;

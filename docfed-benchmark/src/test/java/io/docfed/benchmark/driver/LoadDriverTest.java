@@ -30,7 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs the driver against a mediator that misbehaves in chosen ways. */
+/** Runs the driver against a mediator with injected faults. */
 class LoadDriverTest {
   private static final CustomsGenerator DATA = new CustomsGenerator(1, 5000);
   private static final String EMPTY_ANSWER =

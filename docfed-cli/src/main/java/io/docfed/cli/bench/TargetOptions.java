@@ -40,7 +40,7 @@ final class TargetOptions {
       names = "--token-file",
       paramLabel = "FILE",
       description =
-          "One token a line; the connections take them in turn. Default: DIR/admin.token.")
+          "One token a line; they are assigned to the connections round-robin. Default: DIR/admin.token.")
   private @Nullable Path tokenFile;
 
   @Option(

@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Runs imports from this process, straight to the source nodes and the commit log. */
+/** Runs imports from this process, directly to the source nodes and the commit log. */
 public record ClusterImport(LocalCluster cluster) {
   private interface Action {
     Importer.Result run(Importer importer) throws IOException;
@@ -43,7 +43,7 @@ public record ClusterImport(LocalCluster cluster) {
       runImport(importer -> importer.importCsv(files, dateFormat, dialect));
     } else if (files.size() > 1) {
       throw new CommandException(
-          "expected one JSON Lines file, or files that all end in .csv or .tsv");
+          "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);
     } else if (first.toString().equals("-")) {
       runImport(importer -> importer.importJsonLines("standard input", System.in));
     } else {

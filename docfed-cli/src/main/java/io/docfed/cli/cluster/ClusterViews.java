@@ -30,7 +30,7 @@ public record ClusterViews(LocalCluster cluster) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** A node may be restarting, so the wait gives up on it only after this time. */
+  /** A node may be restarting, so the wait for it fails only after this time. */
   private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(30);
 
   /** Mediators learn of a view node's state by polling. */
@@ -154,7 +154,7 @@ public record ClusterViews(LocalCluster cluster) {
         && status.position() >= snapshot;
   }
 
-  /** After an import, some view nodes may not have learnt their new ranges yet. */
+  /** After an import, some view nodes may not have received their new ranges yet. */
   private static boolean haveOneLayout(List<Replica> replicas) {
     return replicas.stream()
             .filter(replica -> replica.node().getRole() == Topology.Role.VIEW)

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** Asks mediators to warm up, all at once. */
+/** Starts the warm-up on all mediators concurrently. */
 final class ClusterWarmUp {
   private ClusterWarmUp() {}
 

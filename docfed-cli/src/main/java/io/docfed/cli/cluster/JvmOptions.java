@@ -61,7 +61,8 @@ final class JvmOptions {
               "-XX:MaxRAMPercentage=25",
               // The first touch of a page can take a virtual machine 100 us, and a collection that
               // copies into new pages then pauses for seconds. So the heap is touched at start,
-              // keeps its young generation within that, grows reluctantly and never shrinks.
+              // keeps its young generation within that, grows only under high GC load and never
+              // shrinks.
               "-XX:+AlwaysPreTouch",
               "-XX:MaxHeapFreeRatio=100",
               "-XX:GCTimeRatio=3"));
@@ -102,7 +103,7 @@ final class JvmOptions {
                 source ->
                     source.name().equals(node.node().source())
                         && !source.getHeaderSelection().isEmpty())) {
-      // Dozens of partitions optimize the same code at once. Less inlining halves that work, and
+      // Many partition processes compile the same code at once. Less inlining halves that work, and
       // their calls then take 8% longer. journal/many-jvms.md has the measurements.
       options.addAll(
           List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500"));

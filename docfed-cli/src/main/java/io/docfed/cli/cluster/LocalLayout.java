@@ -74,7 +74,7 @@ public record LocalLayout(
         requestedPort, previous == null ? DEFAULT_PORT : getPort(previous));
   }
 
-  /** Returns the first mediator's HTTP port in a cluster that this class laid out. */
+  /** Returns the first mediator's HTTP port in a cluster that this class configured. */
   private static int getPort(ClusterConfig config) {
     return config.getNodes(Topology.Role.COMMIT_LOG).getFirst().node().port() - LOG_OFFSET;
   }

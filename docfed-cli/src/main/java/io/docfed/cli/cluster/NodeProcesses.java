@@ -40,7 +40,7 @@ public final class NodeProcesses {
 
   /**
    * Returns the node's running process. The command line must name the node's directory, which
-   * rules out a reused pid and a zombie.
+   * excludes a reused pid and a zombie.
    */
   public Optional<ProcessHandle> findProcess(String nodeName) {
     Process child = children.get(nodeName);

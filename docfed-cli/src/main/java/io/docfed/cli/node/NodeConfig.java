@@ -117,7 +117,10 @@ public record NodeConfig(
     return Stream.of(Topology.Role.values())
         .filter(role -> formatRole(role).equals(node.asString()))
         .findFirst()
-        .orElseThrow(() -> node.createError("expected mediator, commit-log, source or view"));
+        .orElseThrow(
+            () ->
+                node.createError(
+                    "expected mediator, commit-log, source or view, not " + node.asString()));
   }
 
   public static Source getSource(Federation federation, String name, ConfigNode location) {

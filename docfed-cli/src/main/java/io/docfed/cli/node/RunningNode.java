@@ -53,7 +53,7 @@ public final class RunningNode implements AutoCloseable {
   }
 
   /**
-   * Returns a future that completes if the node has stopped for good, so that its process should
+   * Returns a future that completes if the node has stopped permanently, so that its process should
    * exit.
    */
   public CompletableFuture<IOException> getFailure() {

@@ -106,7 +106,7 @@ final class Shell {
       case "\\output", "\\o" -> options.output = argument.isEmpty() ? null : Path.of(argument);
       case "\\partial" -> {
         if (!argument.matches("on|off")) {
-          throw new CommandException("\\partial takes on or off");
+          throw new CommandException("\\partial takes on or off, not \"" + argument + "\"");
         }
         options.allowPartial = argument.equals("on");
       }

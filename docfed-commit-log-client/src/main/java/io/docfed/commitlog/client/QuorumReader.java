@@ -37,7 +37,7 @@ final class QuorumReader {
    */
   private static final long MIN_BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** How often a waiting caller looks for its cancellation. */
+  /** How often a waiting caller checks for its cancellation. */
   private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final ScheduledExecutorService TIMER =

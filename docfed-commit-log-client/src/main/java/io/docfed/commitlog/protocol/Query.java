@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** A read of committed data, with an answer of type R. */
 public sealed interface Query<R> {
   /**
-   * The longest that a {@link Commits} query waits. Its client detects a silent leader after that.
+   * The longest that a {@link Commits} query waits. Its client detects an unresponsive leader after
+   * that.
    */
   long POLL_MILLIS = 500;
 

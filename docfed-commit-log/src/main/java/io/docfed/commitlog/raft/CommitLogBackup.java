@@ -136,9 +136,15 @@ public final class CommitLogBackup {
       ServerCall call, Archive archive, RocksKeyValueStore store, Path directory)
       throws IOException {
     ByteReader request = new ByteReader(call.getPayload());
-    if (archive.getLastCommit(null) < request.readVarLong()
-        || archive.getState().getMetadataVersion() < request.readVarLong()) {
-      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the member is behind");
+    long minCommit = request.readVarLong();
+    long minMetadataVersion = request.readVarLong();
+    long lastCommit = archive.getLastCommit(null);
+    long metadataVersion = archive.getState().getMetadataVersion();
+    if (lastCommit < minCommit || metadataVersion < minMetadataVersion) {
+      throw new DocfedException(
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          "the member has applied commit %d and metadata version %d, but the backup needs %d and %d"
+              .formatted(lastCommit, metadataVersion, minCommit, minMetadataVersion));
     }
     Path scratch =
         Files.createTempDirectory(
@@ -160,7 +166,7 @@ public final class CommitLogBackup {
   private static void extractFiles(Path file, Path target) throws IOException {
     try (ZipFile zip = new ZipFile(file.toFile())) {
       if (zip.getEntry("CURRENT") == null) {
-        throw new IOException("it is not a backup of a commit log");
+        throw new IOException("it is not a backup of a commit log: it has no entry named CURRENT");
       }
       for (ZipEntry entry : zip.stream().toList()) {
         if (!entry.getName().matches("\\w[\\w.-]*")) {

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class CommitLogNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitLogNode.class);
 
-  /** The Raft log keeps one to two such intervals, and older entries live on in the archive. */
+  /** The Raft log keeps one to two such intervals, and older entries remain in the archive. */
   private static final long SNAPSHOT_INTERVAL_BYTES = 128 << 20;
 
   private static final int EVENT_LOOP_COUNT = 2;
@@ -183,7 +183,7 @@ public final class CommitLogNode implements AutoCloseable {
     }
   }
 
-  /** A leader tells its most current follower to stand at once. */
+  /** A leader transfers leadership to its most current follower. */
   private void stopRaft() {
     node.shutdown();
     try {

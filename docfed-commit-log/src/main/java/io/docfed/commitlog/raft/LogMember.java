@@ -98,7 +98,9 @@ final class LogMember {
 
   private MemberReport createReport(ServerCall call) {
     if (!gate.isOpen()) {
-      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the member is recovering");
+      throw new DocfedException(
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          "member %s is recovering in term %d".formatted(node.getServerId(), storage.getTerm()));
     }
     RaftStateMachine.Leadership leadership = stateMachine.getLeadership();
     Archive archive = stateMachine.getArchive();
@@ -154,7 +156,10 @@ final class LogMember {
       logEnd = logEnd.max(new RecoveryGate.LogEnd(term, node.getLastLogIndex()));
     }
     if (storage.getTerm() != term) {
-      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "an election is in progress");
+      throw new DocfedException(
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          "an election is in progress: the term changed from %d to %d"
+              .formatted(term, storage.getTerm()));
     }
     return new RecoveryGate.Probe(gate.isOpen() ? gate.getEffectiveTerm(term) : term, logEnd);
   }
@@ -168,7 +173,10 @@ final class LogMember {
   private RaftStateMachine.Leadership getLeadership() {
     RaftStateMachine.Leadership leadership = findLeadership();
     if (leadership == null) {
-      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the member is not the leader");
+      throw new DocfedException(
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          "member %s is not the leader of term %d"
+              .formatted(node.getServerId(), storage.getTerm()));
     }
     return leadership;
   }

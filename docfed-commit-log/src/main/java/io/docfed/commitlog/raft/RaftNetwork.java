@@ -40,7 +40,7 @@ final class RaftNetwork {
 
   /**
    * JRaft gives a heartbeat half an election timeout, and on failure sends its entries again, which
-   * adds load to a member that is merely slow. The transport notices a dead one by itself.
+   * adds load to a member that is merely slow. The transport detects an unreachable one.
    */
   private static final long MIN_CALL_TIMEOUT_MILLIS = 5000;
 

@@ -132,7 +132,8 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    // A checkpoint that includes later entries is as good, so applying need not wait for the flush.
+    // A checkpoint that includes later entries is equally valid, so applying need not wait for the
+    // flush.
     Thread.ofPlatform()
         .daemon()
         .name("raft-snapshot")

@@ -35,7 +35,7 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
   private volatile long term;
   private @Nullable LogStorage log;
 
-  /** The listener learns of every failed read of the log, such as a checksum mismatch. */
+  /** The listener is notified of every failed read of the log, such as a checksum mismatch. */
   RaftStorage(Consumer<Throwable> failureListener) {
     this.failureListener = failureListener;
   }

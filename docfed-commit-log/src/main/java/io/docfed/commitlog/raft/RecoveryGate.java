@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a restarted member from acting on a disk that may be old or empty. Thread-safe.
  *
- * <p>Raft assumes that a member remembers its votes and the entries that it acknowledged. A
+ * <p>Raft assumes that a member persists its votes and the entries that it acknowledged. A
  * restarted member cannot know that it does, so it first asks all other members for their term and
  * log end, and until then takes no part. Whatever it promised before the restart, it promised to
- * one of them, so their maximum bounds what it may have forgotten. From then on it:
+ * one of them, so their maximum bounds what it may have lost. From then on it:
  *
  * <ul>
- *   <li>neither votes nor stands in a term up to that maximum, and accepts no leader of a lower
- *       one;
+ *   <li>neither votes nor starts an election in a term up to that maximum, and accepts no leader of
+ *       a lower one;
  *   <li>supports only candidates, itself included, whose log reaches that log end.
  * </ul>
  *
@@ -66,7 +66,7 @@ public final class RecoveryGate {
     long term = probes.stream().mapToLong(Probe::term).max().orElse(0);
     LogEnd logEnd = probes.stream().map(Probe::logEnd).reduce(LogEnd.EMPTY, LogEnd::max);
     Probe previous = floor;
-    // The first answers bound all that was forgotten, so later ones never raise the floor.
+    // The first answers bound all the lost state, so later ones never raise the floor.
     floor =
         previous == null
             ? new Probe(term, logEnd)
@@ -88,7 +88,7 @@ public final class RecoveryGate {
     return current != null && term >= current.term();
   }
 
-  /** Returns whether this member may vote for a candidate, or stand itself. */
+  /** Returns whether this member may vote for a candidate, or start an election itself. */
   public boolean permitsVote(long term, LogEnd candidateLogEnd) {
     Probe current = floor;
     return current != null && term > current.term() && isCaughtUp(candidateLogEnd);

@@ -58,7 +58,7 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     T run(RocksDB database) throws RocksDBException;
   }
 
-  /** The listener learns of every failed read or write, such as a checksum mismatch. */
+  /** The listener is notified of every failed read or write, such as a checksum mismatch. */
   RocksKeyValueStore(Path directory, Consumer<UncheckedIOException> failureListener)
       throws IOException {
     this.directory = directory;

@@ -132,7 +132,7 @@ public final class Archive {
         : state.lastCommitByShard.getOrDefault(shardName, 0L);
   }
 
-  /** Returns each shard's last commit up to number. A shard without one may be left out. */
+  /** Returns each shard's last commit up to number. A shard without one may be omitted. */
   public Map<String, Long> resolveSnapshot(long number) {
     Map<String, Long> result = new HashMap<>();
     state.lastCommitByShard.forEach(

@@ -9,7 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap, for a log that lives inside one process. */
+/** A store on the heap, for a log that runs inside one process. */
 public final class MemoryKeyValueStore implements KeyValueStore {
   private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 enum Table {
   /** The {@link LogState}. */
   STATE('S'),
-  /** Commit number to {@link CommitRecord}. Kept for good. */
+  /** Commit number to {@link CommitRecord}. Kept permanently. */
   COMMITS('C'),
   /** Shard name and commit number, for each commit that touched the shard. */
   SHARD_COMMITS('s'),

@@ -108,7 +108,7 @@ final class Transition {
     return new Decision.Accepted(state.position.number() - batch.members().size() + 1);
   }
 
-  /** Duplicates come first: the copy of an accepted command must never look like a refusal. */
+  /** Duplicates come first: the copy of an accepted command must never be reported as a refusal. */
   private @Nullable Decision findRejection(AmendmentBatch batch) {
     List<AmendmentBatch.Member> members = batch.members();
     for (int i = 0; i < members.size(); i++) {

@@ -177,7 +177,7 @@ class CommitLogNodeTest {
       waitUntilCompacted(cluster.getNode(i));
     }
 
-    // Every copy is replaced in turn, so the result comes only from installed snapshots.
+    // Every copy is replaced, one at a time, so the result comes only from installed snapshots.
     for (int i = 0; i < 3; i++) {
       cluster.stopNode(i);
       cluster.eraseNode(i);

@@ -113,7 +113,7 @@ final class LogProcesses implements AutoCloseable {
   void sendSignal(int index, String signal) throws IOException, InterruptedException {
     String command = "kill -" + signal + " " + processes[index].pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
-    // On a busy machine, threads run on for a while after the signal was sent.
+    // On a busy machine, threads continue to run briefly after the signal was sent.
     TestLogCluster.waitUntil(() -> !signal.equals("STOP") || isStopped(processes[index]));
   }
 

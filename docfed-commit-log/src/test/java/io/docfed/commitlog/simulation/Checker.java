@@ -41,7 +41,7 @@ final class Checker {
     }
   }
 
-  /** Returns the highest commit that any client has been told of. */
+  /** Returns the highest commit that was acknowledged to any client. */
   long getLastVisibleNumber() {
     return lastVisibleNumber;
   }

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The real state machine and recovery gate, over a textbook Raft that stands in for JRaft, whose
+ * The real state machine and recovery gate, over a textbook Raft that substitutes for JRaft, whose
  * threads cannot be scheduled. As in JRaft, a leader sends entries before its own disk has them.
  */
 final class SimulatedMember extends SimulatedEnvironment.Host {

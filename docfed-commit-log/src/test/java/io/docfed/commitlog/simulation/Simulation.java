@@ -17,7 +17,7 @@ final class Simulation {
   private static final int FAULT_COUNT = 40;
   private static final int RECOVERY_MILLIS = 10_000;
 
-  /** A protection that is left out, to show that the simulation notices. */
+  /** A protection that is omitted, to show that the simulation detects the defect. */
   enum Defect {
     NONE,
     NO_RECOVERY_GATE,

@@ -7,11 +7,11 @@ import java.util.function.LongSupplier;
  * The number of slots of a lane, raised while more concurrency yields more throughput. Not
  * thread-safe.
  *
- * <p>With distant or slow sources a request mostly waits, and far more of them must run at once
- * than there are processors. With saturated processors more concurrency only adds latency. The two
- * cases look alike from the mediator, so it doubles the limit and watches whether throughput
- * follows. Once it does not, it halves the limit for as long as that costs none, which also undoes
- * a doubling that noise made look useful.
+ * <p>With distant or slow sources a request mostly waits, and far more of them must run
+ * concurrently than there are processors. With saturated processors more concurrency only adds
+ * latency. The mediator cannot distinguish the two cases, so it doubles the limit and measures
+ * whether throughput increases. Once it does not, it halves the limit until throughput decreases,
+ * which also reverts a doubling caused by measurement noise.
  */
 final class AdaptiveLimit {
   private static final long MIN_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -19,7 +19,7 @@ final class AdaptiveLimit {
   /** Doubling gains 1.6 or more if requests wait for sources, and a little from batching if not. */
   private static final double MIN_THROUGHPUT_GAIN_FACTOR = 1.4;
 
-  /** A smaller loss of throughput is taken for noise. */
+  /** A smaller loss of throughput is treated as measurement noise. */
   private static final double MAX_THROUGHPUT_LOSS_FACTOR = 1.25;
 
   private static final int WINDOWS_BETWEEN_PROBES = 20;
@@ -67,7 +67,7 @@ final class AdaptiveLimit {
     return limit;
   }
 
-  /** Returns whether a higher limit is known not to help. */
+  /** Returns whether a higher limit is known not to raise throughput. */
   boolean isExhausted() {
     return isExhausted || limit == maxLimit;
   }

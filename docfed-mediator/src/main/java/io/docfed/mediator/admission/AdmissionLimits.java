@@ -3,10 +3,10 @@ package io.docfed.mediator.admission;
 /**
  * The capacity of one mediator.
  *
- * @param interactiveSlots queries that run at once before they have used much. The lane adds slots
- *     while that raises throughput
- * @param bulkSlots queries that run at once after they have used much
- * @param amendmentSlots amendments that run at once, which share no slot with queries
+ * @param interactiveSlots queries that run concurrently while they are below the bulk thresholds of
+ *     {@link Ticket}. The lane adds slots while that raises throughput
+ * @param bulkSlots queries that run concurrently after they have exceeded one
+ * @param amendmentSlots amendments that run concurrently, which share no slot with queries
  * @param memoryBytes the memory that all requests together may reserve
  */
 public record AdmissionLimits(

@@ -17,7 +17,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A concurrency limit whose queue serves users in turn. Thread-safe.
+ * A concurrency limit whose queue serves users round-robin. Thread-safe.
  *
  * <p>A slot is a lease. A request that holds one for long is usually waiting for a hung source and
  * using no processor, so its slot passes to the next request while it keeps running. The number of
@@ -190,7 +190,7 @@ final class FairLane {
       Runnable canceller = this::release;
       deadline.addCancelListener(canceller);
       try {
-        // Leases expire without an event, so a waiter looks for expired ones itself.
+        // Leases expire without an event, so a waiter searches for expired ones itself.
         while (!leftQueue.await(
             Math.min(LEASE_NANOS, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS)) {
           deadline.check();

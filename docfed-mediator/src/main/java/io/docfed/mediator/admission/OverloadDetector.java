@@ -18,7 +18,7 @@ final class OverloadDetector {
   /** A queue that ends a window below this share of its starting length is draining. */
   private static final double DRAINING_RATIO = 0.98;
 
-  /** Refused clients take a moment to come back, so a shorter gap does not end an overload. */
+  /** Refused clients retry after a delay, so a shorter gap does not end an overload. */
   private static final long OVERLOAD_RESET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int slotCount;
@@ -44,7 +44,10 @@ final class OverloadDetector {
     lastRefusalNanos = nowNanos;
   }
 
-  /** Waits longer while more slots may still help, but not for as long as a slow probe can take. */
+  /**
+   * Waits longer while more slots may still raise throughput, but not for as long as a slow probe
+   * can take.
+   */
   boolean isOverloaded(boolean moreSlotsMayHelp) {
     return congestedCompletionCount >= slotCount
         && congestedWindowCount >= (moreSlotsMayHelp ? 3 : 1) * CONGESTED_WINDOW_LIMIT;

@@ -52,7 +52,8 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     }
     claim = memory.tryReserve(user, 0, false) ? lane.tryClaim(user) : null;
     if (claim == null) {
-      throw createOverloaded("the mediator is overloaded");
+      throw createOverloaded(
+          "the mediator is overloaded: no queue entry or memory is available for user " + user);
     }
   }
 
@@ -64,7 +65,9 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       first = requireNonNull(claim);
     }
     if (!first.awaitSlot(deadline, MAX_QUEUE_WAIT_NANOS)) {
-      throw createOverloaded("the mediator is overloaded");
+      throw createOverloaded(
+          "the mediator is overloaded: the queued request was shed, or got no slot within %d s"
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_QUEUE_WAIT_NANOS)));
     }
   }
 
@@ -149,7 +152,9 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       }
     }
     if (!memory.reserve(user, byteCount, isBulk, timeout)) {
-      throw createOverloaded("the mediator's memory budget is exhausted");
+      throw createOverloaded(
+          "the mediator's memory budget is exhausted: user %s could not reserve memory within %d ms"
+              .formatted(user, timeout.toMillis()));
     }
     synchronized (this) {
       if (finished) {

@@ -3,8 +3,8 @@ package io.docfed.mediator.amendment;
 import io.docfed.model.id.DocumentId;
 
 /**
- * Learns of each step of an amendment, on the coordinating thread. Implementations are found by
- * {@link java.util.ServiceLoader}: a tracer can time the steps, and a fault test can halt the
+ * Is notified of each step of an amendment, on the coordinating thread. Implementations are found
+ * by {@link java.util.ServiceLoader}: a tracer can time the steps, and a fault test can halt the
  * process at one.
  */
 public interface AmendmentObserver {

@@ -16,7 +16,9 @@ public interface AmendmentService extends AutoCloseable {
    */
   long MAX_BODY_BYTES = 1L << 30;
 
-  /** Learns of a valid amendment before it runs, and refuses it by throwing a DocfedException. */
+  /**
+   * Is notified of a valid amendment before it runs, and refuses it by throwing a DocfedException.
+   */
   interface StartListener {
     void onStart(String amendmentId, DocumentId documentId);
   }

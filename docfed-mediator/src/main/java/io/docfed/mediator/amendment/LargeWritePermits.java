@@ -16,7 +16,10 @@ final class LargeWritePermits {
   /** Waits for a permit, or throws OVERLOADED. */
   void acquire() {
     if (!Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
-      throw new DocfedException(ErrorCode.OVERLOADED, "other large amendments are in progress");
+      throw new DocfedException(
+          ErrorCode.OVERLOADED,
+          "all %d permits for large amendments stayed in use for %d s"
+              .formatted(PERMIT_COUNT, TIMEOUT.toSeconds()));
     }
   }
 

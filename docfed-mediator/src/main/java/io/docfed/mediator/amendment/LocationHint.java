@@ -5,7 +5,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import org.jspecify.annotations.Nullable;
 
-/** Saves an amendment from asking every source for a header. A wrong guess costs one call. */
+/** Saves an amendment from asking every source for a header. A misprediction costs one call. */
 public interface LocationHint {
   /** Returns a header row with the fields that select the document's root source, or null. */
   @Nullable Row guessLocation(DocumentId id, Snapshot snapshot);

@@ -52,7 +52,8 @@ final class PolicyGuard {
   void checkResult(DocumentId id, Row header) {
     if (!permits(id, header)) {
       throw new DocfedException(
-          ErrorCode.FORBIDDEN, "the result would lie outside the documents that you may amend");
+          ErrorCode.FORBIDDEN,
+          "document " + id + " would not satisfy your row filter after the amendment");
     }
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestHash {
   private static final int HASH_BYTES = 16;
 
-  /** Stands where an upsert or a delete has its field count, and exceeds every such count. */
+  /** Is written where an upsert or a delete has its field count, and exceeds every such count. */
   private static final long INSERT_MARKER = 1L << Integer.SIZE;
 
   private RequestHash() {}
@@ -53,7 +53,7 @@ final class RequestHash {
     return HashCode.fromBytes(Arrays.copyOf(digest, HASH_BYTES));
   }
 
-  /** Leaves out nulls, so that adding a nullable field to the schema changes no hash. */
+  /** Omits nulls, so that adding a nullable field to the schema changes no hash. */
   static void writeSetFields(ByteWriter output, List<Field> fields, Row row) {
     List<Field> setFields = fields.stream().filter(field -> row.get(field) != null).toList();
     writePatch(output, new AmendmentRequest.Patch(setFields, row));

@@ -149,14 +149,14 @@ final class RequestParser {
       }
       default -> {
         if (!parser.currentToken().isBoolean()) {
-          throw Refusals.createInvalid("drop must be true or false");
+          throw Refusals.createInvalid("drop must be true or false, not " + parser.currentToken());
         }
         dropsDocument = parser.getBooleanValue();
       }
     }
   }
 
-  /** Ids are stored as UTF-8, which cannot tell unpaired surrogates apart. */
+  /** Ids are stored as UTF-8, which cannot distinguish unpaired surrogates. */
   static String checkAmendmentId(String text) {
     if (text.isEmpty() || text.length() > MAX_ID_LENGTH || !UTF_8.newEncoder().canEncode(text)) {
       throw Refusals.createInvalid(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends ids to the shards that may hold them, within each source's limit on bound ids. */
 public final class BindJoin {
-  /** A source answers each call on one thread, so a large request goes as several calls. */
+  /** A source answers each call on one thread, so a large request is split into several calls. */
   public static final int MAX_IDS_PER_CALL = 16_384;
 
   private final SubqueryRunner runner;

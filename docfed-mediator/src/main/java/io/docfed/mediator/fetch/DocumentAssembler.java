@@ -64,7 +64,7 @@ public final class DocumentAssembler {
   /**
    * Creates an assembler.
    *
-   * @param headerFilters filters that every document satisfies, which rule out sources
+   * @param headerFilters filters that every document satisfies, which exclude sources
    */
   public DocumentAssembler(
       BindJoin bindJoin,

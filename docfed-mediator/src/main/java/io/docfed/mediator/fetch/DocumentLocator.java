@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Remembers which source holds a candidate document, among sources that partition the header. An id
- * does not reveal that, so without this every id would go to all of them.
+ * Caches which source holds a candidate document, among sources that partition the header. An id
+ * does not reveal that, so without this every id would be sent to all of them.
  */
 public final class DocumentLocator {
 
@@ -25,7 +25,7 @@ public final class DocumentLocator {
     }
   }
 
-  /** Forgets all other ids, which bounds the memory. */
+  /** Evicts all other ids, which bounds the memory. */
   public void retain(IdList ids) {
     idsBySource.replaceAll((_, located) -> located.intersect(ids));
     idsBySource.values().removeIf(IdList::isEmpty);

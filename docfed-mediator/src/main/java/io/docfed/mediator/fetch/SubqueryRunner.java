@@ -88,7 +88,7 @@ public final class SubqueryRunner {
     return snapshot;
   }
 
-  /** Returns false while no replica of the shard is believed to be ready. */
+  /** Returns false while no replica of the shard was last known to be ready. */
   boolean isReachable(Shard shard) {
     return client.isReachable(shard);
   }

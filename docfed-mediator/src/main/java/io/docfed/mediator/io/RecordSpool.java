@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Non-empty records that are appended and then read in order. The last chunk is in memory, and
  * earlier ones are in a temporary file, from which they are verified as they are read. On Unix the
- * file is unlinked at once, so a crash leaves nothing behind. For one thread at a time.
+ * file is unlinked immediately, so a crash leaves no file. For one thread at a time.
  */
 public final class RecordSpool implements Closeable {
   private record Chunk(long offset, int length, long checksum) {}

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads input sequentially, and cuts it into batches that any thread can parse. */
+/** Reads input sequentially, and splits it into batches that any thread can parse. */
 interface DocumentInput extends AutoCloseable {
   /** Input that is held in memory and not parsed yet. */
   interface Batch {

@@ -57,7 +57,7 @@ final class JsonLinesInput implements DocumentInput {
       }
       boolean isLast = fill(buffer) < BATCH_BYTES;
       byte[] bytes = buffer.array();
-      // The last byte waits for the next one, which tells CR from CRLF.
+      // The last byte waits for the next one, which distinguishes CR from CRLF.
       for (int limit = buffer.size() - 1; scanned < limit; scanned++) {
         if (bytes[scanned] == '\n' || (bytes[scanned] == '\r' && bytes[scanned + 1] != '\n')) {
           end = scanned + 1;

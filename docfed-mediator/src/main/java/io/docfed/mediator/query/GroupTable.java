@@ -157,7 +157,7 @@ final class GroupTable {
           i -> new Accumulator(aggregates.get(i).function(), aggregates.get(i).slot().type()));
     }
 
-    /** Returns false if the value needs memory for which the table has no room. */
+    /** Returns false if the value would exceed the table's memory limit. */
     boolean tryAdd(int index, Object value) {
       if (aggregates.get(index).distinct()) {
         Set<@Nullable Object> seen = distinctValues.computeIfAbsent(index, _ -> new HashSet<>());

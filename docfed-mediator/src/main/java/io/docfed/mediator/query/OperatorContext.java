@@ -40,7 +40,7 @@ final class OperatorContext implements AutoCloseable {
             this::changeMemory);
   }
 
-  /** Returns a context of the same query that tolerates no unreachable source. */
+  /** Returns a context of the same query that fails on any unreachable source. */
   OperatorContext createStrictChild() {
     return new OperatorContext(query, settings, false);
   }
@@ -78,7 +78,7 @@ final class OperatorContext implements AutoCloseable {
     return new UnknownValue(failure.unreachableSources());
   }
 
-  /** Accounts for a change in heap use. The governor is told only of large steps. */
+  /** Accounts for a change in heap use. The governor is notified only of large steps. */
   void changeMemory(long byteCount) {
     usedBytes += byteCount;
     long difference = usedBytes - reservedBytes;

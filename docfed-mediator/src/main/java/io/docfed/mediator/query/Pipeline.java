@@ -235,7 +235,7 @@ final class Pipeline {
     return new Scan(filter, scanOrder.order(), after, expectedCount, getScanProjection());
   }
 
-  /** Returns whether later rows replace those whose document turns out to be unreachable. */
+  /** Returns whether later rows replace those whose document is found to be unreachable. */
   private boolean refillsPage() {
     return request.allowPartial() && loadsDocumentsLast();
   }

@@ -28,7 +28,7 @@ final class PlanCache {
 
   private final LoadingCache<AccessPolicy, DocumentAccess> accessByPolicy;
 
-  // Maintenance runs on the calling thread, since a hand-off would cost more than a hit does.
+  // Maintenance runs on the calling thread, since a thread switch would cost more than a hit does.
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
           .executor(Runnable::run)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     described types. If the list is empty, each parameter is typed like a literal of its value
  * @param pageSize the most rows of one page, or {@link #UNPAGED}
  * @param maxCollectionSize the most items of one collection in the output, or Integer.MAX_VALUE
- * @param useViews whether materialized views may answer in place of the sources
+ * @param useViews whether materialized views may answer instead of the sources
  * @param snapshot null for the latest
  */
 public record QueryRequest(

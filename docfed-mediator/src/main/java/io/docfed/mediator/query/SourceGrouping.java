@@ -127,7 +127,7 @@ final class SourceGrouping {
     return Iterators.transform(table.finish(), this::combinePartials);
   }
 
-  /** A partial answer leaves out an unknown argument, but keeps the rest of its row. */
+  /** A partial answer omits an unknown argument, but keeps the rest of its row. */
   private static @Nullable SourceGrouping tryAggregateHeaders(
       Expression filter, Grouping grouping, DocumentReader reader, boolean allowPartial) {
     List<HeaderAggregation.Aggregate> aggregates = new ArrayList<>();

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementBinder {
   private static final int MAX_SET_SIZE = 250_000;
 
-  /** Counts a set once for each place in the plans that tests against it. */
+  /** Counts a set once for each node of the plans that tests against it. */
   private static final int MAX_EXPANDED_ROW_COUNT = 1_000_000;
 
   /** All sets together must fit one message to a source, at three bytes for each character. */

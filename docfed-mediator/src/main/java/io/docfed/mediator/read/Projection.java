@@ -57,7 +57,7 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
    *
    * @param fields in schema order. The key is always read as well
    * @param filterHint a condition on one variable over the collection. Items for which it is not
-   *     true may be left out, so the caller still evaluates it
+   *     true may be omitted, so the caller still evaluates it
    * @param maxItems only this many items, the first by key, are read. Integer.MAX_VALUE for all
    */
   public record Items(

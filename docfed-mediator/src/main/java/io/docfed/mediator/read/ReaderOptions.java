@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the SQL values of the statement's parameters
  * @param allowPartial whether an unreachable source is recorded in the context instead of thrown
- * @param useViews whether materialized views may answer in place of the sources
+ * @param useViews whether materialized views may answer instead of the sources
  * @param trace whether every subquery is kept for {@link DocumentReader#getTrace}
  * @param rowFilter the user's row filter, or TRUE. Every filter that is searched must imply it
  */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * subtrahends: those whose minuend is below the minimum, and that have no negative summand.
  */
 final class DifferencePrefilter {
-  /** Fewer candidates than this do not repay the additional round trip. */
+  /** With fewer candidates than this, the additional round trip costs more than it saves. */
   private static final int MIN_CANDIDATE_COUNT = 2048;
 
   private static final double MAX_PASS_RATE = 0.5;

@@ -82,7 +82,7 @@ public final class FederatedSearch implements DocumentSearch {
     return IdList.unionAll(matches);
   }
 
-  /** Returns the ids that have a header, whatever the row filter says of them. */
+  /** Returns the ids that have a header, ignoring the row filter. */
   public IdList filterExisting(IdList ids) {
     IdList existingIds =
         new LookupOperator(new ViewRewriter(context.views()).createRootLookup(List.of()), context)
@@ -102,7 +102,7 @@ public final class FederatedSearch implements DocumentSearch {
     new HeaderAggregator(aggregation, sink, context).aggregate(condition);
   }
 
-  /** A partial answer needs the items, to tell which of its groups and values are certain. */
+  /** A partial answer needs the items, to determine which of its groups and values are certain. */
   public boolean canAggregateItems(ItemAggregation aggregation, Condition condition) {
     return !context.getRunner().getOptions().allowPartial()
         && ItemAggregator.pushAggregates(aggregation, condition, context) != null;

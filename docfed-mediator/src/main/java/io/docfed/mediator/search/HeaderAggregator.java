@@ -86,7 +86,7 @@ final class HeaderAggregator {
     return IdList.unionAll(remainingIds);
   }
 
-  /** A document whose values an unreachable source leaves unknown is left out. */
+  /** A document whose values an unreachable source leaves unknown is omitted. */
   private void addAssembled(IdList ids, Search search) {
     DocumentAssembler assembler =
         new DocumentAssembler(

@@ -106,7 +106,7 @@ final class LookupOperator implements SearchOperator {
 
   /**
    * Compares the ids with the sources' own while that is cheaper, and sends the rest to the
-   * sources. Only that tells which ids an unreachable source leaves undecided.
+   * sources. Only that determines which ids an unreachable source leaves undecided.
    */
   Probe probe(IdList ids) {
     PassRate observedRate = passRate == null ? new PassRate(estimate().selectivity()) : passRate;

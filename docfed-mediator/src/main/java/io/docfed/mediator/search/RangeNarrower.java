@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a range filter on a header field into an id range, which then limits every other source.
- * The bounds come from the header's sources at the query's snapshot. This only pays for fields that
- * grow with the identity, which it learns from the bounds. Thread-safe.
+ * The bounds come from the header's sources at the query's snapshot. This saves work only for
+ * fields that grow with the identity, which it learns from the bounds. Thread-safe.
  */
 public final class RangeNarrower {
   /** After this many useless bounds in a row, a field is only retried occasionally. */
   private static final int MAX_FAILURES = 8;
 
-  /** Bounds also delay the search by a round trip, and their gain rests on estimates. */
+  /** Bounds also delay the search by a round trip, and their gain depends on estimates. */
   private static final double BOUNDS_COST_FACTOR = 3;
 
   private static final int RETRY_INTERVAL = 128;

@@ -41,7 +41,8 @@ record SearchContext(
 
   /**
    * Checks ids that rows of another partition's document could have excluded. The row filter's own
-   * operators, whose evidence is restricted, exclude hidden ids, which must cause no call or error.
+   * operators, whose known locations are restricted, exclude hidden ids, which must cause no call
+   * or error.
    */
   void verifyExcludedIds(IdList ids) {
     if (bindJoin.getKnownLocations() == BindJoin.KnownLocations.ALL) {

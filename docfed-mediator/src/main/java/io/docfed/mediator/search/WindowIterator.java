@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a search's id range in windows. It keeps the position, narrows the range once that saves
- * work, and bounds what the locator remembers.
+ * work, and bounds what the locator caches.
  */
 final class WindowIterator {
   private final Search search;

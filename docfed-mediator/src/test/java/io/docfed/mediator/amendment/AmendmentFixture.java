@@ -117,7 +117,7 @@ abstract class AmendmentFixture {
         (step, id) -> observer.onStep(step, id));
   }
 
-  /** Returns a request for order 1. Single quotes stand for double ones. */
+  /** Returns a request for order 1. Single quotes represent double ones. */
   static String createBody(String amendmentId, String fields) {
     return "{'amendment_id': '" + amendmentId + "', 'type': 'orders', 'id': 1, " + fields + "}";
   }

@@ -202,7 +202,7 @@ public final class ConfigNode {
 
   /**
    * Returns a mapping as nested maps, lists, strings, longs, decimals and booleans. Null values are
-   * left out.
+   * omitted.
    */
   public Map<String, Object> toPlainMap() {
     Map<String, Object> values = new LinkedHashMap<>();

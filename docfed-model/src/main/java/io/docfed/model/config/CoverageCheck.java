@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *
  * <p>A field that some view selects by range can take any value of its type. A field that views
  * select only by equality or prefix can take the values that any view names, and input with another
- * value is rejected. The conditions cut those domains into finitely many cells, and the check
+ * value is rejected. The conditions partition those domains into finitely many cells, and the check
  * visits one value of each.
  */
 final class CoverageCheck {
@@ -99,7 +99,7 @@ final class CoverageCheck {
     for (FieldFilter filter : filters) {
       switch (filter) {
         case FieldFilter.In in -> values.addAll(in.values());
-        // The suffix stands for the strings with this prefix that no other condition names.
+        // The suffix represents the strings with this prefix that no other condition names.
         case FieldFilter.Prefix prefix ->
             values.addAll(List.of(prefix.prefix(), prefix.prefix() + "..."));
         case FieldFilter.Range range ->

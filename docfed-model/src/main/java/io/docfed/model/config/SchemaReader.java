@@ -48,7 +48,9 @@ final class SchemaReader {
     DataType identityType = readType(identityNode);
     if (isNullable(identityNode)
         || !(identityType.isText() || identityType.equals(DataType.BIGINT))) {
-      throw identityNode.createError("the identity must be BIGINT or VARCHAR");
+      throw identityNode.createError(
+          "the identity must be BIGINT or VARCHAR and not nullable, but is "
+              + identityNode.asString());
     }
     Schema.Builder builder = Schema.builder(name, identityName, identityType);
     addFields(builder, root.get("fields"), identityName);

@@ -11,7 +11,7 @@ import java.util.List;
 public final class ShardRangeReader {
   private ShardRangeReader() {}
 
-  /** Reads a shard count, or a list of ranges, in place of those of {@code source}. */
+  /** Reads a shard count, or a list of ranges, instead of those of {@code source}. */
   public static List<ShardRange> readRanges(ConfigNode node, Schema schema, Source source) {
     if (!node.isList()) {
       return ShardRange.createSingle(node.asInt(1, FederationLoader.MAX_SHARDS));

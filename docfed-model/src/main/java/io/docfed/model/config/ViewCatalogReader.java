@@ -237,7 +237,9 @@ final class ViewCatalogReader {
                 Enums.getIfPresent(
                         MaterializedView.Placement.class, node.asString().toUpperCase(Locale.ROOT))
                     .toJavaUtil()
-                    .orElseThrow(() -> node.createError("expected auto or mediators")))
+                    .orElseThrow(
+                        () ->
+                            node.createError("expected auto or mediators, not " + node.asString())))
         .orElse(MaterializedView.Placement.AUTO);
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The parameters, document and item bindings that an expression reads. Not thread-safe. */
 public final class EvaluationContext {
-  /** A smaller string is neither counted as work nor charged as memory. */
+  /** A smaller string is counted neither as work nor as reserved memory. */
   private static final int MIN_LARGE_LENGTH = 256;
 
   private static final long MAX_COMPILED_BYTES = 16 << 20;

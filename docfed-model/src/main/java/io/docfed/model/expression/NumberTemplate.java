@@ -51,7 +51,7 @@ final class NumberTemplate {
         + fractionDigits;
   }
 
-  /** Fills the template from its end, until the digits and the template's zeros are used up. */
+  /** Fills the template from its end, until the digits and the template's zeros are consumed. */
   private static String formatInteger(String digits, String template) {
     StringBuilder reversed = new StringBuilder();
     int firstZero = template.contains("0") ? template.indexOf('0') : template.length();

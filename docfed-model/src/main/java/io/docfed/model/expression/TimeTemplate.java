@@ -19,7 +19,7 @@ final class TimeTemplate implements CompiledPattern {
   private static final int NAME_WIDTH = 9;
   private static final int TOKEN_BYTES = 128;
 
-  /** All of PostgreSQL's keywords, longest first, so that none is mistaken for literal text. */
+  /** All of PostgreSQL's keywords, longest first, so that none is parsed as literal text. */
   private static final String KEYWORDS =
       "MONTH|SSSSS|Y,YYY|A\\.D\\.|A\\.M\\.|B\\.C\\.|P\\.M\\.|HH24|HH12|IDDD|IYYY|SSSS|YYYY|DAY|DDD"
           + "|FF[1-6]|IYY|MON|TZH|TZM|YYY|AD|AM|BC|CC|DD|DY|FX|HH|ID|IW|IY|MI|MM|MS|OF|PM|RM|SS|TZ"

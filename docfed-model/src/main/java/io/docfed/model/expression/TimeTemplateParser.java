@@ -133,7 +133,7 @@ final class TimeTemplateParser {
     throw new DateTimeException("expected one of " + words + " at character " + (index + 1));
   }
 
-  /** A separator stands for any separator or none, and another character for any character. */
+  /** A separator represents any separator or none, and another character for any character. */
   private void skipLiteral(String literal) {
     for (int i = 0; i < literal.length() && index < text.length(); i++) {
       if (!isSeparator(literal.charAt(i)) || isSeparator(text.charAt(index))) {

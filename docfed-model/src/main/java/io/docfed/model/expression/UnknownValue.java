@@ -2,5 +2,5 @@ package io.docfed.model.expression;
 
 import java.util.List;
 
-/** Stands for a value that a partial answer lacks, because the named sources are unreachable. */
+/** Represents a value that a partial answer lacks, because the named sources are unreachable. */
 public record UnknownValue(List<String> sources) {}

@@ -289,7 +289,8 @@ public final class IdList implements Iterable<DocumentId> {
       }
     }
     if (!builder.ascending) {
-      throw new IllegalArgumentException("the encoded ids are not strictly ascending");
+      throw new IllegalArgumentException(
+          "the " + builder.size() + " encoded ids are not strictly ascending");
     }
     return builder.build();
   }

@@ -4,7 +4,7 @@ import io.docfed.model.io.ByteWriter;
 
 /** A response body that is written as UTF-8 in bounded chunks. */
 public interface JsonSink {
-  /** Returns the buffer to append to. It is the same object for the life of the sink. */
+  /** Returns the buffer to append to. It is the same object for the lifetime of the sink. */
   ByteWriter getBuffer();
 
   /**

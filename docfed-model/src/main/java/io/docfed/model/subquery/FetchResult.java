@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * The encoded rows of a fetch: one block for each returned document and projection. A document with
- * no matching row may be left out.
+ * no matching row may be omitted.
  *
  * <p>The data is the sequence of blocks. Each is its rows in the encoding of {@link
  * io.docfed.model.value.RowCodec}.

@@ -7,7 +7,7 @@ package io.docfed.model.subquery;
  * @param boundIdNanos for each id that the subquery binds
  * @param resultIdNanos for each id that it returns
  * @param roundTripNanos the time from sending to receiving that the source does not spend on the
- *     subquery. Parallel calls pay it once
+ *     subquery. Parallel calls incur it once
  */
 public record SourceCosts(
     double callNanos, double boundIdNanos, double resultIdNanos, double roundTripNanos) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * distance between two strings says nothing about the ids between them.
  */
 record IdQuantiles(IdList ids) {
-  /** Merges the sources' samples, thinned so that every id stands for as many documents. */
+  /** Merges the sources' samples, downsampled so that every id represents as many documents. */
   static IdQuantiles merge(List<SourceStatistics> sources) {
     double documentsPerId =
         sources.stream()

@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** Estimates for one source, from the samples that it publishes. Immutable. */
 public final class SourceStatistics {
-  /** Stands for a source that has not published statistics yet. */
+  /** Represents a source that has not published statistics yet. */
   public static final SourceStatistics UNKNOWN =
       new SourceStatistics(100_000, IdRange.ALL, IdList.EMPTY);
 

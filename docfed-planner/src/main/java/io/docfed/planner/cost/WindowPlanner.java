@@ -22,7 +22,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
 
   private static final double MAX_GROWTH = 8;
 
-  /** The least bound on a window's work on ids, which limits the work that rests on estimates. */
+  /** The least bound on a window's work on ids, which limits the work that depends on estimates. */
   private static final double MIN_COST_BOUND = 2e6;
 
   private static final double MIN_SELECTIVITY = 1e-12;
@@ -185,7 +185,9 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
     return Math.max(MIN_SELECTIVITY, density);
   }
 
-  /** Matches arrive at random, so a window aims two standard deviations above the target. */
+  /**
+   * Matches arrive at random, so a window is sized for two standard deviations above the target.
+   */
   static double addSafetyMargin(double targetCount) {
     return 1.25 * (targetCount + 2 * Math.sqrt(targetCount));
   }

@@ -137,7 +137,7 @@ public final class PlanOptimizer {
   }
 
   /**
-   * The filter already proves that a document has a joined row, so the joins are needless if the
+   * The filter already proves that a document has a joined row, so the joins are redundant if the
    * first grouping neither reads their items nor counts their rows.
    */
   private static boolean needsJoins(Grouping grouping, List<ItemJoin> joins) {

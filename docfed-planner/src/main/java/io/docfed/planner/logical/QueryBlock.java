@@ -71,7 +71,9 @@ public record QueryBlock(
     return !output.limit().equals(NO_ROW_COUNT) || !output.offset().equals(NO_ROW_COUNT);
   }
 
-  /** Returns whether each row is a document or a row of its items, and none is cut off. */
+  /**
+   * Returns whether each row is a document or a row of its items, and none is removed by a limit.
+   */
   public boolean isPerDocument() {
     return source.input() == null && groupings.isEmpty() && !hasLimit();
   }

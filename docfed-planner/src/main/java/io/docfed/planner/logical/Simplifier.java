@@ -24,7 +24,7 @@ import io.docfed.model.schema.DataType;
 import java.util.List;
 import java.util.Set;
 
-/** Rewrites conditions into the plainest form in which the view rewriter can find their atoms. */
+/** Rewrites conditions into the simplest form in which the view rewriter can find their atoms. */
 public final class Simplifier {
   private static final int MAX_FOLDED_BYTES = 256;
   private static final Set<ScalarFunction> EXPENSIVE_FUNCTIONS =

@@ -108,7 +108,8 @@ final class TimeBounds {
         long hours =
             24 * (30L * interval.months() + interval.days())
                 + TimeUnit.MICROSECONDS.toHours(interval.microseconds());
-        // A month has 28 to 31 days, its day may be cut by 3, and an offset may change by a day.
+        // A month has 28 to 31 days, its day may be reduced by 3, and an offset may change by a
+        // day.
         long errorHours =
             24 * (2L * Math.abs(interval.months()) + (interval.months() == 0 ? 1 : 5)) + 2;
         yield inner.widen(hours - errorHours, hours + errorHours, false);

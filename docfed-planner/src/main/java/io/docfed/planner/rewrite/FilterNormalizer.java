@@ -30,7 +30,7 @@ public final class FilterNormalizer {
   private final @Nullable Object[] parameters;
   private final FilterExtractor extractor;
 
-  /** Stands for the identity, so that it is compared as a field is. */
+  /** Represents the identity, so that it is compared as a field is. */
   private final Field identityField;
 
   public FilterNormalizer(Federation federation, @Nullable Object[] parameters) {

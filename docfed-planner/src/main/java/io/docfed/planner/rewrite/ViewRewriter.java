@@ -31,7 +31,7 @@ public final class ViewRewriter {
   }
 
   /**
-   * Returns the lookup of every existing document that the header filters do not rule out by its
+   * Returns the lookup of every existing document that the header filters do not exclude by its
    * source.
    */
   public SearchPlan.Lookup createRootLookup(List<FieldFilter> headerFilters) {

@@ -24,7 +24,7 @@ public final class ViewSelector {
 
   /**
    * Returns the sources to ask for a group's fields of the rows that match the atom. Sources whose
-   * selection contradicts the atom or headerFilters are left out.
+   * selection contradicts the atom or headerFilters are omitted.
    */
   public List<Source> select(ViewGroup group, Atom atom, List<FieldFilter> headerFilters) {
     List<Source> sources = group.sources();

@@ -59,7 +59,10 @@ final class DerivedTables {
   List<QueryBlock> unifyColumns(List<QueryBlock> blocks) {
     List<OutputColumn> first = blocks.getFirst().getColumns();
     if (blocks.stream().anyMatch(block -> block.getColumns().size() != first.size())) {
-      throw SqlException.createInvalid(node, "each query of a UNION must have as many columns");
+      throw SqlException.createInvalid(
+          node,
+          "each query of a UNION must have as many columns, but they have "
+              + blocks.stream().map(block -> block.getColumns().size()).toList());
     }
     List<List<OutputColumn>> positions =
         IntStream.range(0, first.size())
@@ -96,7 +99,7 @@ final class DerivedTables {
         QueryBlock.Output.of(first.getColumns(), first.output().isDocument()));
   }
 
-  /** Returns the rows of each block in turn. Their columns must have equal types. */
+  /** Returns the rows of the blocks, concatenated. Their columns must have equal types. */
   QueryBlock concatenate(List<QueryBlock> blocks) {
     List<Parameter> slots = new ArrayList<>();
     List<OutputColumn> columns = new ArrayList<>();

@@ -220,7 +220,10 @@ final class PredicateAnalyzer {
       String operator, List<List<Expression>> rows, ParserRuleContext node) {
     int length = rows.getFirst().size();
     if (rows.stream().anyMatch(row -> row.size() != length)) {
-      throw SqlException.createInvalid(node, "the compared rows must have the same length");
+      throw SqlException.createInvalid(
+          node,
+          "the compared rows must have the same length, but have lengths "
+              + rows.stream().map(List::size).distinct().toList());
     }
     List<List<Expression>> columns =
         IntStream.range(0, length)

@@ -67,7 +67,10 @@ final class QueryAnalyzer {
     for (RowContext row : values.row()) {
       rows.add(row.expression().stream().map(analyzer::analyze).toList());
       if (rows.getLast().size() != rows.getFirst().size()) {
-        throw SqlException.createInvalid(row, "the rows of VALUES must all have the same length");
+        throw SqlException.createInvalid(
+            row,
+            "the rows of VALUES must all have the same length, but have lengths %d and %d"
+                .formatted(rows.getFirst().size(), rows.getLast().size()));
       }
     }
     return rows;

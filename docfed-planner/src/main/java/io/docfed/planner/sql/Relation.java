@@ -74,7 +74,7 @@ final class Relation {
     return alias;
   }
 
-  /** Returns the columns that {@code *} stands for, without those that the user may not read. */
+  /** Returns the columns that {@code *} represents, without those that the user may not read. */
   List<OutputColumn> getColumns() {
     return columns;
   }

@@ -18,7 +18,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
  * tables to the enclosing query. Any other join is refused.
  */
 final class TableLinks {
-  /** Stands for every relation of the enclosing queries. */
+  /** Represents every relation of the enclosing queries. */
   private static final Object ENCLOSING_QUERY = new Object();
 
   private final Schema schema;

@@ -68,7 +68,7 @@ final class ValuesJoin {
     for (int column = 0; column < slots.size(); column++) {
       Parameter slot = slots.get(column);
       int keyNumber = keyIndexes.indexOf(column);
-      // Equal decimals may differ in their scale, so only other keys can stand for the column.
+      // Equal decimals may differ in their scale, so only other keys can represent the column.
       if (keyNumber >= 0
           && !slot.type().isNumeric()
           && operands.get(keyNumber).type().equals(slot.type())) {

@@ -6,7 +6,10 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
 import io.netty.buffer.ByteBuf;
 
-/** A body that is collected before its handler starts. A large one is charged to its request. */
+/**
+ * A body that is collected before its handler starts. A large one is reserved from its request's
+ * memory budget.
+ */
 final class BufferedBody implements RequestBody {
   static final int MAX_BYTES = 1 << 20;
 

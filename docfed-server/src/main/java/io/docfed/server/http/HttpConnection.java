@@ -100,7 +100,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       processing = false;
     }
-    // Reading continues while a handler runs, because that is how a disconnect is noticed.
+    // Reading continues while a handler runs, because that is how a disconnect is detected.
     channel.config().setAutoRead(backlog.isEmpty());
   }
 

@@ -24,7 +24,9 @@ public final class JsonFields {
   public JsonFields(JsonNode object, List<String> knownNames) {
     this.object = object;
     if (!object.isObject()) {
-      throw new DocfedException(ErrorCode.INVALID_REQUEST, "the body must be a JSON object");
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "the body must be a JSON object, but its type is " + object.getNodeType());
     }
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       if (!knownNames.contains(field.getKey())) {
@@ -38,7 +40,7 @@ public final class JsonFields {
     return object.hasNonNull(name);
   }
 
-  /** Returns whether the field is left out, as opposed to null. */
+  /** Returns whether the field is omitted, as opposed to null. */
   public boolean isOmitted(String name) {
     return !object.has(name);
   }

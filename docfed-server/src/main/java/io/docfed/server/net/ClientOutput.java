@@ -143,7 +143,10 @@ public final class ClientOutput {
     channel.close();
   }
 
-  /** Closes a connection whose pipeline failed. What a client can cause is not worth a warning. */
+  /**
+   * Closes a connection whose pipeline failed. A failure that a client can cause is not logged as a
+   * warning.
+   */
   public static void closeAfterFailure(Channel channel, Throwable cause) {
     boolean expected = cause instanceof IOException || cause instanceof CodecException;
     LOG.atLevel(expected ? Level.DEBUG : Level.WARN)

@@ -50,7 +50,9 @@ final class BinaryNumerics {
         || scale < 0
         || scale > MAX_NUMERIC_GROUPS * NUMERIC_GROUP_DIGITS
         || (sign != 0 && sign != NUMERIC_NEGATIVE)) {
-      throw new IllegalArgumentException("not a finite numeric in range");
+      throw new IllegalArgumentException(
+          "not a finite numeric in range: %d digit groups, weight %d, sign 0x%x, scale %d"
+              .formatted(groupCount, weight, sign, scale));
     }
     BigInteger digits = BigInteger.ZERO;
     for (int i = 0; i < groupCount; i++) {

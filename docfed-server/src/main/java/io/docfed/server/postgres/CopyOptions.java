@@ -97,7 +97,8 @@ record CopyOptions(
           case "text" -> Format.TEXT;
           case "csv" -> Format.CSV;
           case "binary" -> Format.BINARY;
-          default -> throw createOptionError("\"format\" must be text, csv or binary");
+          default ->
+              throw createOptionError("\"format\" must be text, csv or binary, not " + formatName);
         };
     for (String name : values.keySet()) {
       checkOption(

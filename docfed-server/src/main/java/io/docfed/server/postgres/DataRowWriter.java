@@ -120,7 +120,9 @@ final class DataRowWriter implements RowWriter {
       long length = writeValue(i, values.apply(i));
       if (streaming && length != lengths[i]) {
         throw new DocfedException(
-            ErrorCode.SOURCE_ERROR, "a source's data changed while a row was sent");
+            ErrorCode.SOURCE_ERROR,
+            "a source's data changed while a row was sent: column %d has %d bytes instead of %d"
+                .formatted(i + 1, length, lengths[i]));
       }
       lengths[i] = length;
       if (!streaming && removedBytes == 0) {

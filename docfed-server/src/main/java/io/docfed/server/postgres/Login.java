@@ -75,7 +75,8 @@ final class Login {
   String handlePassword(FrontendMessage message, Client client, SessionSettings settings) {
     if (message.getType() != 'p') {
       throw new PostgresException(
-          PostgresException.PROTOCOL_VIOLATION, "expected a password message");
+          PostgresException.PROTOCOL_VIOLATION,
+          "expected a password message, but got type '" + message.getType() + "'");
     }
     String token = message.readString().strip();
     auditLogin(authenticateToken(token, client), client);

@@ -99,7 +99,9 @@ final class Session {
 
   void checkTimeouts() {
     if (token == null) {
-      terminate(new DocfedException(ErrorCode.TIMEOUT, "the login took too long"));
+      terminate(
+          new DocfedException(
+              ErrorCode.TIMEOUT, "the login did not finish within the authentication timeout"));
     }
     portals.removeIf(Portal::isExpired);
   }

@@ -29,7 +29,7 @@ final class SessionSettings {
    *
    * @param accepted the values that SET accepts, in any letter case
    * @param fixed whether the value stays the default, whichever accepted value is set
-   * @param reported whether the client is told its value
+   * @param reported whether its value is reported to the client
    */
   private record Definition(
       String name, String defaultValue, Pattern accepted, boolean fixed, boolean reported) {}

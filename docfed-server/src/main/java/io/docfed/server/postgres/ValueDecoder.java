@@ -55,7 +55,7 @@ record ValueDecoder(ZoneId zone) {
       Object value =
           type.isArray() ? readArray(type.getScalarType(), input) : readScalar(type, input);
       if (input.hasRemaining()) {
-        throw new IllegalArgumentException("trailing bytes");
+        throw new IllegalArgumentException(input.remaining() + " trailing bytes");
       }
       return value;
     } catch (BufferUnderflowException | IllegalArgumentException | DateTimeException e) {
@@ -93,8 +93,11 @@ record ValueDecoder(ZoneId zone) {
   private static List<@Nullable Object> readArray(PostgresType elementType, ByteBuffer input) {
     int dimensionCount = input.getInt();
     int flags = input.getInt();
-    if (input.getInt() != elementType.getOid() || dimensionCount < 0 || flags >>> 1 != 0) {
-      throw new IllegalArgumentException("invalid array header");
+    int elementOid = input.getInt();
+    if (elementOid != elementType.getOid() || dimensionCount < 0 || flags >>> 1 != 0) {
+      throw new IllegalArgumentException(
+          "invalid array header: %d dimensions, flags %d, element type %d"
+              .formatted(dimensionCount, flags, elementOid));
     } else if (dimensionCount > 1) {
       throw PostgresException.createUnsupported("an array of more than one dimension");
     }
@@ -106,7 +109,7 @@ record ValueDecoder(ZoneId zone) {
     while (elements.size() != elementCount) {
       int length = input.getInt();
       if (length < ValueEncoder.NULL_LENGTH || length > input.remaining()) {
-        throw new IllegalArgumentException("invalid element length");
+        throw new IllegalArgumentException("invalid element length " + length);
       }
       byte[] bytes = new byte[Math.max(0, length)];
       input.get(bytes);

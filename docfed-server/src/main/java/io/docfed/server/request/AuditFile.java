@@ -41,7 +41,7 @@ final class AuditFile implements AutoCloseable {
 
   private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
-  /** Less, so that a flood of refusals leaves space for the records of other requests. */
+  /** Less, so that a high rate of refusals leaves space for the records of other requests. */
   private static final int MAX_UNSYNCED_BYTES_FOR_REFUSAL = 16 << 20;
 
   private final Path path;
@@ -73,7 +73,7 @@ final class AuditFile implements AutoCloseable {
     if (syncedBytes > 0) {
       file.seek(syncedBytes - 1);
       if (file.read() != '\n') {
-        // A power loss tore the last line.
+        // A power loss left the last line incomplete.
         lines.writeByte('\n');
       }
     }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Creates requests and knows the running ones. Thread-safe. */
 public final class RequestTracker {
-  /** Stands for the caller of a request that has no valid token. */
+  /** Represents the caller of a request that has no valid token. */
   public static final Principal ANONYMOUS =
       new Principal("", Role.ANALYST, new AccessPolicy("FALSE", Set.of()));
 

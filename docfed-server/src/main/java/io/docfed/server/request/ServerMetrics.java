@@ -55,7 +55,7 @@ public final class ServerMetrics {
     Gauge.builder("docfed.lane." + name, value).tag("lane", lane).register(registry);
   }
 
-  /** Registers a gauge for one source node. NaN stands for an unknown value. */
+  /** Registers a gauge for one source node. NaN represents an unknown value. */
   public void registerSourceGauge(String name, Topology.Node node, Supplier<Number> value) {
     Gauge.builder("docfed.source." + name, value)
         .tags("node", node.name(), "source", requireNonNull(node.source()))

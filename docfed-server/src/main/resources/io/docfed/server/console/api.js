@@ -63,7 +63,7 @@ export async function callApi(path, options = {}) {
     const parseBody = (response.ok && options.parseBody) || JSON.parse;
     answer = parseBody(await response.text());
   } catch {
-    // The connection failed or timed out, or a proxy answered in the mediator's place.
+    // The connection failed or timed out, or a proxy answered instead of the mediator.
   }
   signal?.throwIfAborted();
   if (response?.ok && answer) {

@@ -99,7 +99,7 @@ export function createTable(columns, rows) {
   );
 }
 
-/** A cell that may be cut off gets its text as a tooltip. @param {TableColumn[]} columns @param {Child[]} cells */
+/** A cell that may be truncated gets its text as a tooltip. @param {TableColumn[]} columns @param {Child[]} cells */
 export function createRow(columns, cells) {
   return createElement(
     "tr",

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commit log's record of each source's ranges after the first. A range is reserved while its
- * nodes check that no earlier shard holds one of its ids, and active for good afterwards.
+ * nodes check that no earlier shard holds one of its ids, and active permanently afterwards.
  */
 public final class RangeRegistry {
   private static final String KEY_PREFIX = "shard-range/";

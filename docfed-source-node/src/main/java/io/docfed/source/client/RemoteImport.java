@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stages an import on all replicas of a shard. One that fails a message gets no more, and copies a
- * peer when it meets the import in the log.
+ * peer when it reaches the import in the log.
  */
 final class RemoteImport implements ShardImport {
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(30);

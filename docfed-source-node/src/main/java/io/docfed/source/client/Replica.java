@@ -40,7 +40,10 @@ final class Replica {
     this.peer = peer;
   }
 
-  /** Prefers the other replicas for a moment, after this one failed or lost to a hedged call. */
+  /**
+   * Prefers the other replicas for {@link #BACKOFF_NANOS}, after this one failed or a hedged call
+   * responded first.
+   */
   void startBackoff() {
     backoffEndNanos = System.nanoTime() + BACKOFF_NANOS;
   }

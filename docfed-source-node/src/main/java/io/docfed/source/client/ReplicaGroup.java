@@ -98,7 +98,7 @@ public class ReplicaGroup {
     return meanLatencyNanos;
   }
 
-  /** Returns how long a replica may be silent before it is pinged, and again after that. */
+  /** Returns how long a replica may send nothing before it is pinged, and again after that. */
   long getInactivityNanos() {
     return Math.max(MIN_INACTIVITY_NANOS, 2 * medianLatencyNanos);
   }

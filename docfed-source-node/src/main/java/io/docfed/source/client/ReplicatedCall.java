@@ -61,8 +61,8 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   }
 
   /**
-   * A ping tells a stalled machine from a long subquery within a few round trips. A replica that
-   * answers it gets several times the mean latency.
+   * A ping distinguishes a stalled machine from a long subquery within a few round trips. A replica
+   * that answers it gets several times the mean latency.
    */
   private void checkProgress(Timer timer, Attempt attempt, boolean hasPinged) {
     if (isDone()) {

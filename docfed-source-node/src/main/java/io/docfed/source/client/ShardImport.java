@@ -18,7 +18,7 @@ public interface ShardImport {
 
   /**
    * Has each replica compute its documents with a {@link io.docfed.model.load.DocumentGenerator},
-   * in place of any load.
+   * instead of any load.
    *
    * @param progress receives the number of documents that the shard has staged so far
    */

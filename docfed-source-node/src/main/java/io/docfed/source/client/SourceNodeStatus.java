@@ -30,7 +30,10 @@ public record SourceNodeStatus(
     long intentCount,
     long revisionCount) {
   /** A node answers subqueries only while it is READY. */
-  /** Begins the reason of a node whose ids conflict with another shard's. Waiting does not help. */
+  /**
+   * Begins the reason of a node whose ids conflict with another shard's. The state does not resolve
+   * without an operator.
+   */
   public static final String ID_CONFLICT_PREFIX = "it has rows with ";
 
   public enum State {

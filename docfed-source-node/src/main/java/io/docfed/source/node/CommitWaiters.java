@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * Requests that wait for a commit to be applied. One thread releases them in commit order. If each
- * had its own thread, every commit would wake all of them, and a node that fell behind would fall
- * further. Thread-safe.
+ * had its own thread, every commit would wake all of them, which would increase the lag of a
+ * lagging node. Thread-safe.
  */
 final class CommitWaiters {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

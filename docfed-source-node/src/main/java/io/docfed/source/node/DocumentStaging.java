@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  * before-images in the journal. See journal/large-commits.md. Thread-safe.
  *
  * <p>The commit log holds the same rows. So a restart discards what is staged, and a node that
- * meets a commit that it has not staged does so then.
+ * reaches a commit that it has not staged does so then.
  */
 final class DocumentStaging {
   /** A record with this prefix and a staging id exists from before any data until the commit. */

@@ -114,7 +114,7 @@ final class Intents {
   }
 
   /**
-   * Forgets the intents that a commit to their document settles, and returns their keys. One that
+   * Removes the intents that a commit to their document decides, and returns their keys. One that
    * was computed before that commit is either the commit itself, or conflicts with it.
    */
   synchronized List<String> removeDecided(DocumentId id, long commitNumber) {

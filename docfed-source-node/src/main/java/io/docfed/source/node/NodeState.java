@@ -103,7 +103,7 @@ final class NodeState {
     }
   }
 
-  /** Stops the node for good, because its disk cannot be trusted. */
+  /** Stops the node permanently, because its disk cannot be trusted. */
   void fail(Throwable cause) {
     if (!isStopped()) {
       LOG.error("Node {} stops answering because its store failed", nodeName, cause);

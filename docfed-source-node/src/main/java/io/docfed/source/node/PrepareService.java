@@ -27,8 +27,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Checks prepared changes and saves them as intents. One thread takes all waiting requests at once,
- * so that they share a flush of the disk.
+ * Checks prepared changes and saves them as intents. One thread takes all waiting requests in one
+ * batch, so that they share a flush of the disk.
  */
 final class PrepareService implements Runnable, AutoCloseable {
   private static final int MAX_QUEUE_SIZE = 4096;

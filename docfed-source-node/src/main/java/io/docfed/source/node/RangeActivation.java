@@ -81,7 +81,7 @@ final class RangeActivation {
   }
 
   private void activate(SourceClient sources, Deadline deadline) {
-    // The first check keeps a wrong configuration from refusing or fencing anyone's writes.
+    // The first check keeps a wrong configuration from refusing or fencing any writes.
     if (!checkIdsAreUnused(sources, deadline)) {
       return;
     }

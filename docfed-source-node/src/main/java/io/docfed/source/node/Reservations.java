@@ -75,8 +75,8 @@ final class Reservations {
   }
 
   /**
-   * Releases the settled values for the changes that are checked from this position on. The store
-   * must have reached the log's head, because a batch's first commit settles all its intents.
+   * Releases the decided values for the changes that are checked from this position on. The store
+   * must have reached the log's head, because a batch's first commit decides all its intents.
    */
   synchronized void releaseDecided(long position) {
     if (!decidedValues.isEmpty()) {

@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Chooses the thread for each subquery, so that light ones need no hand-off and heavy ones never
- * queue them.
+ * Chooses the thread for each subquery, so that light ones need no thread switch and heavy ones
+ * never queue them.
  *
  * <p>A subquery runs on the event loop if recent ones of its shape were quick, the store is in this
  * process, and the loop is less than half busy with such work. One that overruns there is abandoned
@@ -45,7 +45,10 @@ final class SubqueryScheduler implements AutoCloseable {
     void fail(Throwable failure);
   }
 
-  /** The time that one event loop may still spend on subqueries. It earns half of all time. */
+  /**
+   * The time that one event loop may still spend on subqueries. It accrues at half of the elapsed
+   * time.
+   */
   private static final class InlineCredit {
     long remainingNanos = MAX_INLINE_CREDIT_NANOS;
     long updateNanos = System.nanoTime();
@@ -112,7 +115,9 @@ final class SubqueryScheduler implements AutoCloseable {
           .execute(() -> runOnWorker(shape, deadline, task));
     } catch (RejectedExecutionException e) {
       task.fail(
-          new DocfedException(ErrorCode.OVERLOADED, "too many subqueries wait at the source"));
+          new DocfedException(
+              ErrorCode.OVERLOADED,
+              "the source's queue of " + MAX_QUEUE_SIZE + " subqueries is full"));
     }
   }
 

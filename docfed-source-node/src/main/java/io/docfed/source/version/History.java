@@ -132,7 +132,7 @@ final class History {
     writeState(journalPuts);
   }
 
-  /** Forgets some revisions up to {@code horizon}, and returns false if there were none. */
+  /** Deletes some revisions up to {@code horizon}, and returns false if there were none. */
   boolean expire(long horizon, Map<String, byte[]> journalPuts, List<String> journalDeletes) {
     int expiredCount = 0;
     while (!revisions.isEmpty()

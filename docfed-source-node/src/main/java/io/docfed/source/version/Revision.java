@@ -10,7 +10,7 @@ final class Revision {
   final int partIndex;
   final DocumentId id;
 
-  /** The import that had brought in the changed document, or 0 if all snapshots include it. */
+  /** The import that had added the changed document, or 0 if all snapshots include it. */
   final long importPosition;
 
   final @Nullable KeySpan keySpan;

@@ -156,7 +156,7 @@ final class SnapshotRead {
       return storedCount + selectMatches(selection, affectedIds).size();
     }
     // Whether the store counted a document that changed meanwhile is unknown, and a retry could
-    // meet the same fate for ever. Ids can be patched.
+    // fail for the same reason indefinitely. Ids can be patched.
     long count = 0;
     for (IdRange range = selection.range(); ; ) {
       IdList page =

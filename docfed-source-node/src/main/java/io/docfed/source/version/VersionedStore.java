@@ -95,7 +95,7 @@ public final class VersionedStore {
    * Answers a subquery, without a capability check. Every commit up to {@code snapshot} that
    * changes this store must have been applied.
    *
-   * @throws DocfedException SNAPSHOT_EXPIRED if the before-images for {@code snapshot} are gone
+   * @throws DocfedException SNAPSHOT_EXPIRED if the before-images for {@code snapshot} have expired
    */
   @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
   public <R> R execute(Subquery<R> subquery, long snapshot, Deadline deadline) {
@@ -164,7 +164,7 @@ public final class VersionedStore {
 
   /**
    * Applies commit {@code number} one change at a time, so that a large one needs little memory. If
-   * iteration fails or the process dies, calling this again continues after the applied changes.
+   * iteration fails or the process crashes, calling this again continues after the applied changes.
    * Commits come from one thread.
    */
   public void apply(long number, Iterable<DocumentChange> changes, JournalUpdate update) {
@@ -232,8 +232,8 @@ public final class VersionedStore {
   }
 
   /**
-   * Returns the recent import that brought in the document, or 0. Once amended, the document may
-   * look older than that import to the store, and its before-images would show it to any snapshot.
+   * Returns the recent import that added the document, or 0. Once amended, the document may look
+   * older than that import to the store, and its before-images would show it to any snapshot.
    */
   private long findImportPosition(DocumentId id) {
     for (long importPosition : history.getImportPositions()) {

@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes id lists, and remembers a few long ones. A bind join sends the same ids to every
- * partition, and comparing them is several times cheaper than encoding them again. Thread-safe.
+ * Writes id lists, and caches a few long ones. A bind join sends the same ids to every partition,
+ * and comparing them is several times cheaper than encoding them again. Thread-safe.
  */
 final class IdListEncoder {
   private static final int MIN_CACHED_SIZE = 256;

@@ -6,7 +6,7 @@ import io.docfed.model.io.ByteWriter;
 /**
  * One message of a load. The next is sent only after this one was acknowledged.
  *
- * @param loadId tells the parallel loads of an import apart
+ * @param loadId distinguishes the parallel loads of an import
  * @param sequence counts from 0, so that a node that restarted refuses the rest of the load
  * @param documents a chunk of a {@link DocumentEncoder}, or empty to finish the load
  */

@@ -31,7 +31,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The encoding of subqueries and their results. Fields and fragments travel as indexes. */
+/** The encoding of subqueries and their results. Fields and fragments are encoded as indexes. */
 public final class SubqueryCodec {
   private static final int FIND = 0;
   private static final int FETCH = 1;

@@ -135,7 +135,7 @@ final class ShardCluster implements AutoCloseable {
             _ -> getShareLog());
   }
 
-  /** Returns a view of the current log that a node cannot close, and that can be cut off. */
+  /** Returns a view of the current log that a node cannot close, and that can be disconnected. */
   private CommitLog getShareLog() {
     return Reflection.newProxy(
         CommitLog.class,

@@ -43,8 +43,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store of whole documents that evaluates subqueries naively. It uses all the freedom of the
- * contract: writes can land in the middle of a read, and an amended document forgets its import.
+ * A store of whole documents that evaluates subqueries naively. It has the weakest behavior that
+ * the contract allows: writes can apply during a read, and an amended document loses its import
+ * position.
  */
 public final class MemoryStore implements Store {
   private record Stored(Document document, long importPosition) {}

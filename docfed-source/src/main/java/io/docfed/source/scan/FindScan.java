@@ -57,7 +57,7 @@ final class FindScan {
 
   /**
    * Searches among the values before an estimated bound, and widens it until they fill the result.
-   * So exactness never rests on the system's sort order.
+   * So exactness never depends on the system's sort order.
    */
   private IdList findByField(Field field) {
     Selection selection = find.selection();

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 /** One subquery's access to an external system. For one thread. */
 public interface RowScanner extends AutoCloseable {
   /**
-   * Returns every row that the scan needs, in its order. Further rows are harmless, since each is
-   * tested again, so a filter is pushed down only as far as that is safe. The caller closes the
-   * stream.
+   * Returns every row that the scan needs, in its order. Further rows do not affect the result,
+   * since each is tested again, so a filter is pushed down only as far as that is safe. The caller
+   * closes the stream.
    */
   Stream<ScannedRow> scanRows(RowScan scan);
 

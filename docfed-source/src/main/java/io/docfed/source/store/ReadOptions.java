@@ -4,7 +4,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.id.IdList;
 
 /**
- * What a store leaves out of one read, and when it stops.
+ * What a store omits of one read, and when it stops.
  *
  * @param maxImportPosition imports that were attached at a later position are invisible
  * @param excludedIds documents that the read treats as absent, because the wrapper evaluates them

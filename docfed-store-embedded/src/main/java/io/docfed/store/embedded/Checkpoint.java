@@ -27,7 +27,7 @@ final class Checkpoint {
     return state.segments();
   }
 
-  /** Returns false if the last reference is gone. */
+  /** Returns false if the last reference has been released. */
   boolean tryRetain() {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }

@@ -17,7 +17,7 @@ final class MergePolicy {
 
   private static final double MAX_SMALL_FILL = 0.5;
 
-  /** An imported segment of this size is not worth widening with flushed documents. */
+  /** An imported segment of this size is not merged with flushed documents. */
   private static final long MIN_BULK_ROW_COUNT = 1 << 16;
 
   private static final double MIN_LIVE_FRACTION = 0.6;

@@ -102,7 +102,7 @@ final class Scrubber implements AutoCloseable {
     Duration delay = firstDelay;
     while (!Uninterruptibles.awaitUninterruptibly(closed, delay)) {
       scrub();
-      // After a restart, an interrupted scrub or one that found damage runs again at once.
+      // After a restart, an interrupted scrub or one that found damage runs again immediately.
       if (closed.getCount() > 0 && failure == null) {
         try {
           saveScrubTime(Instant.now());

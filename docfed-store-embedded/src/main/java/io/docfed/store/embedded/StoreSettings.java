@@ -3,7 +3,7 @@ package io.docfed.store.embedded;
 import io.docfed.store.embedded.segment.SegmentWriter;
 
 /**
- * The sizes at which a store flushes and cuts segments.
+ * The sizes at which a store flushes and splits segments.
  *
  * @param flushDocumentCount the delta is flushed at this many documents. Every search passes over
  *     their signatures

@@ -19,8 +19,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * One subquery's requests. A service promises no order, so a scan reads all its pages and sorts the
- * rows, up to a limit.
+ * One subquery's requests. A service guarantees no order, so a scan reads all its pages and sorts
+ * the rows, up to a limit.
  */
 final class HttpScanner implements RowScanner {
   /** How often a request is read from its first page, while the service's records move. */

@@ -204,7 +204,7 @@ final class RequestPlanner {
         name, ids.stream().map(DocumentId::toString).collect(Collectors.joining(idSeparator)));
   }
 
-  /** Uses each parameter once. A filter that is left out is evaluated on the response. */
+  /** Uses each parameter once. A filter that is omitted is evaluated on the response. */
   private List<Request> addFilters(Request start, RowScan scan, boolean hasIds) {
     List<Request> requests = List.of(start);
     boolean isBound = hasIds || source.capabilities().scan();

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces requests evenly, and holds all of them back while the service has asked for a pause.
- * Unlike a token bucket it allows no burst above the rate. Thread-safe.
+ * Spaces requests evenly, and delays all of them while the service has asked for a pause. Unlike a
+ * token bucket it allows no burst above the rate. Thread-safe.
  */
 final class RequestSchedule {
   private static final int TOO_MANY_REQUESTS = 429;
@@ -51,19 +51,24 @@ final class RequestSchedule {
   }
 
   /**
-   * Returns how many nanoseconds the request must wait. Throws at once if that outlasts the
+   * Returns how many nanoseconds the request must wait. Throws immediately if that outlasts the
    * deadline.
    */
   synchronized long reserveSlot(Deadline deadline) {
     deadline.check();
     long now = System.nanoTime();
     if (resumeNanos - now > deadline.getRemainingNanos()) {
-      throw createRefusal(pauseStatus, "its service asked for a pause that outlasts the timeout");
+      throw createRefusal(
+          pauseStatus,
+          "its service asked for a pause that outlasts the timeout: %d ms remain"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(resumeNanos - now)));
     }
     long waitNanos = Math.max(0, Math.max(nextSlotNanos - now, resumeNanos - now));
     if (waitNanos > deadline.getRemainingNanos()) {
       throw createRefusal(
-          TOO_MANY_REQUESTS, "requests_per_second allows no request before the timeout");
+          TOO_MANY_REQUESTS,
+          "requests_per_second allows no request before the timeout: the next slot is in %d ms"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(waitNanos)));
     }
     nextSlotNanos = now + waitNanos + intervalNanos;
     return waitNanos;

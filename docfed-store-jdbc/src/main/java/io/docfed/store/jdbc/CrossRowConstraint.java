@@ -29,7 +29,7 @@ record CrossRowConstraint(
     String hash,
     String holder,
     String condition) {
-  /** Leaves out an index that contains the given columns. */
+  /** Omits an index that contains the given columns. */
   private static final String INDEX_QUERY =
       """
       SELECT indexrelid::regclass::text, CASE WHEN indisexclusion THEN 'EXCLUSION' ELSE 'UNIQUE' END,
@@ -45,7 +45,7 @@ record CrossRowConstraint(
           WHERE attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])) @> {}))
         AND NOT (SELECT relispartition FROM pg_class WHERE oid = indexrelid)""";
 
-  /** Leaves out a key that joins two identities, which stays within one document. */
+  /** Omits a key that joins two identities, which stays within one document. */
   private static final String FOREIGN_KEY_QUERY =
       """
       WITH managed(id, identity) AS (SELECT * FROM unnest((SELECT {}), (SELECT {})))

@@ -43,7 +43,7 @@ final class Database implements AutoCloseable {
   private final Watchdog watchdog;
   private final HikariDataSource pool;
 
-  /** Waiting here, not in the pool, tells a busy database from an unreachable one. */
+  /** Waiting here, not in the pool, distinguishes a busy database from an unreachable one. */
   private final Semaphore permits;
 
   private volatile @Nullable Outage outage;
@@ -110,7 +110,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** After one caller has waited in vain, those queued behind it fail at once. */
+  /** After one caller's wait has timed out, the callers queued behind it fail immediately. */
   private Connection borrowConnection(Deadline deadline) {
     deadline.check();
     Outage recent = outage;
@@ -190,7 +190,7 @@ final class Database implements AutoCloseable {
         List.of(settings.getSource().name()), "its database: " + reason);
   }
 
-  /** Leaves out the server's detail, which may quote rows that the client is not allowed to see. */
+  /** Omits the server's detail, which may quote rows that the client is not allowed to see. */
   static String describe(SQLException error) {
     ServerErrorMessage message =
         error instanceof PSQLException server ? server.getServerErrorMessage() : null;

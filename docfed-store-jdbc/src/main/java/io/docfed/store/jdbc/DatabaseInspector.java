@@ -41,7 +41,7 @@ public final class DatabaseInspector {
   /**
    * A federation file as nested maps and lists.
    *
-   * @param notes what was left out or guessed
+   * @param notes what was omitted or inferred
    */
   public record Draft(Map<String, Object> federation, List<String> notes) {}
 

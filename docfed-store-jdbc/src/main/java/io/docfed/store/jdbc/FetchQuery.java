@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a fetch with one statement that returns the rows of all blocks in order, and a second one
- * that counts rows if a block is cut short.
+ * that counts rows if a block is truncated.
  *
  * <p>A small result comes in one round trip. A large one comes through a cursor, which is closed
  * once the result is full. For one use.

@@ -33,7 +33,8 @@ final class ManagedTables {
 
   /**
    * Fails a statement if pg_restore has replaced the tables while the server kept running. The
-   * planner evaluates it, and plans again when the table is dropped, so an execution pays nothing.
+   * planner evaluates it, and plans again when the table is dropped, so an execution has no added
+   * cost.
    */
   private final Sql sameStateCondition;
 

@@ -119,7 +119,7 @@ final class OwnTables {
     }
   }
 
-  /** PostgreSQL cuts a name at 63 bytes, so it is a hash. */
+  /** PostgreSQL truncates a name at 63 bytes, so it is a hash. */
   private static String nameIndex(FragmentMapping mapping, List<FieldMapping> fields) {
     return "docfed_"
         + Hashing.farmHashFingerprint64().hashUnencodedChars(mapping.name() + joinNames(fields));

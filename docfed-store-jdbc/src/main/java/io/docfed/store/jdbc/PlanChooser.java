@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses between the generic plan of one statement and a plan for each execution's values, by the
  * server's measured time. Planning often takes ten times as long as executing, but only a plan for
- * known values can use a partial index, or tell a rare value from a common one. The server's own
- * choice compares estimated costs, which ignore most of the planning time. Thread-safe.
+ * known values can use a partial index, or distinguish a rare value from a common one. The server's
+ * own choice compares estimated costs, which ignore most of the planning time. Thread-safe.
  */
 final class PlanChooser {
   /** A first execution includes parsing and cold caches, so the least of these counts. */

@@ -95,7 +95,7 @@ record PostgresSettings(
         ErrorCode.SOURCE_ERROR, "source %s: %s".formatted(getSource(), problem));
   }
 
-  /** Read it before {@link #bindTables}, so that a change in between is noticed later. */
+  /** Read it before {@link #bindTables}, so that a change in between is detected later. */
   CatalogVersion readCatalogVersion(Connection connection) throws SQLException {
     return CatalogVersion.read(connection, Lists.transform(mappings, FragmentMapping::name));
   }

@@ -35,7 +35,7 @@ final class ReadPipeline {
   /** More than twice this could fill the socket while the server waits to send the first result. */
   private static final int MAX_BATCH_BYTES = 24 << 10;
 
-  /** Ends a statement that delays the rest of its batch, or whose generic plan is a bad one. */
+  /** Ends a statement that delays the rest of its batch, or whose generic plan is slow. */
   private static final int TIMEOUT_MILLIS = 250;
 
   private static final String QUERY_CANCELED = "57014";

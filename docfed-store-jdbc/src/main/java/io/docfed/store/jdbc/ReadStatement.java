@@ -9,7 +9,7 @@ import java.util.Optional;
  * A subquery as one statement.
  *
  * @param hasOnePlan whether the best plan is the same for all parameter values
- * @param sizeClass tells apart executions of one text whose costs differ by orders of magnitude
+ * @param sizeClass distinguishes executions of one text whose costs differ by orders of magnitude
  * @param reader converts the whole result. It returns nothing if that needs further statements
  */
 record ReadStatement<T>(

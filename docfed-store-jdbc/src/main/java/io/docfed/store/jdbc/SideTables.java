@@ -47,8 +47,8 @@ final class SideTables {
 
   /**
    * The planner evaluates get_catalog_version, and plans again after any DDL on the statement's
-   * tables, so an execution pays nothing. The volatile function takes a snapshot of its own, which
-   * includes the DDL that the statement has waited for.
+   * tables, so an execution has no added cost. The volatile function takes a snapshot of its own,
+   * which includes the DDL that the statement has waited for.
    */
   private static final String VERSION_FUNCTIONS =
       """

@@ -115,7 +115,7 @@ final class SourceCheck {
                   catalog.sqlName(),
                   "((" + table.getIdentity().getSqlName() + "::text) COLLATE \"C\")"));
     }
-    // The planner tells only whether one column has an index.
+    // The planner reports only whether one column has an index.
     List<List<FieldMapping>> missing =
         IndexRecommendation.listMissing(
                 settings.getSource(), mapping, indexes, FieldMapping::getName)

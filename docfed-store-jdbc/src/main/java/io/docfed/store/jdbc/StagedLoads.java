@@ -59,7 +59,7 @@ final class StagedLoads {
 
   /** Marks the load as finished, or throws INVALID_REQUEST if its import now has an id twice. */
   void finish(Connection connection, String loadName, String importId) throws SQLException {
-    // Loads that finish at once must see each other's ids.
+    // Loads that finish concurrently must see each other's ids.
     Sql.of(
             "SELECT pg_advisory_xact_lock({}, 0); SET LOCAL synchronous_commit = on",
             importId.hashCode())

@@ -84,7 +84,7 @@ final class StatisticsQuery {
   }
 
   /**
-   * A row that does not fit the view is left out: it is an error only for the queries that read it.
+   * A row that does not fit the view is omitted: it is an error only for the queries that read it.
    */
   private static List<Row> sampleRows(
       Connection connection, MappedTable table, long rowCount, int sampleSize) throws SQLException {

@@ -217,7 +217,7 @@ final class ValueCheck {
   }
 
   /**
-   * Looks for a row that no valid value excludes from the selection, and that has an undecidable
+   * Searches for a row that no valid value excludes from the selection, and that has an undecidable
    * value in a filtered field or one of otherFields.
    */
   private void checkSkippedRows(Connection connection, Selection selection, List<Field> otherFields)

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Tells a read-only source whether its tables' definitions are the bound ones, mostly without
+ * Checks whether a read-only source's tables' definitions are the bound ones, mostly without
  * reading the catalog, which takes longer than a quick subquery.
  *
  * <p>The server converts the literal {@code 'now'} when it analyzes a prepared statement, and

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Cancels the statements whose deadline has ended, and closes the connections that have become
- * silent, or whose server has stopped responding.
+ * unresponsive, or whose server has stopped responding.
  *
  * <p>A cancel request costs the server a new process, so a statement that ends before the next
  * check is left alone.
@@ -97,7 +97,7 @@ final class Watchdog implements AutoCloseable {
       }
     }
 
-    /** Records a probe's finding, and returns whether the connection has become silent. */
+    /** Records a probe's finding, and returns whether the connection has become unresponsive. */
     private synchronized boolean recordProbe(Backend backend) {
       // An idle backend is no fault while the work computes its next statement.
       boolean isSilent =
@@ -171,7 +171,10 @@ final class Watchdog implements AutoCloseable {
     }
   }
 
-  /** Tells a slow statement from a paused or cut-off server. Any reply, even an error, is proof. */
+  /**
+   * Distinguishes a slow statement from a paused or partitioned server. Any reply, even an error,
+   * is proof.
+   */
   private void probeServer() {
     List<Watch> waiting = List.copyOf(watches);
     try (Connection probe = endpoint.connect()) {
@@ -202,7 +205,7 @@ final class Watchdog implements AutoCloseable {
     for (Backend backend : backends) {
       for (Watch watch : watchesByPid.get(backend.pid())) {
         if (watch.recordProbe(backend) && watch.tryInterrupt()) {
-          LOG.warn("Closing a connection to {} that has become silent", endpoint);
+          LOG.warn("Closing a connection to {} that has stopped responding", endpoint);
           watch.abortConnection();
           // The server would keep the session and its locks.
           Sql.of(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterSession implements AutoCloseable {
   /**
-   * The keepalives release the locks of a machine that died within half a minute. A lock request
+   * The keepalives release the locks of a machine that crashed within half a minute. A lock request
    * that waits blocks every other write of the shard, and the owner's sessions behind it.
    */
   private static final String SETTINGS =

@@ -87,7 +87,9 @@ final class ChangeFeed {
   private BsonTimestamp readTime(BsonDocument resumeToken) {
     String data = resumeToken.getString("_data").getValue();
     if (!data.startsWith(TIMESTAMP_PREFIX)) {
-      throw database.createError("this MongoDB version has an unknown format of resume tokens");
+      throw database.createError(
+          "this MongoDB version has an unknown format of resume tokens: expected the prefix "
+              + TIMESTAMP_PREFIX);
     }
     int start = TIMESTAMP_PREFIX.length();
     return new BsonTimestamp(

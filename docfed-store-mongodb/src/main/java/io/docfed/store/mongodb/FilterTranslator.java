@@ -287,7 +287,7 @@ final class FilterTranslator {
 
   /**
    * The range reaches to just inside the neighbouring stored values. A value between two of the
-   * field's, such as a date with a time of day, is then selected and reported, not left out.
+   * field's, such as a date with a time of day, is then selected and reported, not omitted.
    */
   private static Bson translateRange(BsonField field, String path, long min, long max) {
     BsonDocument bounds = new BsonDocument();

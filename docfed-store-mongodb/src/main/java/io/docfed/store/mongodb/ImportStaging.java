@@ -191,7 +191,7 @@ final class ImportStaging {
       finished = true;
     }
 
-    /** What an unreachable server keeps is never attached, and goes with the import. */
+    /** What an unreachable server keeps is never attached, and is deleted with the import. */
     @Override
     public void close() {
       try {

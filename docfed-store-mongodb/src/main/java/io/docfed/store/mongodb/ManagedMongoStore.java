@@ -178,7 +178,7 @@ final class ManagedMongoStore extends MongoStore {
         });
   }
 
-  /** Leaves out the rows beyond the import's own, so that {@link RowCounts} reports them. */
+  /** Omits the rows beyond the import's own, so that {@link RowCounts} reports them. */
   private long countRowsAfterImport(String importId, MappedFragment fragment) {
     return Math.min(
         RowCounts.countExactly(database, fragment),
@@ -341,7 +341,13 @@ final class ManagedMongoStore extends MongoStore {
   private void checkState(@Nullable BsonDocument state, long expectedWriteCount) {
     if (state == null
         || SideCollections.readNumber(state, SideCollections.WRITE_COUNT) < expectedWriteCount) {
-      throw database.createUnreachableException("its database was restored from an older copy");
+      throw database.createUnreachableException(
+          "its database was restored from an older copy: it has %d writes, expected at least %d"
+              .formatted(
+                  state == null
+                      ? 0
+                      : SideCollections.readNumber(state, SideCollections.WRITE_COUNT),
+                  expectedWriteCount));
     }
   }
 
@@ -377,14 +383,14 @@ final class ManagedMongoStore extends MongoStore {
 
     /**
      * Every stored value was checked on first use or written by the engine, so only the database's
-     * age and writes by other clients are in doubt.
+     * age and writes by other clients need a check.
      */
     @Override
     public void verifyResult() {
       verifyDatabase(getCollection(side.getStateName()), expectedWriteCount, deadline);
     }
 
-    /** Spares reading every row of a hidden document only to drop it. */
+    /** Avoids reading every row of a hidden document only to drop it. */
     private RowScan removeHiddenIds(RowScan scan) {
       IdList ids = scan.ids();
       if (ids == null || lastImportPosition <= maxImportPosition) {

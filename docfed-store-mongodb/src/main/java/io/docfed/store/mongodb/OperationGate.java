@@ -18,11 +18,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Bounds the reads and loads that use the pool at once, and ends all operations when the server is
- * lost.
+ * Bounds the reads and loads that use the pool concurrently, and ends all operations when the
+ * server is lost.
  *
  * <p>The driver does neither. It reports a wait for a busy pool like a failed server selection, and
- * lets an operation on a paused or cut-off server wait for its whole timeout. Thread-safe.
+ * lets an operation on a paused or partitioned server wait for its whole timeout. Thread-safe.
  */
 final class OperationGate implements ClusterListener {
   private final String sourceName;

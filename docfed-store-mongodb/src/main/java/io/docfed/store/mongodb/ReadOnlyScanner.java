@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
-/** Scans collections that their owner writes to, and then looks for what a query would skip. */
+/** Scans collections that their owner writes to, and then searches for what a query would skip. */
 final class ReadOnlyScanner extends MongoScanner {
   private final Database database;
   private final PropertyCheck properties;

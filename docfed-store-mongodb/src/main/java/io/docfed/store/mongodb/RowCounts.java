@@ -4,7 +4,7 @@ import java.util.List;
 import org.bson.BsonDocument;
 
 /**
- * Notices rows that a restore left out, or that another client added to a document during its
+ * Detects rows that a restore omitted, or that another client added to a document during its
  * import. The state record holds how many rows each collection must have.
  */
 final class RowCounts {

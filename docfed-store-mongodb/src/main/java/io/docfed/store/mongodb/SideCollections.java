@@ -21,7 +21,7 @@ record SideCollections(Source source) {
   static final int FORMAT_VERSION = 1;
   static final String POSITION = "position";
 
-  /** Counts all writes, so that a restored database or a second writer is noticed. */
+  /** Counts all writes, so that a restored database or a second writer is detected. */
   static final String WRITE_COUNT = "write_count";
 
   static final String VERSION = "version";

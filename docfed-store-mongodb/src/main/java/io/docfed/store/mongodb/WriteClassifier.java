@@ -23,7 +23,7 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the engine's writes in a change stream from those of other clients.
+ * Distinguishes the engine's writes in a change stream from those of other clients.
  *
  * <p>A transaction of the engine begins with an update of the state, and all its events have one
  * cluster time. Only an import writes outside a transaction, between two such updates.

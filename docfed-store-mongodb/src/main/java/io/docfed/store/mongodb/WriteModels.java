@@ -103,8 +103,7 @@ final class WriteModels {
 
   /**
    * The server plans each delete and update separately, which costs far more than the write. So
-   * items are deleted by one statement, and new ones inserted in place of any orphan with their
-   * key.
+   * items are deleted by one statement, and new ones inserted instead of any orphan with their key.
    */
   private static List<WriteModel<BsonDocument>> listRowModels(
       MappedFragment fragment, DocumentChange change) {

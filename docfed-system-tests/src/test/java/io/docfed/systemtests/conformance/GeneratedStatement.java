@@ -119,7 +119,7 @@ record GeneratedStatement(String docfedSql, String postgresSql, List<Object> par
   }
 
   /**
-   * Only PostgreSQL is told the tie-breakers that docfed promises: the identity, then item keys.
+   * Only PostgreSQL receives the tie-breakers that docfed promises: the identity, then item keys.
    */
   private static String orderByKeys(Random random, ExpressionGenerator generator) {
     List<Alias> scope = generator.getScope();

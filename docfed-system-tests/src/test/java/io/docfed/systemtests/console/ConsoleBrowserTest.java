@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs each test file in turn, because some of them stop sources of the shared federation. */
+/** Runs the test files sequentially, because some of them stop sources of the shared federation. */
 class ConsoleBrowserTest {
   private static final Path TEST_DIRECTORY = Path.of("src/test/console");
 

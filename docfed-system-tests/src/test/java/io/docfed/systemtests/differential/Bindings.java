@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The rows that a query's aliases stand for; {@code d} is the document.
+ * The rows that a query's aliases represent; {@code d} is the document.
  *
  * @param incompleteCollections collections that may have more items than the document shows
  */

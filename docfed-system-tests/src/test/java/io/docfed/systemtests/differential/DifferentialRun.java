@@ -40,7 +40,8 @@ final class DifferentialRun implements AutoCloseable {
   private final List<String> mismatches = new ArrayList<>();
 
   /**
-   * Starts the federation; its sources use each of the databases and the embedded store in turn.
+   * Starts the federation; its sources use each of the databases and the embedded store
+   * round-robin.
    */
   DifferentialRun(long seed, List<DatabaseServer> databases) throws Exception {
     draws = new Draws(seed);
@@ -101,7 +102,7 @@ final class DifferentialRun implements AutoCloseable {
     }
   }
 
-  /** A view node is dead for some steps. It returns empty, and builds while queries continue. */
+  /** A view node is stopped for some steps. It returns empty, and builds while queries continue. */
   private void injectViewNodeFault(int step, int stepCount) throws Exception {
     for (ClusterFile.Node node : Iterables.limit(federation.getClusterFile().getNodes("view"), 1)) {
       if (step == stepCount * 2 / 5) {

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The field types, each with values chosen to break a careless pushdown. A value is a BigDecimal,
+ * The field types, each with values chosen to expose an inexact pushdown. A value is a BigDecimal,
  * String, Boolean, LocalDate or Instant.
  */
 enum ValueType {

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares each answer through random views with that of {@code use_views: false}, while the views
- * are complete, half built, lagging, damaged or dead. The seeds are those of {@link
+ * are complete, half built, lagging, damaged or unreachable. The seeds are those of {@link
  * DifferentialTest}.
  */
 class ViewCoverageDifferentialTest {

@@ -133,7 +133,7 @@ final class FaultInjector {
     }
   }
 
-  /** The nodes of the database's sources keep running, and have to notice what it lost. */
+  /** The nodes of the database's sources keep running, and must detect what it lost. */
   private void injectDatabaseFault(FaultKind kind, DatabaseServer database, Random random)
       throws Exception {
     String label = kind + " " + database.getName();

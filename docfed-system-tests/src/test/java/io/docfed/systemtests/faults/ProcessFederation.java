@@ -42,7 +42,7 @@ final class ProcessFederation {
   void startNode(Node node) throws IOException {
     List<String> options =
         List.of(
-            // Most of these processes live for seconds, in which the optimizing compiler only costs
+            // Most of these processes run for seconds, in which the optimizing compiler only costs
             // CPU.
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
@@ -87,7 +87,7 @@ final class ProcessFederation {
     return !processes.containsKey(node);
   }
 
-  /** Sends SIGKILL to all the nodes at once, and waits for their end. */
+  /** Sends SIGKILL to all the nodes concurrently, and waits for their end. */
   void killNodes(List<Node> nodes) throws InterruptedException {
     nodes.forEach(this::checkRunning);
     List<Process> killed =

@@ -44,7 +44,7 @@ final class VirtualNetwork {
   void addNodes(List<ClusterFile.Node> nodes) throws IOException, InterruptedException {
     for (ClusterFile.Node node : nodes) {
       Process holder = new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat").start();
-      // The line tells that the namespace exists.
+      // The line signals that the namespace exists.
       holder.getInputStream().readNBytes(1);
       String link = "veth" + namespaceHolders.size();
       namespaceHolders.put(node.name(), holder);

@@ -67,7 +67,7 @@ public final class DocumentBatch implements Iterable<Document> {
     view = plan.view();
   }
 
-  /** Reads from all shards concurrently. Ids that do not belong in the view are left out. */
+  /** Reads from all shards concurrently. Ids that do not belong in the view are omitted. */
   static DocumentBatch fetch(ReadPlan plan, SourceCalls calls, IdBatch ids) {
     DocumentBatch batch = new DocumentBatch(plan, calls, ids.ids());
     calls.mapConcurrently(plan.reads(), read -> batch.readShard(read, ids));

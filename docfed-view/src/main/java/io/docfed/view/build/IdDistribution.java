@@ -24,7 +24,7 @@ public final class IdDistribution {
   private static final int POINT_COUNT = 16_384;
   private static final int SAMPLE_SIZE = 2048;
 
-  /** Ids that each stand for the same number of documents, in ascending order. */
+  /** Ids that each represent the same number of documents, in ascending order. */
   private final IdList points;
 
   private final double documentCount;
@@ -38,8 +38,8 @@ public final class IdDistribution {
   }
 
   /**
-   * Estimates all documents that may be copied into one of the views. Unreachable sources are left
-   * out, because slices can be copied from a peer without them.
+   * Estimates all documents that may be copied into one of the views. Unreachable sources are
+   * omitted, because slices can be copied from a peer without them.
    */
   public static IdDistribution sampleDocuments(Federation federation, SourceCalls calls) {
     List<Shard> shards =

@@ -142,7 +142,8 @@ public record ReadPlan(
     if (drivers == null) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "the documents cannot be listed, because a source of the header requires a binding");
+          "the documents of view %s cannot be listed, because a source of the header requires a binding"
+              .formatted(view.name()));
     }
     return drivers;
   }

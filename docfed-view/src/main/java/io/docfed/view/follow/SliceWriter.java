@@ -164,8 +164,8 @@ final class SliceWriter {
   }
 
   /**
-   * Forgets the expired gaps, and evicts the documents that left the filter before {@code horizon}.
-   * The delay spares a fetch for a document that returns soon.
+   * Removes the expired gaps, and evicts the documents that left the filter before {@code horizon}.
+   * The delay avoids a fetch for a document that returns soon.
    */
   synchronized void expireDocuments(long horizon) {
     Atom filter = view.filter();

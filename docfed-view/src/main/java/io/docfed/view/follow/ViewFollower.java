@@ -28,7 +28,7 @@ public final class ViewFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFollower.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /** A follower that has not reached the head for this long is not worth waiting for. */
+  /** Reads do not wait for a follower that has not reached the head for this long. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final CommitLog log;
@@ -101,7 +101,7 @@ public final class ViewFollower {
     return List.copyOf(writers);
   }
 
-  /** Forgets the history below the log's horizon, on the caller's thread and in short steps. */
+  /** Deletes the history below the log's horizon, on the caller's thread and in short steps. */
   public void expireHistory() {
     long expired = horizon;
     for (SliceWriter writer : listWriters()) {

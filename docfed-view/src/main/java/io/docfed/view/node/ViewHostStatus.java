@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The views of one mediator or view node.
  *
  * @param isReady whether the stored slices have been opened and have caught up with the log
- * @param layout null until the node has learnt it
+ * @param layout null until the node has received it
  */
 public record ViewHostStatus(boolean isReady, @Nullable ViewLayout layout, List<ViewStatus> views) {
   /** The RPC method, which takes no request. */

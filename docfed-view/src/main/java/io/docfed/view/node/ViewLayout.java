@@ -54,7 +54,7 @@ public record ViewLayout(List<DocumentId> boundaries) {
     return shardCount == 1 ? SINGLE_SHARD : bytes == null ? null : read(new ByteReader(bytes));
   }
 
-  /** Stores a layout for the distribution, unless the stored one is nearly as good. */
+  /** Stores a layout for the distribution, unless the stored one is nearly as balanced. */
   static void rebalance(
       ViewEnvironment environment, IdDistribution distribution, int shardCount, Deadline deadline) {
     ViewLayout proposed =

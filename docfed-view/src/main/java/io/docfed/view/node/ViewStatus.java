@@ -36,7 +36,7 @@ public record ViewStatus(
   /** Whether the replica has all of its range. */
   public enum State {
     BUILDING,
-    /** The build has failed for a while, or has reached a limit. It continues once it can. */
+    /** The build has failed repeatedly, or has reached a limit. It continues once it can. */
     BLOCKED,
     READY;
 

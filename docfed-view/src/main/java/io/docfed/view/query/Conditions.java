@@ -57,7 +57,7 @@ public final class Conditions {
     return descending ? IdRange.below(id) : IdRange.above(id);
   }
 
-  /** Returns the fields that the condition reads. A collection's key stands for its items. */
+  /** Returns the fields that the condition reads. A collection's key represents its items. */
   public static List<Field> listFields(Condition condition, Schema schema) {
     List<Field> fields = new ArrayList<>();
     switch (condition) {

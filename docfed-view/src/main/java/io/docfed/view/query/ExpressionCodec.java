@@ -13,7 +13,9 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.util.List;
 
-/** The encoding of expressions without parameters. Fields and collections travel as indexes. */
+/**
+ * The encoding of expressions without parameters. Fields and collections are encoded as indexes.
+ */
 final class ExpressionCodec {
   private enum Tag {
     LITERAL,
@@ -43,8 +45,8 @@ final class ExpressionCodec {
         SqlValueCodec.write(output, literal.value());
         writeType(output, literal.type());
       }
-      case Expression.Parameter _ ->
-          throw new IllegalArgumentException("the expression has an unbound parameter");
+      case Expression.Parameter parameter ->
+          throw new IllegalArgumentException("the expression has the unbound " + parameter);
       case Expression.Identity _ -> writeEnum(output, Tag.IDENTITY);
       case Expression.HeaderField(Field field) -> {
         writeEnum(output, Tag.HEADER_FIELD);

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Learns, for each shape of condition, whether the first shard in id order fills a page. If it
- * usually does, asking the others too would only waste their time. If not, asking them afterwards
- * would cost a round trip. Thread-safe: a lost update or a collision only costs a sample.
+ * usually does, querying the others too would only add load. If not, asking them afterwards would
+ * cost a round trip. Thread-safe: a lost update or a collision only costs a sample.
  */
 final class FanOutHistory {
   private static final int SHAPE_BITS = 10;

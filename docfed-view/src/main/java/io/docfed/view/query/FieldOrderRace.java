@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one page in an order by a field, when a view holds that field and the sources evaluate some
- * conjuncts. Two methods take turns with growing budgets, since estimates of rare values are poor:
+ * conjuncts. Two methods alternate with growing budgets, since estimates of rare values are
+ * inaccurate:
  *
  * <ul>
  *   <li>Walk the order in the view, and filter each window at the sources. This ends soon if the

@@ -45,7 +45,7 @@ final class OperandSearch implements PagedSearch {
         sources.withOperand(new ViewOperand(viewSearch, Math.min(1, coveredCount / documentCount)));
   }
 
-  /** Covered conjuncts stay if they narrow the ids, or rule out partitions that are asked. */
+  /** Covered conjuncts stay if they narrow the ids, or exclude partitions that are asked. */
   private static Condition createRemainingCondition(ViewChoice choice, Federation federation) {
     boolean asksPartitions =
         !choice.holdsOutput()

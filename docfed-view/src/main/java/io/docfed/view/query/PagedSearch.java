@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates one condition of one query. Every call is complete in itself, and remembers no
- * coverage. A {@code restriction} is a further condition that tests only ids.
+ * Evaluates one condition of one query. Every call is complete in itself, and caches no coverage. A
+ * {@code restriction} is a further condition that tests only ids.
  */
 interface PagedSearch {
   /**

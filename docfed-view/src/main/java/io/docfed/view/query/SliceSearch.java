@@ -124,7 +124,7 @@ final class SliceSearch {
 
   private List<Scan.Position> findByOperators(
       PinnedSlice slice, IdRange range, Order order, Scan.@Nullable Position after, int limit) {
-    // The store's bounds rule out most slices of a date window for less than a plan costs.
+    // The store's bounds exclude most slices of a date window for less than a plan costs.
     Selection conjuncts = Selections.createSelection(condition.getConjuncts());
     Selection candidates = conjuncts == null ? null : Selections.restrict(conjuncts, range);
     if (candidates == null) {

@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the searches that the sources run in place of a view. The sources are sized for what views
- * leave to them, so the traffic of a dead view would otherwise delay every query's fetch.
+ * Limits the searches that the sources run instead of a view. The sources are sized for what views
+ * leave to them, so the traffic of an unreachable view would otherwise delay every query's fetch.
  * Thread-safe.
  */
 final class UncoveredAdmission {
@@ -62,7 +62,8 @@ final class UncoveredAdmission {
     if (permits.availablePermits() == 0 && permits.getQueueLength() >= maxQueueLength) {
       throw new DocfedException(
           ErrorCode.OVERLOADED,
-          "too many queries wait for ids that no materialized view covers; retry later");
+          "the queue of %d queries for ids that no materialized view covers is full; retry later"
+              .formatted(maxQueueLength));
     }
     if (!Uninterruptibles.tryAcquireUninterruptibly(
         permits, deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {

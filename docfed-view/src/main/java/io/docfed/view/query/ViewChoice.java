@@ -51,7 +51,7 @@ record ViewChoice(
         view, covered, translated, remaining, outputFields.stream().allMatch(view::holds));
   }
 
-  /** Returns the number of things that the view leaves to the sources. */
+  /** Returns the number of query parts that the view leaves to the sources. */
   int countGaps() {
     return remaining.size() + (holdsOutput ? 0 : 1);
   }

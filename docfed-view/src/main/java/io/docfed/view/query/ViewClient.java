@@ -42,7 +42,7 @@ final class ViewClient {
 
   /**
    * Returns the shards that overlap the range and hold some of the ids, unless those are null. Each
-   * is narrowed to that part. A remote shard is left out if its bounds contradict the filters.
+   * is narrowed to that part. A remote shard is omitted if its bounds contradict the filters.
    */
   List<ViewDirectory.ViewShard> listShards(
       MaterializedView view, IdRange limit, @Nullable IdList ids, List<FieldFilter> headerFilters) {

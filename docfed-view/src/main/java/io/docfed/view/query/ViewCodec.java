@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The encoding of the calls to view nodes. Fields travel as indexes into the view's schema. */
+/**
+ * The encoding of the calls to view nodes. Fields are encoded as indexes into the view's schema.
+ */
 final class ViewCodec {
   /** The RPC method. */
   static final int METHOD = 310;

@@ -105,7 +105,7 @@ public final class ViewPlanner implements ViewAccess {
 
   /**
    * Orders views from the cheapest to search. A filter makes a view cheaper whatever its size,
-   * which says nothing while it is being built.
+   * which is not meaningful while it is being built.
    */
   int compareViews(MaterializedView left, MaterializedView right) {
     if ((left.filter() == null) != (right.filter() == null)) {

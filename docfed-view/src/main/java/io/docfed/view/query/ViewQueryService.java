@@ -59,7 +59,9 @@ public final class ViewQueryService implements AutoCloseable {
           try {
             workers.execute(() -> call.runHandler(this::answerCall));
           } catch (RejectedExecutionException _) {
-            throw new DocfedException(ErrorCode.OVERLOADED, "too many calls wait at a view node");
+            throw new DocfedException(
+                ErrorCode.OVERLOADED,
+                "a view node has reached its limit of " + MAX_CALL_COUNT + " calls");
           }
         });
   }
@@ -87,7 +89,9 @@ public final class ViewQueryService implements AutoCloseable {
     workers.shutdown();
   }
 
-  /** Makes a heavy call queue for a permit before each slice, so that heavy calls take turns. */
+  /**
+   * Makes a heavy call queue for a permit before each slice, so that heavy calls are interleaved.
+   */
   private final class Throttle implements Runnable, AutoCloseable {
     private final boolean bulk;
     private final Deadline deadline;

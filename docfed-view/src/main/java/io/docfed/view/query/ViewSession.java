@@ -85,7 +85,7 @@ final class ViewSession implements ViewAccess.Session {
             (search, part) -> search.aggregateHeaders(aggregation, part, sink)));
   }
 
-  /** The header filters rule out the partitions that could not compute the aggregates. */
+  /** The header filters exclude the partitions that could not compute the aggregates. */
   @Override
   public void aggregateItems(
       ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
@@ -141,7 +141,7 @@ final class ViewSession implements ViewAccess.Session {
         && !request.checksExistence()
         && Conditions.findIds(condition.getConjuncts()) != null
         && condition.getConjuncts().stream().allMatch(Conditions::testsOnlyId)) {
-      // The fetch tells which of the ids exist.
+      // The fetch determines which of the ids exist.
       return new SourceSearch(sources, condition, false);
     }
     return planSearch(

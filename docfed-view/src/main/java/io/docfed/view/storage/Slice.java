@@ -96,11 +96,15 @@ public final class Slice implements AutoCloseable {
   }
 
   private void readState() {
-    checkState(versions.getPartialCommit() == 0, "a write in several parts was interrupted");
+    checkState(
+        versions.getPartialCommit() == 0,
+        "the write of version %s to %s was interrupted",
+        versions.getPartialCommit(),
+        directory);
     List<LogPosition> positions = new ArrayList<>();
     store.scanJournal(
         POSITION_KEY, (_, value) -> positions.add(LogPosition.read(new ByteReader(value))));
-    checkState(!positions.isEmpty(), "the store has no log position");
+    checkState(!positions.isEmpty(), "the store in %s has no log position", directory);
     List<SliceState.Gap> gaps = new ArrayList<>();
     store.scanJournal(
         GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
@@ -205,7 +209,7 @@ public final class Slice implements AutoCloseable {
     versions.expire(SliceState.toVersion(horizon));
   }
 
-  /** Forgets the gaps that no readable version has, and saves the position. */
+  /** Removes the gaps that no readable version has, and saves the position. */
   public void expireGaps() {
     SliceState old = state;
     Map<Boolean, List<SliceState.Gap>> gapsByExpiry =

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ViewAdvisor {
   private static final int MAX_CACHED_STATEMENT_COUNT = 1000;
 
-  /** A uniform sample of this many searches stands for all. */
+  /** A uniform sample of this many searches represents all. */
   private static final int SAMPLE_SIZE = 100_000;
 
   private final Federation federation;

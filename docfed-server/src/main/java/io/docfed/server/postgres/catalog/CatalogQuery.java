@@ -53,7 +53,7 @@ public final class CatalogQuery {
 
   /**
    * Returns null unless the statement uses a table, function or type that only the catalog has. So
-   * the engine's refusal of any other statement stands.
+   * the engine's refusal of any other statement is returned unchanged.
    *
    * @param declaredTypes null for each parameter whose type the client left open
    */

@@ -79,7 +79,7 @@ final class Compilation {
     meter.addWork(steps * NANOSECONDS_PER_STEP);
   }
 
-  /** Charges for values that stay in memory, and returns them. */
+  /** Counts the size of values that stay in memory toward the limit, and returns them. */
   <T extends List<?>> T retain(T values) {
     countSteps(STEPS_PER_RETAINED_VALUE);
     for (Object value : values) {
@@ -97,7 +97,10 @@ final class Compilation {
     };
   }
 
-  /** Each evaluation is charged by the size of its result, which bounds repeated concatenation. */
+  /**
+   * Each evaluation counts steps in proportion to the size of its result, which bounds repeated
+   * concatenation.
+   */
   Operand createOperand(PostgresType type, Supplier<@Nullable Object> supplier) {
     return new Operand(
         type,

@@ -238,7 +238,8 @@ final class ExpressionCompiler {
   /** Returns an operand whose value is the List of the query's values. */
   private Operand readOnlyColumn(Relation query) {
     if (query.columns().size() != 1) {
-      throw Compilation.createInvalid("a subquery in an expression must return one column");
+      throw Compilation.createInvalid(
+          "a subquery in an expression must return one column, not " + query.columns().size());
     }
     return compilation.createOperand(
         UNKNOWN, () -> query.rows().get().stream().map(List::getFirst).toList());

@@ -197,7 +197,7 @@ final class Operators {
   /** Returns the pattern of LIKE with the backslash as its escape character. */
   static String replaceEscapeCharacter(String pattern, String escape) {
     if (escape.length() > 1) {
-      throw Compilation.createInvalid("ESCAPE takes at most one character");
+      throw Compilation.createInvalid("ESCAPE takes at most one character, not " + escape.length());
     }
     String escaped = escape.isEmpty() ? "(?!)(.)" : Pattern.quote(escape) + "(.?)";
     return Pattern.compile(escaped + "|\\\\", Pattern.DOTALL)

@@ -106,7 +106,8 @@ final class QueryCompiler {
     for (Relation term : terms) {
       if (term.columns().size() != columns.size()) {
         throw Compilation.createInvalid(
-            "all parts of UNION or VALUES must have the same number of columns");
+            "all parts of UNION or VALUES must have the same number of columns, but have %d and %d"
+                .formatted(columns.size(), term.columns().size()));
       }
       for (int i = 0; i < columns.size(); i++) {
         columns.set(
@@ -192,7 +193,8 @@ final class QueryCompiler {
     return () -> {
       long count = operand.evaluate() instanceof Long value ? value : defaultCount;
       if (count < 0) {
-        throw Compilation.createInvalid("LIMIT and OFFSET must not be negative");
+        throw Compilation.createInvalid(
+            "LIMIT and OFFSET must not be negative, but one is " + count);
       }
       return count;
     };

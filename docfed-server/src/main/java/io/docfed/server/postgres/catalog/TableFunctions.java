@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The functions that may stand in FROM. */
+/** The functions that may appear in FROM. */
 final class TableFunctions {
   private TableFunctions() {}
 

@@ -8,7 +8,7 @@ import { createValueInput } from "../values/value-input.js";
 
 const MAX_LISTED_VALUES = 40;
 
-/** Asks before it accepts text that is probably a slip. @param {string} text @returns {ParsedValue | null} */
+/** Asks before it accepts text that is probably a typing error. @param {string} text @returns {ParsedValue | null} */
 function findTextQuestion(text) {
   if (text.trim() === "") {
     return { problem: "This field is blank.", choices: [{ label: "Save it blank", text }] };

@@ -6,7 +6,7 @@ import { formatDocumentScope, getKeyField, quoteName } from "../schema.js";
 /** @import { RowEditor } from "./row-editor.js" */
 
 /**
- * Returns the document's version, or undefined if it is gone or its header cannot be read.
+ * Returns the document's version, or undefined if it was dropped or its header cannot be read.
  * @param {Schema} schema @param {string} id @param {number | undefined} snapshot @param {AbortSignal} signal
  */
 export async function readVersion(schema, id, snapshot, signal) {

@@ -13,7 +13,7 @@ const CHANGE_PAGE_SIZE = 50;
  * @param {Schema} options.schema
  * @param {string} options.id
  * @param {AbortSignal} options.signal
- * @param {number} [options.afterVersion] leaves out this version and the older ones
+ * @param {number} [options.afterVersion] omits this version and the older ones
  */
 export function createHistory({ schema, id, signal, afterVersion = 0 }) {
   const path = `documents/${encodeURIComponent(schema.type)}/${encodeURIComponent(id)}/history`;

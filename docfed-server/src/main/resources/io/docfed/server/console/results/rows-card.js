@@ -6,7 +6,7 @@ import { formatBytes, formatCount, formatRowCount } from "../format.js";
 import { downloadResult } from "./download.js";
 import { createResultTable } from "./result-table.js";
 
-/** A count that nobody asked for must not load the sources for long. */
+/** An automatic count must not load the sources for long. */
 const AUTOMATIC_COUNT_TIMEOUT_MILLIS = 2000;
 const COUNT_TIMEOUT_MILLIS = 600_000;
 const COUNT_PAGE_SIZE = 10_000;
@@ -56,7 +56,7 @@ export function createRowsCard({ schema, request, countSql, firstPage, hasPlainH
   }
 
   /**
-   * Shows a task's progress and failure in the place of its buttons.
+   * Shows a task's progress and failure instead of its buttons.
    * @param {HTMLElement} slot @param {string} label
    * @param {(signal: AbortSignal, onProgress: (rowCount: number) => void) => Promise<void>} task
    */

@@ -1,4 +1,4 @@
-// A search form for people who know no SQL.
+// A search form that needs no SQL.
 import { createBanner, describeError } from "../banners.js";
 import { createButton, createElement, createSelect, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
@@ -72,7 +72,7 @@ export function createSearchPage(schema, openInEditor) {
     }
   }
 
-  /** Returns null after showing the problems, so that no condition is ever left out. */
+  /** Returns null after showing the problems, so that no condition is ever omitted. */
   function readSearch() {
     const [order, direction] = orderSelects.map((select) => select.value);
     const search = { conditions: [...conditions].map((condition) => condition.readCondition()), order, direction };

@@ -1,4 +1,4 @@
-// Reads numbers as people write them. A spelling with two readings gets a question, never a guess.
+// Reads numbers in regional notations. Ambiguous text requires the user's confirmation.
 
 /** @type {Record<string, bigint>} */
 const INTEGER_LIMITS = { INTEGER: 2n ** 31n, BIGINT: 2n ** 63n };
@@ -48,7 +48,7 @@ export function parseNumber(text, type) {
       const decimal = (text.includes(".") ? withPoint : withComma).replace(/\.?0+$/, "");
       return {
         problem: `${text} can mean ${whole} or ${decimal}.`,
-        // A fourth decimal digit rules out a group separator.
+        // A fourth decimal digit excludes a group separator.
         choices: [
           { label: `Use ${whole}`, text: whole },
           { label: `Use ${decimal}`, text: decimal.replace(/\.\d{3}$/, "$&0") },

@@ -172,7 +172,7 @@ public final class RandomStoreWorkload {
 
   private record Block(DocumentId id, int projectionIndex, List<Row> rows, int totalCount) {}
 
-  /** Leaves out what the contract leaves open: empty blocks, and the exact total after a key. */
+  /** Omits what the contract leaves open: empty blocks, and the exact total after a key. */
   private static List<Block> listBlocks(Subquery.Fetch fetch, FetchResult result) {
     List<Block> blocks = new ArrayList<>();
     for (int i = 0; i < result.ids().size(); i++) {

@@ -8,7 +8,7 @@ import io.docfed.store.embedded.state.Signature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Searches the delta by testing the rows of each document that its signature does not rule out. */
+/** Searches the delta by testing the rows of each document that its signature does not exclude. */
 final class DeltaSearch extends SourceSearch {
   private final Delta delta;
   private final List<PreparedAtom> atoms;

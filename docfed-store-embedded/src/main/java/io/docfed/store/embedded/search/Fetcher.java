@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a fetch, by encoding rows straight from the segments. */
+/** Answers a fetch, by encoding rows directly from the segments. */
 public final class Fetcher {
   private static final int EXPECTED_BYTES_PER_VALUE = 9;
   private static final int MAX_INITIAL_BYTES = 1 << 20;

@@ -48,7 +48,7 @@ final class PreparedSelection {
     return new FieldFilter.Range(field, min, max);
   }
 
-  /** Returns this selection with a part of {@link #getRange} in place of the field's ranges. */
+  /** Returns this selection with a part of {@link #getRange} instead of the field's ranges. */
   PreparedSelection withRange(Fragment header, FieldFilter.Range range) {
     List<FieldFilter> headerFilters = new ArrayList<>(List.of(range));
     List<Atom> newAtoms = new ArrayList<>();

@@ -190,7 +190,7 @@ public final class Searcher {
   }
 
   /**
-   * Reads a header field straight from its column, if the documents from..to lie close together in
+   * Reads a header field directly from its column, if the documents from..to are close together in
    * one segment. Their rows then need no prefetching.
    */
   private static boolean tryReadAdjacentHeaders(

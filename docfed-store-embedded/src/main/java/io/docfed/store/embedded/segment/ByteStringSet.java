@@ -21,7 +21,7 @@ final class ByteStringSet {
 
   /**
    * Open addressing. A slot is 0, or a string's hash above its number plus one, so that a probe
-   * reads only the string that it looks for.
+   * reads only the string that it searches for.
    */
   private long[] slots = new long[16];
 

@@ -62,7 +62,7 @@ final class KeyMapping {
     return keyCount;
   }
 
-  /** Returns whether each key stands for one value. */
+  /** Returns whether each key represents one value. */
   boolean isExact() {
     return exact;
   }

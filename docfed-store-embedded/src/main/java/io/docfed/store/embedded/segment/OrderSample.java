@@ -26,7 +26,9 @@ final class OrderSample {
     values[size++] = value;
   }
 
-  /** One outlier makes this false, because one in a few hundred rows defeats a zone map. */
+  /**
+   * One outlier makes this false, because one in a few hundred rows makes a zone map ineffective.
+   */
   boolean isClustered() {
     boolean hasIncrease = false;
     boolean hasDecrease = false;

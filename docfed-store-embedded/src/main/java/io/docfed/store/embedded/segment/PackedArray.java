@@ -31,7 +31,10 @@ record PackedArray(Memory memory, long offset, int width, long mask, long base) 
     return (int) get(index);
   }
 
-  /** Like {@link #findLowerBound}, in time logarithmic in the distance of the result from guess. */
+  /**
+   * Like {@link #findLowerBound}, in time logarithmic in the distance of the result from {@code
+   * estimate}.
+   */
   int findLowerBoundNear(int from, int to, int estimate, long value) {
     int low = estimate;
     int high = estimate;

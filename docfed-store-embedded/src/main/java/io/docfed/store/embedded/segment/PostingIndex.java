@@ -32,7 +32,7 @@ final class PostingIndex {
     postings = sections.allocateArray(rowCount, rowCount);
   }
 
-  /** Sorts the rows by counting. Rows with a null in an indexed field are left out. */
+  /** Sorts the rows by counting. Rows with a null in an indexed field are omitted. */
   void build() {
     KeyMapping.DigitWriter[] writers = new KeyMapping.DigitWriter[parts.length];
     Arrays.setAll(writers, i -> parts[i].build(rowCount));

@@ -22,7 +22,7 @@ final class PostingLists {
   private static final int POSTINGS_PER_BLOCK = BlockChecksums.BLOCK_BYTES / 3;
   private static final int MAX_WINDOW_POSTING_COUNT = 2048;
 
-  /** Leaves room for the test bit below an offset within a window. */
+  /** Reserves space for the test bit below an offset within a window. */
   private static final int MAX_WINDOW_ROW_COUNT = 1 << 29;
 
   /** Receives a batch of rows. Returns false to stop the scan. */

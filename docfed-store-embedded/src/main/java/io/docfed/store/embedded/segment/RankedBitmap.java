@@ -61,7 +61,10 @@ final class RankedBitmap {
     }
   }
 
-  /** Returns null if the array is too sparse or has duplicates, or if the heap has no room. */
+  /**
+   * Returns null if the array is too sparse or has duplicates, or if the heap has too little free
+   * space.
+   */
   static @Nullable RankedBitmap tryCopy(ReadValidator validator, PackedArray array, int count) {
     long min = validator.runRead(() -> array.get(0));
     long span = validator.runRead(() -> array.get(count - 1)) - min;

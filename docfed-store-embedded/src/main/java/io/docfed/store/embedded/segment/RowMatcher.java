@@ -80,7 +80,7 @@ public final class RowMatcher {
     return false;
   }
 
-  /** Returns the first row in from..to that the zone maps do not rule out, or to. */
+  /** Returns the first row in from..to that the zone maps do not exclude, or to. */
   public int skipForward(int from, int to) {
     if (unsatisfiable) {
       return to;
@@ -94,7 +94,7 @@ public final class RowMatcher {
     return row;
   }
 
-  /** Returns the row after the last one in from..to that the zone maps do not rule out, or from. */
+  /** Returns the row after the last one in from..to that the zone maps do not exclude, or from. */
   public int skipBackward(int from, int to) {
     if (unsatisfiable) {
       return from;

@@ -81,7 +81,7 @@ public final class SegmentWriter implements AutoCloseable {
 
   /**
    * Any number of writers, in any processes, may share the disk. If each ends its segment at this
-   * point, their spools together leave room for their segments.
+   * point, their spools together leave enough space for their segments.
    */
   private boolean hasUsedHalfOfFreeSpace(DocumentSpool current) {
     if (current.getByteCount() < nextSpaceCheckBytes) {

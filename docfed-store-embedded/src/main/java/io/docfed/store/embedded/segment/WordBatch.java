@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class WordBatch {
   private static final int MAX_CAPACITY = 128;
 
-  /** A batch with a longer string is encoded row by row, since every row pays for the longest. */
+  /**
+   * A batch with a longer string is encoded row by row, since each row's cost depends on the
+   * longest.
+   */
   private static final int MAX_STRING_BYTES = 126;
 
   private static final int VARINT_BITS_PER_WORD = 7 * Long.BYTES;

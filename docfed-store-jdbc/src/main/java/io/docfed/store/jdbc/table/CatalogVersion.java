@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
  * or enum label, and when a table is replaced, truncated or rewritten.
  *
  * @param arguments three arrays of constants: the tables, those relations that may get children,
- *     and the columns' types if they are enums. They spare {@link #formatExpression} any recursion.
- *     A cached plan with the first two is invalidated by DDL on those relations
+ *     and the columns' types if they are enums. With them, {@link #formatExpression} needs no
+ *     recursion. A cached plan with the first two is invalidated by DDL on those relations
  */
 public record CatalogVersion(List<String> arguments, String text) {
   private static final String QUERY =

@@ -96,7 +96,7 @@ public abstract class MappedColumn implements SqlField {
     return true;
   }
 
-  /** Returns whether the column's own equality tells all values of the field apart. */
+  /** Returns whether the column's own equality distinguishes all values of the field. */
   public boolean hasExactEquality() {
     return column.isDeterministic() && !column.hasType("citext");
   }

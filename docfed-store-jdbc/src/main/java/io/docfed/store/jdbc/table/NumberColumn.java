@@ -130,7 +130,7 @@ final class NumberColumn extends MappedColumn {
 
   /**
    * The range reaches to just after the stored value before it. A value with too many digits near a
-   * bound is then selected and reported, not left out.
+   * bound is then selected and reported, not omitted.
    */
   @Override
   public Sql matchRange(String alias, @Nullable Object start, @Nullable Object end) {
