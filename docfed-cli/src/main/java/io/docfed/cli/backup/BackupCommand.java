@@ -128,7 +128,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   /** Asks every ready replica, because each has its own database. */
   private static Set<String> listUnmappedData(ClusterConnection connection, Shard shard) {
-    if (shard.source().store().isEmbedded()) {
+    if (!shard.source().store().getProperties().hasExternalDatabase()) {
       return Set.of();
     }
     ClusterConfig config = connection.getConfig();

@@ -112,7 +112,7 @@ record PoolPlacement(
     demands.forEach(
         (source, demand) -> {
           int shardCount =
-              source.shardCount() > 1 || !source.store().isEmbedded()
+              source.shardCount() > 1 || source.store().getProperties().hasExternalDatabase()
                   ? source.shardCount()
                   : Math.clamp(
                       (long)

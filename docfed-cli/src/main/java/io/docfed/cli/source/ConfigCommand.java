@@ -50,7 +50,7 @@ public final class ConfigCommand {
     List<Shard> shards =
         federation.shards().stream()
             .filter(shard -> sourceName == null || shard.source().name().equals(sourceName))
-            .filter(shard -> !shard.source().store().isEmbedded())
+            .filter(shard -> shard.source().store().getProperties().hasExternalDatabase())
             .toList();
     int failureCount = 0;
     for (Shard shard : shards) {

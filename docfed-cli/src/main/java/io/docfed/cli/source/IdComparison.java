@@ -63,7 +63,7 @@ final class IdComparison implements AutoCloseable {
   /** Returns whether the shard's ids can conflict with another one's, and can be listed. */
   static boolean appliesTo(Federation federation, Shard shard) {
     Source source = shard.source();
-    return !source.store().isEmbedded()
+    return source.store().getProperties().hasExternalDatabase()
         && source.capabilities().scan()
         && (source.shardCount() > 1 || !federation.listOtherPartitions(source).isEmpty());
   }

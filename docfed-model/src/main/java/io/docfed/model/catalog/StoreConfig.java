@@ -1,5 +1,7 @@
 package io.docfed.model.catalog;
 
+import java.util.stream.Collectors;
+import java.util.ServiceLoader;
 import io.docfed.model.schema.Field;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +29,13 @@ public record StoreConfig(
   public static final StoreConfig EMBEDDED =
       new StoreConfig(EMBEDDED_TYPE, List.of(), List.of(), Map.of());
 
-  /** Returns true if only the engine has written the data, so that no item lacks its header. */
-  public boolean isEmbedded() {
-    return type.equals(EMBEDDED_TYPE);
+  private static final Map<String, StoreProperties> PROPERTIES_BY_TYPE =
+      ServiceLoader.load(StoreType.class).stream()
+          .map(ServiceLoader.Provider::get)
+          .collect(Collectors.toUnmodifiableMap(StoreType::getName, StoreType::getProperties));
+
+  /** Returns the properties that the {@link StoreType} named by type declares. */
+  public StoreProperties getProperties() {
+    return PROPERTIES_BY_TYPE.getOrDefault(type, StoreProperties.EXTERNAL);
   }
 }

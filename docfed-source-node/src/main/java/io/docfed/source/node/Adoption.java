@@ -62,7 +62,7 @@ final class Adoption {
    * @param recordsIfAbsent whether to record the store's checksum if the log has none
    */
   Result compareRows(long lastCommit, boolean recordsIfAbsent) throws IOException {
-    if (shard.source().store().isEmbedded()) {
+    if (!shard.source().store().getProperties().hasExternalDatabase()) {
       return Result.ACCEPTED;
     }
     Entry entry = readLatestEntry();
@@ -93,7 +93,7 @@ final class Adoption {
 
   /** Returns whether another replica has recorded its rows since this node's were accepted. */
   boolean isSuperseded() {
-    return !shard.source().store().isEmbedded()
+    return shard.source().store().getProperties().hasExternalDatabase()
         && shard.source().replicaCount() > 1
         && readLatestEntry().generation() != acceptedGeneration;
   }

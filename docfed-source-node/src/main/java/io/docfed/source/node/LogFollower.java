@@ -169,7 +169,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
       // In an external database, a query for the first commit would wait for all others'
       // statements.
-      boolean isBatched = !state.isReady() || shard.source().store().isEmbedded();
+      boolean isBatched = !state.isReady() || shard.source().store().getProperties().isInProcess();
       int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
         long importNumber = pending.getFirst().number();

@@ -79,7 +79,7 @@ final class PartitionCheck {
 
   boolean isNeeded() {
     Source source = shard.source();
-    return !source.store().isEmbedded()
+    return source.store().getProperties().hasExternalDatabase()
         && (!otherShards.isEmpty() || source.shardCount() > 1)
         && (!source.readOnly() || source.capabilities().scan());
   }

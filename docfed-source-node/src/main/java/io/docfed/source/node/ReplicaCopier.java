@@ -42,7 +42,7 @@ final class ReplicaCopier {
 
   /** Returns whether a copy consists of files, which costs less than computing the documents. */
   boolean canCopyFiles() {
-    return !replicas.isEmpty() && shard.source().store().isEmbedded();
+    return !replicas.isEmpty() && shard.source().store().getProperties().hasLinkableFiles();
   }
 
   /**

@@ -54,6 +54,7 @@ final class SubqueryService implements AutoCloseable {
   private final NodeState state;
   private final ShardStorage storage;
   private final CapabilityCheck capabilityCheck;
+  private final boolean isStoreInProcess;
   private final SubqueryScheduler scheduler;
   private final SubqueryBatcher batcher;
   private final Executor responseExecutor;
@@ -67,7 +68,8 @@ final class SubqueryService implements AutoCloseable {
     this.storage = storage;
     capabilityCheck = new CapabilityCheck(source);
     batcher = new SubqueryBatcher(storage);
-    scheduler = new SubqueryScheduler(source.store().isEmbedded());
+    isStoreInProcess = source.store().getProperties().isInProcess();
+    scheduler = new SubqueryScheduler(isStoreInProcess);
     String delay = System.getenv().getOrDefault(DELAY_VARIABLE, "");
     String millis =
         delay.startsWith(source.name() + "=") ? delay.substring(delay.indexOf('=') + 1) : delay;
@@ -126,7 +128,7 @@ final class SubqueryService implements AutoCloseable {
         request.lastCommit,
         call.getDeadline(),
         () -> {
-          if (source.store().isEmbedded()
+          if (isStoreInProcess
               || header.bulk()
               || !conflicts.isEmpty()
               || !batcher.trySubmit(request)) {

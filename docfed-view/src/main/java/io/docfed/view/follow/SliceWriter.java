@@ -67,7 +67,7 @@ final class SliceWriter {
     view = slice.getView();
     creationListsAllRows =
         ViewFingerprints.listInputSources(federation, view).stream()
-            .allMatch(source -> source.store().isEmbedded());
+            .noneMatch(source -> source.store().getProperties().hasExternalDatabase());
     SliceState state = slice.getState();
     state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
   }

@@ -63,7 +63,7 @@ public final class ViewFingerprints {
     for (MaterializedView view : federation.getMaterializedViews()) {
       List<String> parts = new ArrayList<>(List.of(view.describeContent()));
       listInputSources(federation, view).stream()
-          .filter(source -> !source.store().isEmbedded())
+          .filter(source -> source.store().getProperties().hasExternalDatabase())
           .flatMap(source -> ViewRegistry.listContentKeys(federation, source, metadata).stream())
           .sorted()
           .forEach(parts::add);
