@@ -110,18 +110,11 @@ final class DemoCommand implements Callable<Integer> {
     ClusterConfig previous = new ClusterDirectory(path).findConfig();
     boolean isNew = previous == null;
     int port = LocalLayout.choosePort(requestedPort, previous);
-    String federation =
-        previous == null
-            ? Resources.toString(
-                Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8)
-            : previous.federationText();
     try (DemoDatabases databases = new DemoDatabases(path, port + LocalLayout.DATABASE_OFFSET);
         LocalCluster cluster =
             LocalCluster.configure(
                 path,
-                isNew
-                    ? databases.create(federation, stores::chooseStore)
-                    : databases.restart(federation),
+                startDatabases(databases, previous),
                 new LocalLayout(port, null, null, null, null, null, null));
         Startup startup = new Startup(cluster)) {
       startup.startNodes(cluster.getLocalNodes(), true);
@@ -152,6 +145,19 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   /** Rows that an external store already held have no commit, so snapshot 0 is not enough. */
+  /** Returns the federation file, which names the servers' ports and credentials. */
+  private String startDatabases(DemoDatabases databases, @Nullable ClusterConfig previous)
+      throws IOException, InterruptedException {
+    if (previous != null) {
+      databases.restart();
+      return previous.federationText();
+    }
+    return databases.create(
+        Resources.toString(
+            Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8),
+        stores::chooseStore);
+  }
+
   private static boolean isEmpty(MediatorClient client) throws IOException, InterruptedException {
     JsonNode answer = runQuery(client, "SELECT dossier_id FROM dossiers LIMIT 1");
     return answer.path("snapshot").asLong() == 0 && answer.path("rows").isEmpty();

@@ -37,7 +37,7 @@ class DemoDatabasesTest {
       """;
 
   @Test
-  void refusesAnonymousClientsAndAddsCredentialsToOlderFile(@TempDir Path directory)
+  void refusesAnonymousClientsAndKeepsCredentialsOverRestart(@TempDir Path directory)
       throws Exception {
     Assumptions.assumeTrue(
         PostgresDatabases.isInstalled() && MongoDatabases.isInstalled(),
@@ -76,13 +76,9 @@ class DemoDatabasesTest {
             .endsWith("------");
       }
 
-      ObjectNode older = (ObjectNode) new YAMLMapper().readTree(created);
-      older
-          .withObject("/sources/mongodb/store/options")
-          .put("url", anonymousUrl)
-          .remove(List.of("user", "password_file"));
       try (DemoDatabases databases = new DemoDatabases(directory, ports.firstPort())) {
-        openMongoStore(databases.restart(older.toString()), directory);
+        databases.restart();
+        openMongoStore(created, directory);
       }
     }
   }

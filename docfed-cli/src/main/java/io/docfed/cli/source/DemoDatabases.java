@@ -75,27 +75,12 @@ public final class DemoDatabases implements AutoCloseable {
                     Objects.requireNonNull(types.get(name))));
   }
 
-  /**
-   * Starts the servers that {@link #create} left, and returns the file, which names their ports and
-   * credentials.
-   */
-  public String restart(String federationText) throws IOException, InterruptedException {
+  /** Starts the servers that {@link #create} left, on the same ports. */
+  public void restart() throws IOException, InterruptedException {
     startServers(
         Stream.of(POSTGRESQL, MONGODB)
             .filter(type -> Files.exists(directory.resolve(type)))
             .toList());
-    // An earlier release ran MongoDB without authentication.
-    Map<String, CustomsStores.Assignment> assignments = new TreeMap<>();
-    for (Source source : FederationLoader.parse(federationText).sources()) {
-      Map<String, Object> options = new TreeMap<>(source.store().options());
-      if (mongo != null && mongo.getUrl(nameDatabase(source)).equals(options.get("url"))) {
-        options.putAll(mongo.getStoreOptions(nameDatabase(source)));
-        assignments.put(source.name(), new CustomsStores.Assignment(MONGODB, options));
-      }
-    }
-    return assignments.isEmpty()
-        ? federationText
-        : CustomsStores.assignStores(federationText, assignments::get);
   }
 
   private void startServers(Collection<String> types) throws IOException, InterruptedException {

@@ -146,7 +146,7 @@ public final class LocalMongo implements AutoCloseable {
             getPasswordFile().toString()));
   }
 
-  String getUrl(String database) {
+  private String getUrl(String database) {
     return "mongodb://127.0.0.1:" + port + "/" + database + "?directConnection=true";
   }
 

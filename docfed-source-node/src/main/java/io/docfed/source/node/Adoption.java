@@ -143,7 +143,8 @@ final class Adoption {
   private String resolveChecksum(ShardData data) {
     String saved = data.readJournalText(JOURNAL_KEY);
     if (!hasNoCommit(data)) {
-      // An earlier build saved no checksum, and the initial rows no longer exist.
+      // A source that was attached as read-only can apply a commit before it saves a checksum. The
+      // initial rows are then unknown.
       return saved == null ? COPY_MARKER : saved;
     }
     if (!data.hasDocuments(lifetime)) {

@@ -42,8 +42,6 @@ final class ManagedSetup {
               + ", but this version reads "
               + SideCollections.FORMAT_VERSION);
     }
-    // A state without the list belongs to a database that was adopted without this check.
-    boolean checksProperties = state == null || state.containsKey(SideCollections.CHECKED_PATHS);
     PropertyCheck properties = PropertyCheck.fromState(state);
     for (MappedFragment fragment : fragments) {
       if (state == null) {
@@ -52,12 +50,10 @@ final class ManagedSetup {
         SourceCheck.checkDocuments(database, fragment, 0);
       }
       MongoScanner.checkExists(database, fragment);
-      if (checksProperties) {
         properties.checkFields(
             database.getCollectionWithoutTimeout(fragment.collectionName()),
             fragment,
             fragment.fields());
-      }
       createKeyIndex(database, fragment);
     }
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));

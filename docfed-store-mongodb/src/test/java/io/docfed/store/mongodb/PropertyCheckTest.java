@@ -84,14 +84,16 @@ class PropertyCheckTest extends PaymentsFixture {
   }
 
   @Test
-  void opensDatabaseWithoutCheckedPathsOrCheckpoint() {
+  void repeatsTheCheckAfterAnInterruptedFirstStart() {
     insert(PAID);
     openMapped(false, "paid").close();
     database
         .getCollection("docfed_tested_state")
         .updateOne(Filters.empty(), Updates.unset(SideCollections.CHECKED_PATHS));
     database.getCollection("docfed_tested_checkpoint").drop();
-    try (Store store = openMapped(false, "settled")) {
+    assertFails(
+        () -> openMapped(false, "settled"), ErrorCode.SOURCE_ERROR, "has the property settled");
+    try (Store store = openMapped(false, "paid")) {
       assertThat(store.count(Selection.of(), LATEST)).isEqualTo(1);
     }
   }
