@@ -1,7 +1,9 @@
 package io.docfed.cli;
 
 import io.docfed.cli.cluster.DataDirectoryOption;
+import io.docfed.cli.cluster.JvmOptions;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.RunningNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,12 +43,24 @@ final class NodeCommand implements Callable<Integer> {
       description = "Exit when standard input closes, as it does when the parent process ends.")
   private boolean exitOnEndOfInput;
 
+  @Option(
+      names = "--print-jvm-options",
+      description = "Print the JVM options for this node on this machine, and do not start it.")
+  private boolean printsJvmOptions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = ClusterConfig.load(configFile);
+    if (printsJvmOptions) {
+      NodeConfig node = config.getNode(name);
+      int localNodeCount = config.listNodesOnHost(node.node().host()).size();
+      System.out.println(
+          String.join(" ", JvmOptions.listOptions(node, config.federation(), localNodeCount)));
+      return 0;
+    }
     // Netty otherwise takes a stack trace for every 128th buffer: 0.8% of a mediator with TLS.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-    RunningNode node =
-        RunningNode.start(ClusterConfig.load(configFile), name, dataDirectory.getPath());
+    RunningNode node = RunningNode.start(config, name, dataDirectory.getPath());
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

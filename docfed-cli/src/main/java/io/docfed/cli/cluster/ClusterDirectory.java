@@ -118,7 +118,7 @@ public record ClusterDirectory(Path path) {
       return config.nodes();
     }
     String host = Files.readString(getHostFile()).strip();
-    return config.nodes().stream().filter(node -> node.node().host().equals(host)).toList();
+    return config.listNodesOnHost(host);
   }
 
   /** Waits until no other command starts nodes here. Closing the channel releases the lock. */

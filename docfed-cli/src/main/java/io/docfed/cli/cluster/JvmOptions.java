@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 import org.rocksdb.util.Environment;
 
 /** The JVM options of each role. journal/node-startup.md has the measurements behind them. */
-final class JvmOptions {
+public final class JvmOptions {
   private static final int MAX_NODES_PER_CORE = 8;
   private static final int MIN_VIEW_CORES = 4;
 
@@ -33,9 +33,9 @@ final class JvmOptions {
     return localNodeCount > MAX_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
   }
 
-  static List<String> listOptions(
-      NodeConfig node, Federation federation, ClusterDirectory directory, int localNodeCount)
-      throws IOException {
+  /** Returns the options of a node that shares its machine with localNodeCount - 1 others. */
+  public static List<String> listOptions(
+      NodeConfig node, Federation federation, int localNodeCount) {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -50,8 +50,7 @@ final class JvmOptions {
                 "-XX:MetaspaceSize=128m",
                 // The counters are a mapped file, and a write to it can block a safepoint on a busy
                 // disk.
-                "-XX:+PerfDisableSharedMem",
-                "-Djava.library.path=" + extractRocksDbLibrary(directory)));
+                "-XX:+PerfDisableSharedMem"));
     if (node.getRole() == Topology.Role.MEDIATOR || node.getRole() == Topology.Role.VIEW) {
       options.addAll(
           List.of(
@@ -142,7 +141,7 @@ final class JvmOptions {
    * Returns a directory with RocksDB's native library. Otherwise each process extracts its own
    * copy, which shares no memory with the others and stays in the temporary directory after a kill.
    */
-  private static Path extractRocksDbLibrary(ClusterDirectory directory) throws IOException {
+  static Path extractRocksDbLibrary(ClusterDirectory directory) throws IOException {
     String fileName = Environment.getJniLibraryFileName("rocksdb");
     URL resource = Environment.class.getResource("/" + fileName);
     if (resource == null) {

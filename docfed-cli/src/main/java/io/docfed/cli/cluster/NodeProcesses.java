@@ -138,9 +138,9 @@ public final class NodeProcesses {
       command.add(SETSID.toString());
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-Djava.library.path=" + JvmOptions.extractRocksDbLibrary(real));
     command.addAll(
-        JvmOptions.listOptions(
-            node, config.federation(), real, real.listLocalNodes(config).size()));
+        JvmOptions.listOptions(node, config.federation(), real.listLocalNodes(config).size()));
     command.addAll(
         List.of(
             "io.docfed.cli.Main",

@@ -122,6 +122,10 @@ public record ClusterConfig(
     return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
+  public List<NodeConfig> listNodesOnHost(String host) {
+    return nodes.stream().filter(node -> node.node().host().equals(host)).toList();
+  }
+
   public NodeConfig getNode(String name) {
     return nodes.stream()
         .filter(node -> node.getName().equals(name))

@@ -8,7 +8,6 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.CertificateAuthority;
@@ -151,7 +150,7 @@ public final class PlanCommand implements Callable<Integer> {
                 .find("template")
                 .flatMap(name -> declaration.get("templates").get(name.asString()).find("replicas"))
                 .isPresent();
-    return isDeclared || !source.store().type().equals(StoreConfig.EMBEDDED_TYPE)
+    return isDeclared || source.store().getProperties().hasExternalDatabase()
         ? source.replicaCount()
         : DEFAULT_REPLICA_COUNT;
   }

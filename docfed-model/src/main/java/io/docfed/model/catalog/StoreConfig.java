@@ -1,10 +1,10 @@
 package io.docfed.model.catalog;
 
-import java.util.stream.Collectors;
-import java.util.ServiceLoader;
 import io.docfed.model.schema.Field;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 
 /**
  * How a source stores its view.

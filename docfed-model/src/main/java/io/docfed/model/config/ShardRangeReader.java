@@ -52,6 +52,8 @@ public final class ShardRangeReader {
   }
 
   public static boolean supportsRanges(Schema schema, Source source) {
-    return !schema.identityType().isText() && !source.store().getProperties().hasExternalDatabase() && !source.readOnly();
+    return !schema.identityType().isText()
+        && !source.store().getProperties().hasExternalDatabase()
+        && !source.readOnly();
   }
 }

@@ -32,7 +32,8 @@ class StoreTypeTest {
   @CsvSource({"embedded, true", "heap, true", "ledger, false"})
   void declaredPropertiesDecideWhetherShardsMayBeRanges(String type, boolean expected) {
     Federation federation = parseFederation(type);
-    assertThat(ShardRangeReader.supportsRanges(federation.getSchema(), federation.findSource("orders")))
+    assertThat(
+            ShardRangeReader.supportsRanges(federation.schema(), federation.findSource("orders")))
         .isEqualTo(expected);
   }
 

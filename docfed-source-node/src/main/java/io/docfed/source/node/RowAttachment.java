@@ -53,7 +53,8 @@ final class RowAttachment {
 
   /** Returns whether the source may have rows from before its shards' first commits. */
   static boolean isNeeded(Source source, List<String> initialSourceNames) {
-    return source.store().getProperties().hasExternalDatabase() && !initialSourceNames.contains(source.name());
+    return source.store().getProperties().hasExternalDatabase()
+        && !initialSourceNames.contains(source.name());
   }
 
   /** Returns why the shard's ids have not passed the check, or null if they have. */

@@ -50,10 +50,10 @@ final class ManagedSetup {
         SourceCheck.checkDocuments(database, fragment, 0);
       }
       MongoScanner.checkExists(database, fragment);
-        properties.checkFields(
-            database.getCollectionWithoutTimeout(fragment.collectionName()),
-            fragment,
-            fragment.fields());
+      properties.checkFields(
+          database.getCollectionWithoutTimeout(fragment.collectionName()),
+          fragment,
+          fragment.fields());
       createKeyIndex(database, fragment);
     }
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));
