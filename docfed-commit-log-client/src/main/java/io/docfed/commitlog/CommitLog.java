@@ -50,8 +50,12 @@ public interface CommitLog extends AutoCloseable {
    */
   Snapshot resolveSnapshot(long number, Deadline deadline);
 
-  /** Returns the position of the newest head that this client has read. Does not block. */
-  LogPosition getKnownPosition();
+  /** Returns the newest head that this client has read. Does not block. */
+  LogHead getKnownHead();
+
+  default LogPosition getKnownPosition() {
+    return getKnownHead().position();
+  }
 
   /** Returns false if a restore has lost or replaced a commit up to the position. */
   boolean containsPosition(LogPosition position, Deadline deadline);

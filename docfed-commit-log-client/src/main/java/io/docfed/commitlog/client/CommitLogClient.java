@@ -107,8 +107,8 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
-  public LogPosition getKnownPosition() {
-    return tracker.getHead().position();
+  public LogHead getKnownHead() {
+    return tracker.getHead();
   }
 
   @Override

@@ -9,25 +9,25 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Passes proposals to Raft in bursts. Each burst costs three fsyncs and a dozen thread wake-ups,
- * whatever its size. A proposal that finds the log idle goes at once. See journal/group-commit.md.
+ * Passes proposals to Raft in bursts, once they are frequent. Each burst costs three fsyncs and a
+ * dozen thread wake-ups, whatever its size, and its followers get its commits at once. See
+ * journal/group-commit.md.
  */
 final class GroupCommit {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  /** Up to this many proposals a second, waiting would add latency and gather few of them. */
+  private static final double MIN_PACED_RATE = 300;
 
-  /**
-   * The interval while proposals overlap. Followers then get several commits at once too. A client
-   * that waits for each commit before its next would only be slowed by it.
-   */
-  private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private static final long BUSY_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final double FULLY_PACED_RATE = 500;
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Node node;
   private final ScheduledExecutorService timer;
   private List<Task> waiting = new ArrayList<>();
   private long lastBurstNanos = System.nanoTime();
-  private long busyUntilNanos = lastBurstNanos;
+  private long windowStartNanos = lastBurstNanos;
+  private int windowProposalCount;
+  private long intervalNanos;
 
   GroupCommit(Node node, ScheduledExecutorService timer) {
     this.timer = timer;
@@ -38,11 +38,10 @@ final class GroupCommit {
     synchronized (this) {
       waiting.add(task);
       long nowNanos = System.nanoTime();
+      updateInterval(nowNanos);
       if (waiting.size() > 1) {
-        busyUntilNanos = nowNanos + BUSY_MEMORY_NANOS;
         return;
       }
-      long intervalNanos = busyUntilNanos - nowNanos > 0 ? BUSY_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
       long delayNanos = lastBurstNanos + intervalNanos - nowNanos;
       if (delayNanos > 0) {
         Future<?> _ = timer.schedule(this::sendBurst, delayNanos, TimeUnit.NANOSECONDS);
@@ -50,6 +49,18 @@ final class GroupCommit {
       }
     }
     sendBurst();
+  }
+
+  private void updateInterval(long nowNanos) {
+    windowProposalCount++;
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= RATE_WINDOW_NANOS) {
+      double rate = 1e9 * windowProposalCount / elapsedNanos;
+      double fraction = (rate - MIN_PACED_RATE) / (FULLY_PACED_RATE - MIN_PACED_RATE);
+      intervalNanos = (long) (MAX_INTERVAL_NANOS * Math.clamp(fraction, 0, 1));
+      windowStartNanos = nowNanos;
+      windowProposalCount = 0;
+    }
   }
 
   private void sendBurst() {

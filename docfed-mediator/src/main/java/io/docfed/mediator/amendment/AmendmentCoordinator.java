@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.change.Snapshot;
+import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.commitlog.Commit;
@@ -93,14 +95,14 @@ public final class AmendmentCoordinator implements AmendmentService {
     schema = federation.schema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
-    SourceReader reader = new SourceReader(federation, sources, router, hint);
     context =
         new CoordinatorContext(
             federation,
             shards,
             log,
             router,
-            reader,
+            new PageFetcher(federation, sources),
+            new HeaderLocator(router.getHeaderGroups(), hint),
             new UnusedIds(federation, sources),
             new LargeWritePermits(),
             observer);
@@ -125,10 +127,12 @@ public final class AmendmentCoordinator implements AmendmentService {
           RequestParser parser = new RequestParser(schema, documents);
           try (AmendmentRequest request =
               parser.parse(new ByteArrayInputStream(forwarded.body()), principal.name())) {
+            PolicyGuard guard = getGuard(principal);
+            SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
             LogHead head = log.readHead(call.getDeadline());
             return Forwarder.encodeOutcome(
                 runAmendment(
-                    new PendingAmendment(request, getGuard(principal), head, forwarded.epoch())));
+                    new PendingAmendment(request, guard, head, forwarded.epoch(), reader)));
           }
         });
   }
@@ -163,59 +167,89 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
-  /** Throws nothing: after the listener, every refusal goes through the log. */
+  /**
+   * Throws nothing: after the listener, every refusal goes through the log. The listener, the read
+   * of the head, and the document's read or the forwarding all overlap.
+   */
   private AmendmentOutcome submitRequest(
       AmendmentRequest request,
       byte @Nullable [] smallBody,
       Principal principal,
       StartListener listener) {
+    LogHead knownHead = log.getKnownHead();
+    Supplier<LogHead> head = BackgroundCall.start(() -> log.readHead(Deadline.unlimited()));
+    Peer owner = smallBody == null ? null : forwarder.findOwner(request.id());
+    boolean needsCheck = principal.policy().rowFilter() != null || hasFailingShard(request);
+    SourceReader reader =
+        owner == null && !needsCheck ? startEarlyRead(request, knownHead.snapshot()) : null;
     try {
       listener.onStart(request.info().amendmentId(), request.id());
     } catch (DocfedException e) {
       return new AmendmentOutcome.Aborted(e);
     }
-    PolicyGuard guard;
-    LogHead head;
+    PendingAmendment amendment;
     try {
-      guard = getGuard(principal);
+      PolicyGuard guard = getGuard(principal);
       guard.checkOperation(request.operation());
-      head = log.readHead(Deadline.unlimited());
-      checkVisible(request, guard, head);
-      checkFailingShards(request, guard, head);
+      if (needsCheck) {
+        reader = context.createReader(request.id(), head.get().snapshot());
+        checkVisible(request, guard, reader);
+        checkFailingShards(request, guard, reader);
+      }
+      AmendmentOutcome forwarded =
+          owner == null
+              ? null
+              : Forwarder.forward(
+                  owner,
+                  new Forwarder.Forwarded(requireNonNull(smallBody), principal, knownHead.epoch()));
+      if (forwarded != null) {
+        return forwarded;
+      }
+      amendment = new PendingAmendment(request, guard, head.get(), head.get().epoch(), reader);
     } catch (DocfedException e) {
       return refuseRequest(request, e);
     }
-    AmendmentOutcome forwarded =
-        smallBody == null
-            ? null
-            : forwarder.forward(
-                request.id(), new Forwarder.Forwarded(smallBody, principal, head.epoch()));
-    if (forwarded != null) {
-      return forwarded;
-    }
-    PendingAmendment amendment = new PendingAmendment(request, guard, head, head.epoch());
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
     return runAmendment(amendment);
   }
 
-  /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
-  private void checkVisible(AmendmentRequest request, PolicyGuard guard, LogHead head) {
-    if (guard.hasRowFilter() && !(request.operation() instanceof AmendmentRequest.Create)) {
-      if (!context.readDraft(request.id(), head.snapshot(), guard).isVisible(guard)) {
-        throw Refusals.notFound(schema, request.id());
-      }
+  /**
+   * Begins to read the document at an older snapshot, which serves if the request's own shows no
+   * later commit to it. Returns null if that is unlikely, or if nothing needs to be read.
+   */
+  private @Nullable SourceReader startEarlyRead(AmendmentRequest request, Snapshot knownSnapshot) {
+    if (queues.isBusy(request.id())
+        || (request.operation() instanceof AmendmentRequest.Create
+            && context.unusedIds().findSnapshotWithout(request.id()).isPresent())) {
+      return null;
     }
+    SourceReader reader = new SourceReader(context, request.id(), knownSnapshot, List.of(request));
+    reader.startReading();
+    return reader;
+  }
+
+  /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
+  private void checkVisible(AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
+    if (guard.hasRowFilter()
+        && !(request.operation() instanceof AmendmentRequest.Create)
+        && !context.readDraft(reader, guard).isVisible(guard)) {
+      throw Refusals.createNotFound(schema, request.id());
+    }
+  }
+
+  private boolean hasFailingShard(AmendmentRequest request) {
+    return request.operation() instanceof AmendmentRequest.Update update
+        && context.fetcher().hasFailingShard(request.id(), update.edits().keySet());
   }
 
   /**
    * Waits for a failing shard here, because in the queue that would delay the document's others.
    */
-  private void checkFailingShards(AmendmentRequest request, PolicyGuard guard, LogHead head) {
-    if (request.operation() instanceof AmendmentRequest.Update update
-        && context.reader().hasFailingShard(request.id(), update.edits().keySet())) {
-      DocumentDraft draft = context.readDraft(request.id(), head.snapshot());
+  private void checkFailingShards(AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
+    if (hasFailingShard(request)) {
+      DocumentDraft draft = context.readDraft(reader);
       draft.checkPreconditions(request, guard);
       draft.readItems(List.of(request));
     }

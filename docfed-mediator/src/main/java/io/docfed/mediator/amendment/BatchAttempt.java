@@ -32,9 +32,15 @@ final class BatchAttempt {
 
   /** Returns whether the commit lost against another mediator or an import. */
   boolean run(List<PendingAmendment> waiting) {
+    SourceReader reader = waiting.getFirst().takeEarlyReader();
+    if (reader == null || !reader.isValidAt(snapshot)) {
+      reader =
+          new SourceReader(
+              context, id, snapshot, Lists.transform(waiting, amendment -> amendment.request));
+    }
     DocumentDraft draft;
     try {
-      draft = context.readDraft(id, snapshot);
+      draft = context.readDraft(reader);
     } catch (DocfedException e) {
       waiting.forEach(amendment -> refuseUnlessExpired(amendment, e));
       return false;
@@ -73,11 +79,12 @@ final class BatchAttempt {
         || amendment.guard.hasRowFilter()) {
       return;
     }
-    OptionalLong readSnapshot = context.unusedIds().findSnapshotWithout(id, snapshot);
+    OptionalLong readSnapshot = context.unusedIds().findSnapshotWithout(id);
+    context.unusedIds().recordCreate(snapshot);
     if (readSnapshot.isEmpty()) {
       return;
     }
-    DocumentDraft draft = context.createDraft(id, snapshot, null);
+    DocumentDraft draft = context.createDraft(context.createReader(id, snapshot), null);
     context.observer().onStep(AmendmentObserver.Step.READ, id);
     AmendmentBatch batch;
     try {
@@ -182,7 +189,7 @@ final class BatchAttempt {
           members.get(i).result.complete(new PendingAmendment.Accepted(firstNumber + i));
         }
         if (draft.getHeader() != null) {
-          context.reader().rememberHolders(id, draft.getHeader());
+          context.locator().recordHolders(id, draft.getHeader());
         }
       }
       case Decision.Duplicate duplicate ->

@@ -91,7 +91,7 @@ final class BatchWriter {
     SourceCalls<Void> calls = new SourceCalls<>();
     unprepared.forEach(
         (source, changes) -> {
-          Deadline deadline = Deadline.after(SourceReader.CALL_TIMEOUT);
+          Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
           calls.add(
               source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
           observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
@@ -100,7 +100,7 @@ final class BatchWriter {
         (source, parts) -> {
           Deadline deadline =
               Deadline.after(
-                  SourceReader.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
+                  PageFetcher.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
           calls.add(
               source,
               shards.prepareUploaded(

@@ -65,7 +65,7 @@ final class ChangeReport {
   void writePreview(AmendmentRequest request, OutputStream output) throws IOException {
     guard.checkOperation(request.operation());
     Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
-    DocumentDraft draft = context.readDraft(request.id(), snapshot, guard);
+    DocumentDraft draft = context.readDraft(context.createReader(request.id(), snapshot), guard);
     draft.checkPreconditions(request, guard);
     Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
     draft.readItems(List.of(request));
@@ -101,7 +101,7 @@ final class ChangeReport {
     // The log alone answers an unrestricted user, so history stays readable when a source is down.
     if (page.isEmpty()
         && beforeVersion == Long.MAX_VALUE
-        && context.reader().readHeader(id, context.log().readSnapshot(Deadline.unlimited()))
+        && context.createReader(id, context.log().readSnapshot(Deadline.unlimited())).readHeader()
             == null) {
       throw Refusals.notFound(schema, id);
     }
@@ -139,7 +139,7 @@ final class ChangeReport {
     VisibleHistory(DocumentId id) {
       this.id = id;
       Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
-      DocumentDraft draft = context.readDraft(id, snapshot, guard);
+      DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
       if (!draft.isVisible(guard)) {
         throw Refusals.notFound(schema, id);
       }

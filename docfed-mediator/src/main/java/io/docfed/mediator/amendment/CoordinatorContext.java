@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import java.util.List;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
@@ -13,28 +14,34 @@ record CoordinatorContext(
     ShardWriter shards,
     CommitLog log,
     ChangeRouter router,
-    SourceReader reader,
+    PageFetcher fetcher,
+    HeaderLocator locator,
     UnusedIds unusedIds,
     LargeWritePermits uploadPermits,
     AmendmentObserver observer) {
-  DocumentDraft readDraft(DocumentId id, Snapshot snapshot) {
-    return createDraft(id, snapshot, reader.readHeader(id, snapshot));
+  /** Returns a reader that prefetches nothing. */
+  SourceReader createReader(DocumentId id, Snapshot snapshot) {
+    return new SourceReader(this, id, snapshot, List.of());
   }
 
-  DocumentDraft createDraft(DocumentId id, Snapshot snapshot, @Nullable StoredHeader header) {
-    return new DocumentDraft(federation.schema(), router, reader, id, snapshot, header);
+  DocumentDraft readDraft(SourceReader reader) {
+    return createDraft(reader, reader.readHeader());
+  }
+
+  DocumentDraft createDraft(SourceReader reader, @Nullable StoredHeader header) {
+    return new DocumentDraft(federation.schema(), router, reader, header);
   }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
-  DocumentDraft readDraft(DocumentId id, Snapshot snapshot, PolicyGuard guard) {
+  DocumentDraft readDraft(SourceReader reader, PolicyGuard guard) {
     boolean isVisible = false;
     try {
-      DocumentDraft draft = readDraft(id, snapshot);
+      DocumentDraft draft = readDraft(reader);
       isVisible = draft.isVisible(guard);
       return draft;
     } finally {
       if (!isVisible && guard.hasRowFilter()) {
-        reader.checkHeaderSources(id, snapshot);
+        reader.checkHeaderSources();
       }
     }
   }

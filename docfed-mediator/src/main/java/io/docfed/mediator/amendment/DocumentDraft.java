@@ -36,7 +36,6 @@ final class DocumentDraft {
   private final ChangeRouter router;
   private final SourceReader reader;
   private final DocumentId id;
-  private final Snapshot snapshot;
   private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
   private @Nullable StoredHeader stored;
   private Map<Fragment, Map<Object, Row>> items = Map.of();
@@ -46,14 +45,11 @@ final class DocumentDraft {
       Schema schema,
       ChangeRouter router,
       SourceReader reader,
-      DocumentId id,
-      Snapshot snapshot,
       @Nullable StoredHeader stored) {
     this.schema = schema;
     this.router = router;
     this.reader = reader;
-    this.id = id;
-    this.snapshot = snapshot;
+    id = reader.getId();
     this.stored = stored;
   }
 
@@ -81,20 +77,9 @@ final class DocumentDraft {
 
   /** Reads the items that the requests name, in one round of calls. Comes before {@link #apply}. */
   void readItems(List<AmendmentRequest> requests) {
-    Map<Fragment, NavigableSet<Object>> keys = new HashMap<>();
-    for (AmendmentRequest request : requests) {
-      if (request.operation() instanceof AmendmentRequest.Update update) {
-        update
-            .edits()
-            .forEach(
-                (collection, edits) ->
-                    keys.computeIfAbsent(collection, _ -> new TreeSet<>(Values::compare))
-                        .addAll(edits.keySet()));
-      }
-    }
     Row header = getHeader();
     if (header != null) {
-      items = reader.readItems(id, header, keys, snapshot);
+      items = reader.readItems(header, requests);
     }
   }
 
@@ -117,7 +102,7 @@ final class DocumentDraft {
   /** Returns the values that the row filter needs from read-only parts of the header. */
   AmendmentRequest.Patch readFilterValues(PolicyGuard guard) {
     return filterValuesByGuard.computeIfAbsent(
-        guard, _ -> reader.readOmittedFields(id, guard.getFilterFields(), snapshot));
+        guard, _ -> reader.readOmittedFields(guard.getFilterFields()));
   }
 
   /** Refuses the request for the reasons that the header gives. A hidden one counts as absent. */
@@ -149,7 +134,7 @@ final class DocumentDraft {
       // Only a create that would otherwise commit may reveal that its id is taken.
       computeChanges(request, guard, (_, _) -> {});
       // Read-only rows without a header are hidden, and the new header would expose them.
-      if (reader.hasReadOnlyRows(id, snapshot) || stored != null) {
+      if (reader.hasReadOnlyRows() || stored != null) {
         throw Refusals.createAlreadyExists(schema, id);
       }
     }
@@ -275,7 +260,7 @@ final class DocumentDraft {
                     headerChange, new RowChange(collection.index(), item, moved), sink);
               }
             };
-        reader.scanItems(source, id, collection, snapshot, mover);
+        reader.scanItems(source, collection, mover);
       }
     }
   }

@@ -38,6 +38,11 @@ final class DocumentQueues {
     this.conflictListener = conflictListener;
   }
 
+  /** Returns whether an amendment of the document would have to wait for a batch. */
+  boolean isBusy(DocumentId id) {
+    return arrivals.containsKey(id);
+  }
+
   /** Waits for the result. Every call behind it has a timeout. */
   PendingAmendment.Result run(PendingAmendment amendment) {
     DocumentId id = amendment.request.id();
@@ -53,35 +58,47 @@ final class DocumentQueues {
               return existing;
             });
     if (queue == newQueue) {
-      Thread.startVirtualThread(() -> drainQueue(id, amendment));
+      // A head that was read while the previous batch committed would conflict with that batch.
+      Snapshot start = amendment.startHead.snapshot();
+      List<PendingAmendment> waiting = new ArrayList<>(List.of(amendment));
+      if (runBatch(id, waiting, start.number() < lastCommits.get(getStripe(id)) ? null : start)) {
+        Thread.startVirtualThread(() -> drainQueue(id, waiting));
+      }
     }
     return amendment.result.join();
   }
 
-  private void drainQueue(DocumentId id, PendingAmendment first) {
-    List<PendingAmendment> waiting = new ArrayList<>(List.of(first));
-    int stripe = Math.floorMod(id.hashCode(), STRIPE_COUNT);
-    // A head that was read while the previous batch committed would conflict with that batch.
-    Snapshot start = first.startHead.snapshot();
-    Snapshot snapshot = start.number() < lastCommits.get(stripe) ? null : start;
-    do {
-      List<PendingAmendment> candidates =
-          List.copyOf(waiting.subList(0, Math.min(waiting.size(), MAX_BATCH_SIZE)));
-      runAttempt(id, candidates, snapshot);
-      snapshot = null;
-      for (PendingAmendment amendment : waiting) {
-        if (amendment.isDone()
-            && amendment.result.join() instanceof PendingAmendment.Accepted(long number)) {
-          lastCommits.accumulateAndGet(stripe, number, Math::max);
-        }
-        if (!amendment.isDone() && amendment.retryDeadline.isExpired()) {
-          amendment.refuse(
-              new DocfedException(
-                  ErrorCode.OVERLOADED, "other amendments kept document " + id + " busy"));
-        }
+  private void drainQueue(DocumentId id, List<PendingAmendment> waiting) {
+    boolean hasWaiting = true;
+    while (hasWaiting) {
+      hasWaiting = runBatch(id, waiting, null);
+    }
+  }
+
+  /** Runs one attempt and updates {@code waiting}. Returns false if the queue has been removed. */
+  private boolean runBatch(
+      DocumentId id, List<PendingAmendment> waiting, @Nullable Snapshot knownSnapshot) {
+    runAttempt(
+        id,
+        List.copyOf(waiting.subList(0, Math.min(waiting.size(), MAX_BATCH_SIZE))),
+        knownSnapshot);
+    for (PendingAmendment amendment : waiting) {
+      if (amendment.isDone()
+          && amendment.result.join() instanceof PendingAmendment.Accepted(long number)) {
+        lastCommits.accumulateAndGet(getStripe(id), number, Math::max);
       }
-      waiting.removeIf(PendingAmendment::isDone);
-    } while (takeArrivals(id, waiting));
+      if (!amendment.isDone() && amendment.retryDeadline.isExpired()) {
+        amendment.refuse(
+            new DocfedException(
+                ErrorCode.OVERLOADED, "other amendments kept document " + id + " busy"));
+      }
+    }
+    waiting.removeIf(PendingAmendment::isDone);
+    return takeArrivals(id, waiting);
+  }
+
+  private static int getStripe(DocumentId id) {
+    return Math.floorMod(id.hashCode(), STRIPE_COUNT);
   }
 
   /** Only the first attempt of a queue, which has one candidate, can have a known snapshot. */

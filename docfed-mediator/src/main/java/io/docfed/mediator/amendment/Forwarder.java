@@ -34,7 +34,7 @@ final class Forwarder implements AutoCloseable {
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_CONTENDED_DOCUMENTS = 10_000;
 
-  /** A request as its first mediator received it. Both mediators use the same epoch. */
+  /** A request as its first mediator received it, with an epoch from before its arrival. */
   record Forwarded(byte[] body, Principal principal, long epoch) {
     byte[] encode() {
       ByteWriter output = new ByteWriter();
@@ -80,23 +80,34 @@ final class Forwarder implements AutoCloseable {
     contended.put(id, true);
   }
 
-  /** Returns the owner's outcome, or null if this mediator is to run the request itself. */
-  @Nullable AmendmentOutcome forward(DocumentId id, Forwarded request) {
-    Peer owner = contended.getIfPresent(id) == null ? null : findOwner(id);
-    if (owner == null) {
-      return null;
-    }
+  /**
+   * Returns the owner's outcome, or null if this mediator is to run the request itself. It does so
+   * too if an abort has fenced the owner's copy, since that abort may precede the request.
+   */
+  static @Nullable AmendmentOutcome forward(Peer owner, Forwarded request) {
     try {
-      return decodeOutcome(
-          owner.call(Lane.INTERACTIVE, METHOD, request.encode(), Deadline.after(FORWARD_TIMEOUT)));
+      AmendmentOutcome outcome =
+          decodeOutcome(
+              owner.call(
+                  Lane.INTERACTIVE, METHOD, request.encode(), Deadline.after(FORWARD_TIMEOUT)));
+      boolean isFenced =
+          outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
+              && requireNonNull(error).code() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
+      return isFenced ? null : outcome;
     } catch (DocfedException _) {
       // The owner's copy commits at most once with this one, and a refusal here aborts both.
       return null;
     }
   }
 
-  /** Rendezvous hashing over the available mediators. Returns null for this one. */
-  private @Nullable Peer findOwner(DocumentId id) {
+  /**
+   * Returns the owner by rendezvous hashing over the available mediators, or null if it is this one
+   * or the document is not contended.
+   */
+  @Nullable Peer findOwner(DocumentId id) {
+    if (contended.getIfPresent(id) == null) {
+      return null;
+    }
     Peer owner = null;
     long bestScore = computeScore(ownName, id);
     for (Peer peer : otherMediators) {

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import org.jspecify.annotations.Nullable;
 import io.docfed.commitlog.LogHead;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -39,11 +40,27 @@ final class PendingAmendment {
   /** Halved after a batch failed for a reason that may concern only some of its members. */
   int maxBatchSize = Integer.MAX_VALUE;
 
-  PendingAmendment(AmendmentRequest request, PolicyGuard guard, LogHead startHead, long epoch) {
+  private @Nullable SourceReader earlyReader;
+
+  /** {@code earlyReader} began to read the document after the request arrived. */
+  PendingAmendment(
+      AmendmentRequest request,
+      PolicyGuard guard,
+      LogHead startHead,
+      long epoch,
+      @Nullable SourceReader earlyReader) {
+    this.earlyReader = earlyReader;
     this.request = request;
     this.guard = guard;
     this.startHead = startHead;
     this.epoch = epoch;
+  }
+
+  /** Returns the early reader once, so that a retry does not see its failures again. */
+  @Nullable SourceReader takeEarlyReader() {
+    SourceReader reader = earlyReader;
+    earlyReader = null;
+    return reader;
   }
 
   boolean isDone() {

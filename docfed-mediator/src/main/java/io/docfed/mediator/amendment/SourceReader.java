@@ -2,29 +2,21 @@ package io.docfed.mediator.amendment;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import io.docfed.model.Deadline;
+import io.docfed.mediator.amendment.PageFetcher.Page;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
-import io.docfed.source.client.SourceClient;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -33,70 +25,89 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of one document that an amendment needs, with fetches that any source accepts. */
+/**
+ * Reads the rows that amendments need of one document, at one snapshot. Fetches that do not depend
+ * on the header are sent with the header's. A failure is reported only when its rows are needed.
+ */
 final class SourceReader {
-  /** For one call. An amendment that makes many calls takes as long as it needs. */
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final int PAGE_BYTES = 256 << 10;
-  private static final int MAX_PAGE_ROWS = 8192;
-
   /** Rows read for each key sought: a short scan costs less than another call. */
   private static final int ROWS_PER_KEY = 16;
 
-  private static final int MAX_REMEMBERED_HOLDERS = 100_000;
-
   private final Federation federation;
-  private final SourceClient client;
   private final ChangeRouter router;
-  private final LocationHint hint;
+  private final PageFetcher fetcher;
+  private final HeaderLocator locator;
+  private final DocumentId id;
+  private final Snapshot snapshot;
+  private final List<AmendmentRequest> expectedRequests;
 
-  /** Where a part of a header was last seen. An id does not reveal its source; this is a guess. */
-  private final Cache<HeaderPart, Source> recentHolders =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_HOLDERS).build();
+  /** Filled before the header's read ends, and emptied after it. */
+  private final Map<PageFetcher.Request, CompletableFuture<Page>> prefetchedPages = new HashMap<>();
 
-  /** The shards whose last fetch for an amendment failed. */
-  private final Set<Shard> failingShards = ConcurrentHashMap.newKeySet();
+  private Supplier<@Nullable StoredHeader> headerSupplier = this::fetchHeader;
 
-  private record HeaderPart(DocumentId id, ViewGroup group) {}
-
-  /**
-   * Rows in key order. The caller decodes them, because a large page would delay the event loop.
-   */
-  private record Page(FetchResult result, RowProjection projection) {
-    boolean isEmpty() {
-      return result.ids().isEmpty() || result.getRowCount(0, 0) == 0;
+  /** The search for some items at one source, which continues after {@code afterKey}. */
+  private record ItemSearch(
+      Source source, Fragment collection, NavigableSet<Object> keys, @Nullable Object afterKey) {
+    ItemSearch(Source source, Fragment collection, NavigableSet<Object> keys) {
+      this(source, collection, keys, findKeyBelow(keys.first()));
     }
 
-    boolean hasMore() {
-      return !isEmpty() && result.getTotalCount(0, 0) > result.getRowCount(0, 0);
-    }
-
-    List<Row> decodeRows() {
-      return isEmpty() ? List.of() : result.readRows(0, 0, projection);
+    PageFetcher.Request createRequest() {
+      return createItemRequest(source, collection, getPageSize(keys), afterKey);
     }
   }
 
-  SourceReader(Federation federation, SourceClient client, ChangeRouter router, LocationHint hint) {
-    this.hint = hint;
-    this.federation = federation;
-    this.client = client;
-    this.router = router;
+  /** {@code expectedRequests} only decide what is prefetched. */
+  SourceReader(
+      CoordinatorContext context,
+      DocumentId id,
+      Snapshot snapshot,
+      List<AmendmentRequest> expectedRequests) {
+    federation = context.federation();
+    router = context.router();
+    fetcher = context.fetcher();
+    locator = context.locator();
+    this.id = id;
+    this.snapshot = snapshot;
+    this.expectedRequests = expectedRequests;
+  }
+
+  DocumentId getId() {
+    return id;
+  }
+
+  /** Returns whether the document is at {@code laterSnapshot} as this reader sees it. */
+  boolean isValidAt(Snapshot laterSnapshot) {
+    return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id));
+  }
+
+  /** Begins {@link #readHeader} on another thread. Only that method may be called next. */
+  void startReading() {
+    headerSupplier = BackgroundCall.start(this::fetchHeader);
   }
 
   /** Returns the header, or null if it certainly is absent. */
-  @Nullable StoredHeader readHeader(DocumentId id, Snapshot snapshot) {
+  @Nullable StoredHeader readHeader() {
+    StoredHeader header = headerSupplier.get();
+    headerSupplier = () -> header;
+    return header;
+  }
+
+  private @Nullable StoredHeader fetchHeader() {
+    prefetchItems(source -> source.getHeaderSelection().isEmpty());
     Row header = Row.of();
     Set<Source> sourcesWithoutRow = new HashSet<>();
     for (ViewGroup group : router.getHeaderGroups()) {
-      Row part = findHeaderPart(new HeaderPart(id, group), snapshot);
+      Row part = findHeaderPart(group);
       if (part != null) {
         header =
             group.isRoot()
@@ -112,15 +123,43 @@ final class SourceReader {
     return new StoredHeader(header, sourcesWithoutRow);
   }
 
+  /** Sends the first fetch of the items that the expected requests edit or move. */
+  private void prefetchItems(Predicate<Source> isHolder) {
+    collectKeys(expectedRequests)
+        .forEach(
+            (collection, keys) ->
+                federation.getGroup(collection).sources().stream()
+                    .filter(isHolder)
+                    .forEach(
+                        source ->
+                            prefetchPage(new ItemSearch(source, collection, keys).createRequest())));
+    if (expectedRequests.stream().anyMatch(this::setsPartitioningField)) {
+      for (Fragment collection : federation.schema().getCollections()) {
+        federation.getGroup(collection).sources().stream()
+            .filter(source -> !source.getHeaderSelection().isEmpty() && isHolder.test(source))
+            .forEach(source -> prefetchPage(createScanRequest(source, collection, null)));
+      }
+    }
+  }
+
+  private boolean setsPartitioningField(AmendmentRequest request) {
+    return request.operation() instanceof AmendmentRequest.Update update
+        && update.header().fields().stream().anyMatch(federation.getPartitioningFields()::contains);
+  }
+
+  private void prefetchPage(PageFetcher.Request request) {
+    prefetchedPages.computeIfAbsent(request, _ -> fetcher.fetchPage(id, snapshot, request));
+  }
+
   /** Returns those of the header fields that {@link #readHeader} omits, with their values. */
-  AmendmentRequest.Patch readOmittedFields(DocumentId id, List<Field> fields, Snapshot snapshot) {
+  AmendmentRequest.Patch readOmittedFields(List<Field> fields) {
     List<Field> omittedFields = new ArrayList<>();
     Row values = Row.of();
     for (Field field : fields) {
       ViewGroup group = federation.getGroup(field);
       if (!router.getHeaderGroups().contains(group) && !omittedFields.contains(field)) {
         omittedFields.addAll(group.fields());
-        for (Page page : fetchFirstRows(List.of(group), _ -> true, id, snapshot).awaitAll()) {
+        for (Page page : fetchFirstRows(List.of(group), _ -> true).awaitAll()) {
           for (Row row : page.decodeRows()) {
             values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
           }
@@ -131,81 +170,65 @@ final class SourceReader {
   }
 
   /** Returns whether any read-only source holds a row with the id, with or without a header. */
-  boolean hasReadOnlyRows(DocumentId id, Snapshot snapshot) {
-    return fetchFirstRows(federation.getGroups(), Source::readOnly, id, snapshot)
-        .awaitAll()
-        .stream()
+  boolean hasReadOnlyRows() {
+    return fetchFirstRows(federation.getGroups(), Source::readOnly).awaitAll().stream()
         .anyMatch(page -> !page.isEmpty());
   }
 
   /** Fails unless every source that {@link #readHeader} may call answers. */
-  void checkHeaderSources(DocumentId id, Snapshot snapshot) {
-    fetchFirstRows(router.getHeaderGroups(), _ -> true, id, snapshot).awaitAll();
+  void checkHeaderSources() {
+    fetchFirstRows(router.getHeaderGroups(), _ -> true).awaitAll();
   }
 
-  private SourceCalls<Page> fetchFirstRows(
-      List<ViewGroup> groups, Predicate<Source> isSelected, DocumentId id, Snapshot snapshot) {
+  private SourceCalls<Page> fetchFirstRows(List<ViewGroup> groups, Predicate<Source> isSelected) {
     SourceCalls<Page> calls = new SourceCalls<>();
     for (ViewGroup group : groups) {
       RowProjection projection = new RowProjection(Atom.of(group.fragment()), group.fields(), 1);
       group.sources().stream()
           .filter(isSelected)
-          .forEach(source -> calls.add(source, fetchPage(source, id, projection, null, snapshot)));
+          .forEach(
+              source ->
+                  calls.add(source, fetchPage(new PageFetcher.Request(source, projection, null))));
     }
     return calls;
   }
 
-  /** Notes where a header is after a commit, so that its next amendment asks one source. */
-  void rememberHolders(DocumentId id, Row header) {
-    for (ViewGroup group : router.getHeaderGroups()) {
-      for (Source source : group.sources()) {
-        if (group.sources().size() > 1 && ChangeRouter.holdsDocument(source, header)) {
-          recentHolders.put(new HeaderPart(id, group), source);
-        }
+  /** Asks the cached holder, then the hinted one, then all. A create expects that none has it. */
+  private @Nullable Row findHeaderPart(ViewGroup group) {
+    boolean expectsAbsence =
+        !expectedRequests.isEmpty()
+            && expectedRequests.getFirst().operation() instanceof AmendmentRequest.Create;
+    Row row = null;
+    if (group.sources().size() > 1 && !expectsAbsence) {
+      Source cached = locator.findCachedHolder(id, group);
+      row = cached == null ? null : askGuessedHolder(group, cached);
+      if (row == null) {
+        locator.invalidateHolder(id, group);
+        Source hinted = locator.findHintedHolder(id, group, snapshot);
+        row = hinted == null || hinted.equals(cached) ? null : askGuessedHolder(group, hinted);
       }
     }
+    return row == null ? askSources(group, group.sources()) : row;
   }
 
-  private @Nullable Row findHeaderPart(HeaderPart part, Snapshot snapshot) {
-    Source guess = guessHolder(part, snapshot);
-    if (guess != null) {
-      try {
-        Row row = askSources(part, List.of(guess), snapshot);
-        if (row != null) {
-          return row;
-        }
-      } catch (DocfedException _) {
-        // The document may have moved to a source that is reachable.
-        recentHolders.invalidate(part);
-      }
-    }
-    return askSources(part, part.group().sources(), snapshot);
-  }
-
-  private @Nullable Source guessHolder(HeaderPart part, Snapshot snapshot) {
-    List<Source> sources = part.group().sources();
-    if (sources.size() == 1) {
+  private @Nullable Row askGuessedHolder(ViewGroup group, Source holder) {
+    prefetchItems(holder::equals);
+    try {
+      return askSources(group, List.of(holder));
+    } catch (DocfedException _) {
+      // The document may have moved to a source that is reachable.
       return null;
     }
-    Source recent = recentHolders.getIfPresent(part);
-    Row location =
-        recent == null && part.group().isRoot() ? hint.guessLocation(part.id(), snapshot) : null;
-    return location == null
-        ? recent
-        : sources.stream()
-            .filter(source -> ChangeRouter.holdsDocument(source, location))
-            .findFirst()
-            .orElse(null);
   }
 
   /** Returns as soon as one source has the row, whatever the state of the others. */
-  private @Nullable Row askSources(HeaderPart part, List<Source> sources, Snapshot snapshot) {
-    RowProjection projection = RowProjection.of(part.group().fragment(), part.group().fields());
+  private @Nullable Row askSources(ViewGroup group, List<Source> sources) {
+    RowProjection projection = RowProjection.of(group.fragment(), group.fields());
     CompletableFuture<Optional<Row>> result = new CompletableFuture<>();
     SourceCalls<Page> calls = new SourceCalls<>();
     AtomicInteger pendingCount = new AtomicInteger(sources.size());
     for (Source source : sources) {
-      CompletableFuture<Page> call = fetchPage(source, part.id(), projection, null, snapshot);
+      CompletableFuture<Page> call = fetchPage(new PageFetcher.Request(source, projection, null));
       calls.add(source, call);
       CompletableFuture<Page> _ =
           call.whenComplete(
@@ -224,33 +247,40 @@ final class SourceReader {
     return row.orElse(null);
   }
 
-  /** Returns the items with the given keys that exist, from all their sources in parallel. */
-  Map<Fragment, Map<Object, Row>> readItems(
-      DocumentId id, Row header, Map<Fragment, NavigableSet<Object>> keys, Snapshot snapshot) {
-    record Search(
-        Source source, Fragment collection, NavigableSet<Object> keys, @Nullable Object after) {}
+  private static Map<Fragment, NavigableSet<Object>> collectKeys(List<AmendmentRequest> requests) {
+    Map<Fragment, NavigableSet<Object>> keys = new HashMap<>();
+    for (AmendmentRequest request : requests) {
+      if (request.operation() instanceof AmendmentRequest.Update update) {
+        update
+            .edits()
+            .forEach(
+                (collection, edits) ->
+                    keys.computeIfAbsent(collection, _ -> new TreeSet<>(Values::compare))
+                        .addAll(edits.keySet()));
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the items that the requests edit and that exist, from all sources in parallel. */
+  Map<Fragment, Map<Object, Row>> readItems(Row header, List<AmendmentRequest> requests) {
     Map<Fragment, Map<Object, Row>> found = new HashMap<>();
-    List<Search> searches = new ArrayList<>();
-    keys.forEach(
-        (collection, ownKeys) -> {
-          found.put(collection, new HashMap<>());
-          for (Source source : router.listHolders(collection, header)) {
-            searches.add(new Search(source, collection, ownKeys, findKeyBelow(ownKeys.first())));
-          }
-        });
+    List<ItemSearch> searches = new ArrayList<>();
+    collectKeys(requests)
+        .forEach(
+            (collection, keys) -> {
+              found.put(collection, new HashMap<>());
+              for (Source source : router.listHolders(collection, header)) {
+                searches.add(new ItemSearch(source, collection, keys));
+              }
+            });
     while (!searches.isEmpty()) {
       SourceCalls<Page> calls = new SourceCalls<>();
-      for (Search search : searches) {
-        Fragment collection = search.collection();
-        RowProjection projection =
-            new RowProjection(Atom.of(collection), collection.fields(), getPageSize(search.keys()));
-        calls.add(
-            search.source(), fetchPage(search.source(), id, projection, search.after(), snapshot));
-      }
-      List<Search> finished = List.copyOf(searches);
+      searches.forEach(search -> calls.add(search.source(), fetchPage(search.createRequest())));
+      List<ItemSearch> finished = List.copyOf(searches);
       Iterator<Page> pages = calls.awaitAll().iterator();
       searches.clear();
-      for (Search search : finished) {
+      for (ItemSearch search : finished) {
         Page page = pages.next();
         List<Row> rows = page.decodeRows();
         for (Row row : rows) {
@@ -263,7 +293,7 @@ final class SourceReader {
         if (nextKey != null) {
           Object below = findKeyBelow(nextKey);
           searches.add(
-              new Search(
+              new ItemSearch(
                   search.source(),
                   search.collection(),
                   search.keys().tailSet(nextKey, true),
@@ -274,32 +304,28 @@ final class SourceReader {
     return found;
   }
 
-  /** Returns whether a shard that may hold the document's items has failed its last fetch. */
-  boolean hasFailingShard(DocumentId id, Collection<Fragment> collections) {
-    return !failingShards.isEmpty()
-        && collections.stream()
-            .flatMap(collection -> federation.getGroup(collection).sources().stream())
-            .anyMatch(source -> failingShards.contains(federation.getShard(source, id)));
-  }
-
   /** Passes all items of a collection at one source to the consumer, a page at a time. */
-  void scanItems(
-      Source source,
-      DocumentId id,
-      Fragment collection,
-      Snapshot snapshot,
-      Consumer<Row> consumer) {
-    RowProjection projection =
-        new RowProjection(Atom.of(collection), collection.fields(), MAX_PAGE_ROWS);
+  void scanItems(Source source, Fragment collection, Consumer<Row> consumer) {
     Object afterKey = null;
     do {
       SourceCalls<Page> call = new SourceCalls<>();
-      call.add(source, fetchPage(source, id, projection, afterKey, snapshot));
+      call.add(source, fetchPage(createScanRequest(source, collection, afterKey)));
       Page page = call.awaitAll().getFirst();
       List<Row> rows = page.decodeRows();
       rows.forEach(consumer);
       afterKey = page.hasMore() ? rows.getLast().key() : null;
     } while (afterKey != null);
+  }
+
+  private static PageFetcher.Request createScanRequest(
+      Source source, Fragment collection, @Nullable Object afterKey) {
+    return createItemRequest(source, collection, PageFetcher.MAX_PAGE_ROWS, afterKey);
+  }
+
+  private static PageFetcher.Request createItemRequest(
+      Source source, Fragment collection, int maxRowCount, @Nullable Object afterKey) {
+    return new PageFetcher.Request(
+        source, new RowProjection(Atom.of(collection), collection.fields(), maxRowCount), afterKey);
   }
 
   /**
@@ -315,35 +341,15 @@ final class SourceReader {
   }
 
   private static int getPageSize(NavigableSet<Object> keys) {
-    long size = Math.min((long) keys.size() * ROWS_PER_KEY, MAX_PAGE_ROWS);
+    long size = Math.min((long) keys.size() * ROWS_PER_KEY, PageFetcher.MAX_PAGE_ROWS);
     if (keys.first() instanceof Long first && keys.last() instanceof Long last) {
       size = Long.compareUnsigned(last - first, size) < 0 ? last - first + 1 : size;
     }
     return (int) size;
   }
 
-  private CompletableFuture<Page> fetchPage(
-      Source source,
-      DocumentId id,
-      RowProjection projection,
-      @Nullable Object afterKey,
-      Snapshot snapshot) {
-    Subquery.Fetch fetch =
-        new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, PAGE_BYTES);
-    boolean bulk = afterKey != null && projection.maxRows() == MAX_PAGE_ROWS;
-    SourceClient.CallOptions options =
-        new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0);
-    Shard shard = federation.getShard(source, id);
-    return client
-        .send(shard, fetch, options)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                failingShards.remove(shard);
-              } else {
-                failingShards.add(shard);
-              }
-            })
-        .thenApply(response -> new Page(response.result(), projection));
+  private CompletableFuture<Page> fetchPage(PageFetcher.Request request) {
+    CompletableFuture<Page> prefetched = prefetchedPages.remove(request);
+    return prefetched == null ? fetcher.fetchPage(id, snapshot, request) : prefetched;
   }
 }

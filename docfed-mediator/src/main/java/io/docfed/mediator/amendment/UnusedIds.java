@@ -27,8 +27,11 @@ final class UnusedIds {
   /** Also bounds how long a change that makes no commit, a forced adoption, can go unnoticed. */
   private static final Duration LIFETIME = Duration.ofSeconds(10);
 
-  /** A refresh costs what a create's own check does, so it pays only if several creates follow. */
-  private static final int MIN_CREATES_PER_REFRESH = 4;
+  /** A refresh precedes the expiry, so that frequent creates always find a bound. */
+  private static final Duration REFRESH_INTERVAL = LIFETIME.dividedBy(2);
+
+  /** A refresh costs what a create's own check does, so it pays only if creates recur. */
+  private static final int MIN_CREATES_PER_REFRESH = 2;
 
   /** The largest id is null if there was no document. */
   private record Bound(long snapshot, @Nullable DocumentId largestId, Deadline expiry) {}
@@ -36,8 +39,9 @@ final class UnusedIds {
   private final SourceClient client;
   private final List<Shard> rootShards;
   private final boolean isEnabled;
-  private @Nullable Bound bound;
+  private volatile @Nullable Bound bound;
   private int createCount;
+  private Deadline nextRefresh = Deadline.afterMillis(0);
 
   UnusedIds(Federation federation, SourceClient client) {
     this.client = client;
@@ -48,30 +52,32 @@ final class UnusedIds {
   }
 
   /** Returns a snapshot at which no document had the id, if one is known. */
-  OptionalLong findSnapshotWithout(DocumentId id, Snapshot current) {
-    if (!isEnabled || !rootShards.stream().allMatch(client::isReachable)) {
-      return OptionalLong.empty();
-    }
+  OptionalLong findSnapshotWithout(DocumentId id) {
+    Bound known = bound;
+    return known != null
+            && !known.expiry().isExpired()
+            && (known.largestId() == null || id.compareTo(known.largestId()) > 0)
+            && rootShards.stream().allMatch(client::isReachable)
+        ? OptionalLong.of(known.snapshot())
+        : OptionalLong.empty();
+  }
+
+  /** Counts a create, and refreshes the bound at {@code snapshot} if that is due. */
+  void recordCreate(Snapshot snapshot) {
     synchronized (this) {
-      Bound known = bound;
-      if (known != null && !known.expiry().isExpired()) {
-        DocumentId largestId = known.largestId();
-        return largestId == null || id.compareTo(largestId) > 0
-            ? OptionalLong.of(known.snapshot())
-            : OptionalLong.empty();
-      }
-      if (++createCount < MIN_CREATES_PER_REFRESH) {
-        return OptionalLong.empty();
+      if (!isEnabled || ++createCount < MIN_CREATES_PER_REFRESH || !nextRefresh.isExpired()) {
+        return;
       }
       createCount = 0;
+      nextRefresh = Deadline.after(REFRESH_INTERVAL);
     }
-    refreshBound(current);
-    return OptionalLong.empty();
+    refreshBound(snapshot);
   }
 
   /** Forgets the bound, after the log has rejected a create that relied on it. */
   synchronized void invalidate() {
     bound = null;
+    nextRefresh = Deadline.afterMillis(0);
   }
 
   /** Does not wait. A failure leaves the bound unknown. */
@@ -90,11 +96,7 @@ final class UnusedIds {
     CompletableFuture<Void> _ =
         largestIds.thenAccept(
             ids ->
-                setBound(
-                    new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry)));
-  }
-
-  private synchronized void setBound(Bound next) {
-    bound = next;
+                bound =
+                    new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry));
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
@@ -159,6 +160,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
   @CsvSource({"N, north notes", "S, south north south notes"})
   void locationHintSavesCallsAndWrongOneOnlyCostsOne(String region, String expectedCalls) {
     hintedLocation = Row.of(null, region);
+    log.readHead(Deadline.unlimited());
     sources.queriedSources.clear();
     AmendmentCoordinator cold = createCoordinator(AmendmentCoordinator.Peers.NONE);
 

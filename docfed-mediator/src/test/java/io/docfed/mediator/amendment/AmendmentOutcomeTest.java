@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
@@ -76,6 +77,39 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     commitCallCount.set(0);
     commit("'set': {'total': 2}");
     assertThat(commitCallCount).hasValue(2);
+  }
+
+  @Test
+  void moveReadsAllItsRowsBeforeItsSnapshotArrives() {
+    log.readHead(Deadline.unlimited());
+    sources.queriedSources.clear();
+    List<String> expectedCalls = List.of("old", "new", "north", "north", "notes");
+    losesRequest =
+        method -> {
+          Deadline deadline = Deadline.after(Duration.ofSeconds(10));
+          while (method.equals("readHead") && sources.queriedSources.size() < expectedCalls.size()) {
+            deadline.check();
+            LockSupport.parkNanos(100_000);
+          }
+          return false;
+        };
+
+    commit("'set': {'region': 'S'}, 'upsert': {'items': [{'number': 1, 'price': 5}]}");
+
+    assertThat(sources.queriedSources).containsExactlyInAnyOrderElementsOf(expectedCalls);
+    assertThat(listRows("south")).hasSize(3);
+  }
+
+  @Test
+  void rowsReadBeforeTheSnapshotAreReadAgainIfTheDocumentHasChanged() {
+    commit("'upsert': {'items': [{'number': 1, 'price': 5}]}");
+    assertThat(log.getKnownHead().snapshot().number()).isEqualTo(1);
+    commitCallCount.set(0);
+
+    commit("'upsert': {'items': [{'number': 1, 'shipped': '2019-01-02'}]}, 'expected_version': 2");
+
+    assertThat(commitCallCount).hasValue(1);
+    assertThat(listRows("old")).containsExactly("[1, 17898, 500]");
   }
 
   @Test
@@ -299,6 +333,18 @@ class AmendmentOutcomeTest extends AmendmentFixture {
               describeRefusal(
                   send(mediators.getFirst(), createBody("late", UPDATE), Principal.ADMINISTRATOR)))
           .startsWith("VERSION_CONFLICT");
+
+      for (AmendmentCoordinator mediator : mediators) {
+        String amendmentId = "aborted-" + mediators.indexOf(mediator);
+        assertThat(coordinator.getStatus(amendmentId)).isEqualTo(UNKNOWN_ID);
+        assertThat(
+                send(
+                    mediator,
+                    createBody(amendmentId, "'set': {'total': 2}"),
+                    Principal.ADMINISTRATOR))
+            .as("a request whose id was aborted after the epoch that its mediator knew")
+            .isInstanceOf(AmendmentOutcome.Committed.class);
+      }
 
       servers.forEach(RpcServer::close);
       assertThat(threads.invokeAll(tasks))

@@ -28,11 +28,11 @@ public record RecentChanges(long lastNumber, List<IdRange> changedIds) {
         newLastNumber, all.subList(Math.max(0, all.size() - CAPACITY), all.size()));
   }
 
-  /** As {@link Snapshot#getLastCommit(IdRange)}. */
-  long findLastCommit(IdRange range, long snapshot) {
+  /** As {@link Snapshot#getLastCommit(IdRange)}, but stops the search at {@code minNumber}. */
+  long findLastCommit(IdRange range, long minNumber, long snapshot) {
     long unknownNumber = lastNumber - changedIds.size();
     long number = snapshot;
-    while (number > unknownNumber
+    while (number > Math.max(minNumber, unknownNumber)
         && number <= lastNumber
         && changedIds.get((int) (number - unknownNumber - 1)).intersect(range).isEmpty()) {
       number--;

@@ -20,6 +20,11 @@ public record Snapshot(long number, long[] lastCommitByShard, RecentChanges rece
 
   /** Returns a commit up to number after which no commit up to number changed an id in range. */
   public long getLastCommit(IdRange range) {
-    return recentChanges.findLastCommit(range, number);
+    return recentChanges.findLastCommit(range, 0, number);
+  }
+
+  /** Returns true only if no commit after {@code earlierNumber} changed an id in {@code range}. */
+  public boolean isUnchangedSince(long earlierNumber, IdRange range) {
+    return recentChanges.findLastCommit(range, earlierNumber, number) == earlierNumber;
   }
 }
