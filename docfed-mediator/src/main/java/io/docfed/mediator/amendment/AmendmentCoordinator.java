@@ -1,7 +1,7 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.change.Snapshot;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.commitlog.Commit;
@@ -13,6 +13,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
 import io.docfed.model.schema.Schema;
@@ -235,7 +236,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     if (guard.hasRowFilter()
         && !(request.operation() instanceof AmendmentRequest.Create)
         && !context.readDraft(reader, guard).isVisible(guard)) {
-      throw Refusals.createNotFound(schema, request.id());
+      throw Refusals.notFound(schema, request.id());
     }
   }
 
@@ -247,7 +248,8 @@ public final class AmendmentCoordinator implements AmendmentService {
   /**
    * Waits for a failing shard here, because in the queue that would delay the document's others.
    */
-  private void checkFailingShards(AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
+  private void checkFailingShards(
+      AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
     if (hasFailingShard(request)) {
       DocumentDraft draft = context.readDraft(reader);
       draft.checkPreconditions(request, guard);

@@ -8,22 +8,18 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
-import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
-import io.docfed.model.value.Values;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +38,7 @@ final class DocumentDraft {
 
   /** The header is null if the document does not exist. */
   DocumentDraft(
-      Schema schema,
-      ChangeRouter router,
-      SourceReader reader,
-      @Nullable StoredHeader stored) {
+      Schema schema, ChangeRouter router, SourceReader reader, @Nullable StoredHeader stored) {
     this.schema = schema;
     this.router = router;
     this.reader = reader;

@@ -1,11 +1,11 @@
 package io.docfed.mediator.amendment;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.commitlog.LogHead;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A request in its document's queue. Only that document's worker changes it. */
 final class PendingAmendment {

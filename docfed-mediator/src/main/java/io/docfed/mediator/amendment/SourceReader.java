@@ -132,7 +132,8 @@ final class SourceReader {
                     .filter(isHolder)
                     .forEach(
                         source ->
-                            prefetchPage(new ItemSearch(source, collection, keys).createRequest())));
+                            prefetchPage(
+                                new ItemSearch(source, collection, keys).createRequest())));
     if (expectedRequests.stream().anyMatch(this::setsPartitioningField)) {
       for (Fragment collection : federation.schema().getCollections()) {
         federation.getGroup(collection).sources().stream()

@@ -96,7 +96,6 @@ final class UnusedIds {
     CompletableFuture<Void> _ =
         largestIds.thenAccept(
             ids ->
-                bound =
-                    new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry));
+                bound = new Bound(snapshot.number(), ids.isEmpty() ? null : ids.getLast(), expiry));
   }
 }

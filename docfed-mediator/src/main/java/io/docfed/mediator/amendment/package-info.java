@@ -4,8 +4,9 @@
  * <p>An amendment takes five steps:
  *
  * <ol>
- *   <li>Read. The mediator takes a snapshot and the log's epoch in one quorum read, and meanwhile fetches the header and the named items at the last snapshot
- *       that it knows. It fetches them again if a commit between the two changed the document.
+ *   <li>Read. The mediator takes a snapshot and the log's epoch in one quorum read, and meanwhile
+ *       fetches the header and the named items at the last snapshot that it knows. It fetches them
+ *       again if a commit between the two changed the document.
  *   <li>Compute. The sources' views decide which shards each row leaves, stays at or enters.
  *   <li>Prepare. Each of those shards saves the changes as an invisible intent, which takes no
  *       lock.

@@ -93,7 +93,8 @@ abstract class AmendmentFixture {
             (_, method, arguments) -> {
               DocfedException failure =
                   new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "down");
-              if (losesRequest.test(method.getName())) {
+              // The getKnown methods send no request.
+              if (!method.getName().startsWith("getKnown") && losesRequest.test(method.getName())) {
                 throw failure;
               }
               commitCallCount.addAndGet(method.getName().equals("commitAmendments") ? 1 : 0);

@@ -1,6 +1,5 @@
 package io.docfed.mediator.amendment;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;

@@ -1,9 +1,9 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
+import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
@@ -87,7 +87,8 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     losesRequest =
         method -> {
           Deadline deadline = Deadline.after(Duration.ofSeconds(10));
-          while (method.equals("readHead") && sources.queriedSources.size() < expectedCalls.size()) {
+          while (method.equals("readHead")
+              && sources.queriedSources.size() < expectedCalls.size()) {
             deadline.check();
             LockSupport.parkNanos(100_000);
           }
