@@ -71,7 +71,7 @@ When a segment opens, a background thread reads its file if that fits into free 
 ## Sizes and subquery times
 
 The customs data set on a 32-core AMD EPYC guest that was shared with other processes (load average 20 to 200), so times vary by up to 2x between runs.
-[experiments/store-layouts](../experiments/store-layouts/README.md) has the commands.
+`experiments/store-layouts` has the commands.
 
 | Source, 3 million dossiers | Bytes a dossier |
 |---|--:|

@@ -89,7 +89,7 @@ MongoDB had three members, and PostgreSQL its own machine. The 26 faults were:
 
 ## Other checks
 
-[The fault probes](../experiments/fault-probes/README.md) ran four times on the shared machine, with 60,000 dossiers and 2 replicas of each source:
+The probes in `experiments/fault-probes` ran four times on the shared machine, with 60,000 dossiers and 2 replicas of each source:
 twice with view nodes, and twice with the views in the mediators. Nodes were killed, paused, emptied or damaged 52 times.
 
 | promise | result |
@@ -189,4 +189,4 @@ All are in `docfed-system-tests`. The commit log has its own tests and a simulat
 | `CancellationTest` | A timeout, a disconnect and a cancellation each reach a blocked source. |
 | `ClusterCommandsTest` | Amendments survive SIGKILL of every process, and time zones change no result. |
 | `RollingRestartTest` | At 100 requests/s, restarting every other node fails no request to a mediator. |
-| `QueryContractTest`, `AmendmentContractTest` | The [HTTP API](http-api.md) behaves as documented. |
+| `QueryContractTest`, `AmendmentContractTest` | The HTTP API behaves as documented. |
