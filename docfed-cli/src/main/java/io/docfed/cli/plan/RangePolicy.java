@@ -8,7 +8,9 @@ import io.docfed.model.config.ShardRangeReader;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,27 +20,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param largestId of the data that the sizes describe, or 0 if it is unknown
  * @param newestReplicaCount for the last range, which gets most of the traffic
+ * @param shardsPerRange by source name. Fewer put more load on the newest range's shards, and more
+ *     add calls to every page
  */
-record RangePolicy(Schema schema, long largestId, @Nullable Integer newestReplicaCount) {
-  /** Fewer would overload the newest range's shards, and more would add calls to every page. */
-  private static final int SHARDS_PER_RANGE = 8;
+record RangePolicy(
+    Schema schema,
+    long largestId,
+    @Nullable Integer newestReplicaCount,
+    Map<String, Integer> shardsPerRange) {
+  private static final int DEFAULT_SHARDS_PER_RANGE = 8;
 
   static RangePolicy read(ConfigNode root, Schema schema) {
-    Optional<ConfigNode> replicas = root.find("newest_replicas");
     long largestId =
         root.find("largest_id").map(id -> (Long) id.parseAs(DataType.BIGINT)).orElse(0L);
-    if (replicas.isPresent() && largestId <= 0) {
-      throw replicas.get().createError("newest_replicas needs a positive largest_id");
-    }
+    Map<String, Integer> shardsPerRange = new HashMap<>();
+    root.getMap("sources")
+        .forEach(
+            (name, entry) ->
+                readCount(entry, "shards_per_range", FederationLoader.MAX_SHARDS, largestId)
+                    .ifPresent(count -> shardsPerRange.put(name, count)));
     return new RangePolicy(
         schema,
         largestId,
-        replicas.map(count -> count.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(null));
+        readCount(root, "newest_replicas", FederationLoader.MAX_REPLICAS, largestId).orElse(null),
+        shardsPerRange);
+  }
+
+  private static Optional<Integer> readCount(
+      ConfigNode parent, String key, int maxCount, long largestId) {
+    Optional<ConfigNode> count = parent.find(key);
+    if (count.isPresent() && largestId <= 0) {
+      throw count.get().createError(key + " needs a positive largest_id");
+    }
+    return count.map(node -> node.asInt(1, maxCount));
   }
 
   /** Returns ranges in which each shard gets the same number of ids. */
   List<ShardRange> chooseRanges(Source source, int shardCount) {
-    int rangeCount = shardCount / SHARDS_PER_RANGE;
+    int rangeCount = shardCount / shardsPerRange.getOrDefault(source.name(), DEFAULT_SHARDS_PER_RANGE);
     long stripesPerShard = (largestId >> Source.STRIPE_BITS) / shardCount;
     if (rangeCount < 2
         || stripesPerShard <= 0

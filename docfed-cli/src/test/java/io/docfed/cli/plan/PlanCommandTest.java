@@ -96,6 +96,22 @@ class PlanCommandTest {
   }
 
   @Test
+  void dividesEachSourceIntoRangesOfTheDeclaredWidth() throws IOException {
+    Federation federation = FederationLoader.load(FEDERATION_FILE);
+    String hosts =
+        formatHosts(99)
+                .replaceAll("host-([3-9]|\\d\\d):", "host-$1: {sources: [tariff]}")
+                .replace("tariff: {", "tariff: {shards_per_range: 3, ")
+            + "largest_id: 3000000000\n";
+    Placement placement =
+        Placement.compute(federation, Inventory.read(ConfigNode.parse("hosts", hosts), federation));
+
+    assertThat(placement.federation().findSource("tariff").ranges())
+        .hasSize(32)
+        .allMatch(range -> range.shardCount() == 3);
+  }
+
+  @Test
   void keepsEachPoolToItsSources() throws IOException {
     Federation federation = FederationLoader.load(FEDERATION_FILE);
     String hosts =
