@@ -47,24 +47,27 @@ collections:
 # Copies that answer a search in one call. They change a query's time, never its rows.
 materialized_views:
   # Bounds every search on the header, the parties, the inspections and the payments, and gives a
-  # page its headers and parties without a call to each port.
+  # page all but its line items without a call to each port.
   all_dossiers:
-    fields: ["*", parties,
-             inspections.result, inspections.test_type, inspections.lab_code, inspections.inspected_at,
-             payments.status, payments.tax_type, payments.amount, payments.due_date]
+    fields: ["*", parties, inspections, payments]
     expressions:
       duty_gap: >
         sum(line_items.duty)
         - coalesce(sum(payments.amount) FILTER (WHERE status = 'PAID' AND tax_type = 'DUTY'), 0)
       inspection_count: count(inspections)
-    # The default would also index parties.role and payments.tax_type, which are never selective.
-    indexes: [port, carrier, status, transport_mode, origin_country, container_number,
-              parties.trader_id, inspections.result, inspections.test_type, inspections.lab_code,
-              payments.status]
+    # Each index takes about 3 bytes a row, so this large view lists the ones it needs. Dates follow
+    # the identity, and need none.
+    indexes: [port, carrier, container_number, declared_value, duty_gap,
+              [origin_country, declared_value], [status, transport_mode, declared_value],
+              parties.trader_id,
+              inspections.result, inspections.test_type, inspections.lab_code,
+              [inspections.result, inspections.test_type, inspections.lab_code],
+              [payments.status, payments.amount]]
     prefix_indexes: [mrn]
 
-  # The few dossiers that most risk searches start from.
+  # The few dossiers that most risk searches start from. A copy in each mediator saves a round trip.
   failed_inspection:
+    placement: mediators
     where: inspections.result = 'FAILED'
     fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
              parties.trader_id,

@@ -62,7 +62,8 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
     root.getMap("sources")
         .forEach(
             (name, entry) -> {
-              double size = readWeight(entry.checkKeys("size", "load", "shards_per_range").get("size"));
+              double size =
+                  readWeight(entry.checkKeys("size", "load", "shards_per_range").get("size"));
               weights.put(
                   NodeConfig.getSource(federation, name, entry),
                   new Demand(size, entry.find("load").map(Inventory::readWeight).orElse(0.0)));

@@ -57,7 +57,8 @@ record RangePolicy(
 
   /** Returns ranges in which each shard gets the same number of ids. */
   List<ShardRange> chooseRanges(Source source, int shardCount) {
-    int rangeCount = shardCount / shardsPerRange.getOrDefault(source.name(), DEFAULT_SHARDS_PER_RANGE);
+    int rangeCount =
+        shardCount / shardsPerRange.getOrDefault(source.name(), DEFAULT_SHARDS_PER_RANGE);
     long stripesPerShard = (largestId >> Source.STRIPE_BITS) / shardCount;
     if (rangeCount < 2
         || stripesPerShard <= 0

@@ -26,6 +26,13 @@ public record StoreConfig(
   }
 
   public static final String EMBEDDED_TYPE = "embedded";
+
+  /**
+   * The embedded store's only option. If it is false, the store builds just the indexes in {@code
+   * compositeIndexes}, which may then list single fields too.
+   */
+  public static final String DERIVE_INDEXES = "derive_indexes";
+
   public static final StoreConfig EMBEDDED =
       new StoreConfig(EMBEDDED_TYPE, List.of(), List.of(), Map.of());
 

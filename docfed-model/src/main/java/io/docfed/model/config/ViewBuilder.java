@@ -40,6 +40,7 @@ final class ViewBuilder {
   private final Set<List<Field>> indexes = new LinkedHashSet<>();
   private final Set<Field> prefixFields = new HashSet<>();
   private @Nullable Atom filter;
+  private boolean derivesIndexes;
 
   ViewBuilder(Federation federation, List<Source> uncopiedSources) {
     this.federation = federation;
@@ -140,8 +141,12 @@ final class ViewBuilder {
     prefixFields.add(field);
   }
 
-  /** Indexes the partitioning fields, and the stored fields as the sources do. */
+  /**
+   * Indexes the partitioning fields, and the stored fields as the sources do. The store then also
+   * derives indexes for numbers and for pairs of fields.
+   */
   void addIndexesOfSources() {
+    derivesIndexes = true;
     for (Field field : listIndexableFields()) {
       if (federation.getPartitioningFields().contains(field)
           || isAcceptedBySources(field, FieldFilter.Operator.EQUALITY)
@@ -180,9 +185,9 @@ final class ViewBuilder {
     StoreConfig store =
         new StoreConfig(
             StoreConfig.EMBEDDED_TYPE,
-            indexes.stream().filter(index -> index.size() > 1).toList(),
+            indexes.stream().filter(index -> !derivesIndexes || index.size() > 1).toList(),
             List.of(),
-            Map.of());
+            Map.of(StoreConfig.DERIVE_INDEXES, derivesIndexes));
     return new MaterializedView(
         name,
         new Schema(global.name(), global.identityName(), global.identityType(), fragments),
@@ -202,7 +207,8 @@ final class ViewBuilder {
     Map<Field, Set<FieldFilter.Operator>> filters = new HashMap<>();
     for (Field field : listIndexableFields()) {
       Set<FieldFilter.Operator> operators = EnumSet.noneOf(FieldFilter.Operator.class);
-      if (indexes.contains(List.of(field))) {
+      // An equality gives a number so many keys that the ranges of its composite indexes are slow.
+      if (indexes.contains(List.of(field)) && (derivesIndexes || field.type().isText())) {
         operators.add(FieldFilter.Operator.EQUALITY);
       }
       if (prefixFields.contains(field)) {

@@ -7,6 +7,8 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.BulkLoad;
@@ -171,15 +173,22 @@ final class ImportStaging {
       String importId, GeneratedImport generatedImport, LongConsumer progress) {
     Unfinished staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
-    long idCount = generator.countDocuments(generatedImport.parameters());
+    // The threads divide the shard's own range, outside which they would have nothing to do.
+    long documentCount = generator.countDocuments(generatedImport.parameters());
+    IdRange ids =
+        shard
+            .getIdRange()
+            .intersect(new IdRange(DocumentId.of(1), DocumentId.of(documentCount + 1)));
+    long startId = (Long) Objects.requireNonNull(ids.start()).getStoredValue();
+    long idCount = Math.max(0, (Long) Objects.requireNonNull(ids.end()).getStoredValue() - startId);
     Runtime runtime = Runtime.getRuntime();
     long maxThreadCount =
         Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors());
     int threadCount = (int) Math.clamp(idCount / MIN_IDS_PER_THREAD, 1, maxThreadCount);
     List<Callable<Boolean>> parts = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
-      long firstId = idCount * i / threadCount + 1;
-      long lastId = idCount * (i + 1) / threadCount;
+      long firstId = startId + idCount * i / threadCount;
+      long lastId = startId + idCount * (i + 1) / threadCount - 1;
       parts.add(
           () -> {
             try (BulkLoad load = store.beginLoad(importId)) {

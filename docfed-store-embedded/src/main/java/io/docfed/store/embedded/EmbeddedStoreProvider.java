@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Opens embedded stores. One that is not durable starts empty, and deletes its files when closed.
@@ -30,13 +31,12 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   @Override
   public Store open(Schema schema, Shard shard, Path directory, boolean durable) {
     Map<String, Object> options = shard.source().store().options();
-    if (!options.isEmpty()) {
+    if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
+        || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "the embedded store of source "
-              + shard.source()
-              + " has no options, but got "
-              + options.keySet());
+          "the embedded store of source %s has only the option %s: true or false, but got %s"
+              .formatted(shard.source(), StoreConfig.DERIVE_INDEXES, options.keySet()));
     }
     try {
       Files.createDirectories(directory);

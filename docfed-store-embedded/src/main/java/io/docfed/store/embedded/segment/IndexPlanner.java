@@ -89,6 +89,24 @@ final class IndexPlanner {
    *     serves ranges
    */
   List<List<IndexPart>> planIndexes(Predicate<Field> isClustered) {
+    if (schema.derivesIndexes()) {
+      addDerivedIndexes(isClustered);
+    }
+    for (List<Field> fields : schema.getCompositeIndexes(view)) {
+      indexes.add(
+          coarsenParts(
+              fields.stream()
+                  .map(
+                      field ->
+                          new IndexPart(
+                              field.index(),
+                              fields.size() == 1 ? getSingleKeyCount(field) : getKeyCount(field)))
+                  .toList()));
+    }
+    return List.copyOf(indexes);
+  }
+
+  private void addDerivedIndexes(Predicate<Field> isClustered) {
     List<Dimension> dimensions = new ArrayList<>();
     for (Field field : view.fields()) {
       if (schema.supports(field, FieldFilter.Operator.EQUALITY)
@@ -99,22 +117,13 @@ final class IndexPlanner {
           && !field.type().isText()
           && (view.fragment().isHeader() || !field.equals(view.fragment().keyField()))
           && !isClustered.test(field)) {
-        int maxKeyCount = Math.max(PAIRED_RANGE_KEY_COUNT, rowCount / ROWS_PER_RANGE_KEY);
-        dimensions.add(createDimension(Kind.RANGE, field, getKeyCount(field, maxKeyCount)));
+        dimensions.add(createDimension(Kind.RANGE, field, getSingleKeyCount(field)));
       }
     }
     dimensions.forEach(dimension -> addIndex(dimension.parts()));
     if (rowCount >= RowMatcher.MIN_SCAN_ROWS) {
       addPairs(groupDimensions(dimensions));
     }
-    for (List<Field> fields : schema.getCompositeIndexes(view)) {
-      indexes.add(
-          coarsenParts(
-              fields.stream()
-                  .map(field -> new IndexPart(field.index(), getKeyCount(field)))
-                  .toList()));
-    }
-    return List.copyOf(indexes);
   }
 
   /** Leaves out the fields whose filter alone keeps only a few rows. */
@@ -210,6 +219,11 @@ final class IndexPlanner {
 
   private Dimension createDimension(Kind kind, Field field, int keyCount) {
     return new Dimension(kind, coarsenParts(List.of(new IndexPart(field.index(), keyCount))));
+  }
+
+  /** Returns the keys of an index that has only this field, and serves ranges of a number. */
+  private int getSingleKeyCount(Field field) {
+    return getKeyCount(field, Math.max(PAIRED_RANGE_KEY_COUNT, rowCount / ROWS_PER_RANGE_KEY));
   }
 
   private int getKeyCount(Field field) {

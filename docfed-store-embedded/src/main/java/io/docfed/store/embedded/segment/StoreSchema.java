@@ -3,6 +3,7 @@ package io.docfed.store.embedded.segment;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
@@ -42,6 +43,10 @@ public record StoreSchema(Schema schema, Source source) {
         .toList();
   }
 
+  boolean derivesIndexes() {
+    return !Boolean.FALSE.equals(source.store().options().get(StoreConfig.DERIVE_INDEXES));
+  }
+
   List<List<Field>> getCompositeIndexes(FragmentView view) {
     return source.store().compositeIndexes().stream().filter(view.fields()::containsAll).toList();
   }
@@ -53,9 +58,9 @@ public record StoreSchema(Schema schema, Source source) {
   public String getConfiguration() {
     List<Field> fields = getViews().stream().flatMap(view -> view.fields().stream()).toList();
     Capabilities capabilities = source.capabilities();
-    return "rules=%d filters=%s bindings=%s indexes=%s zones=%s sums=%s"
+    return "rules=%s filters=%s bindings=%s indexes=%s zones=%s sums=%s"
         .formatted(
-            IndexPlanner.PLANNER_VERSION,
+            derivesIndexes() ? IndexPlanner.PLANNER_VERSION : "none",
             Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
             capabilities.scan()
                 ? "none"

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,33 @@ class DerivedIndexTest {
     segment.release();
   }
 
+  @Test
+  void buildsOnlyTheDeclaredIndexesOnRequest() throws IOException {
+    StoreConfig config =
+        new StoreConfig(
+            StoreConfig.EMBEDDED_TYPE,
+            List.of(List.of(amount), List.of(state, kind, amount)),
+            List.of(),
+            Map.of(StoreConfig.DERIVE_INDEXES, false));
+    ReadValidator validator = new ReadValidator(directory);
+    Segment segment =
+        Segment.open(writeSegment(createStoreSchema(true, config)), schema, 0, validator);
+    Table table = Objects.requireNonNull(segment.findTable(Schema.HEADER_INDEX));
+
+    assertThat(table.getIndexes()).hasSize(2);
+    validator.runRead(
+        () -> {
+          checkFilters(table, new FieldFilter.Range(amount, 500_000, 501_000));
+          checkFilters(table, FieldFilter.In.of(state, "state-0"));
+          checkFilters(
+              table,
+              FieldFilter.In.of(kind, "kind-1"),
+              new FieldFilter.Range(amount, 999_000, Long.MAX_VALUE));
+          return table;
+        });
+    segment.release();
+  }
+
   private void checkFilters(Table table, FieldFilter... filters) {
     RowMatcher matcher =
         new RowMatcher(
@@ -113,6 +141,10 @@ class DerivedIndexTest {
 
   /** Without the scan capability and without binding fields, a segment has no index. */
   private StoreSchema createStoreSchema(boolean scan) {
+    return createStoreSchema(scan, StoreConfig.EMBEDDED);
+  }
+
+  private StoreSchema createStoreSchema(boolean scan, StoreConfig config) {
     Map<Field, Set<FieldFilter.Operator>> filters =
         Map.of(
             state,
@@ -136,7 +168,7 @@ class DerivedIndexTest {
             false,
             1,
             1,
-            StoreConfig.EMBEDDED));
+            config));
   }
 
   private Path writeSegment(StoreSchema storeSchema) throws IOException {
