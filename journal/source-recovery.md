@@ -65,7 +65,7 @@ The commit log holds every amendment, but no imported documents.
 | lacks a generated import | copies an embedded replica, or else generates it again from the recipe in the log. It discards a result that lacks the checksum that the log recorded, and waits for a replica |
 | lacks an imported file, or is empty although the shard has adopted documents | copies a replica, then replays the log. An embedded store is copied as files, which are verified, and any other row by row at one snapshot |
 | the same, and no replica has the data | stays `recovering`, names what it lacks, and retries every second. Restore a backup |
-| a database that began with other rows than the shard | stays `recovering`. See Adopted rows |
+| a database that began with other rows than the shard | stays `recovering`. See [adopted rows](attaching-partitions.md#adopted-rows) |
 | newer than the log, or from another history | stays `recovering` and names the commit that differs |
 | corrupt | fails. Empty its directory and start it again |
 

@@ -1,4 +1,4 @@
-// Writes the images of docs/console.md from a running demo: node screenshots.js URL TOKEN_FILE. Commits nothing.
+// Writes the images of docs/clients.md from a running demo: node screenshots.js URL TOKEN_FILE. Commits nothing.
 import { readFile } from "node:fs/promises";
 import { launchChromium } from "./support/chromium.js";
 
