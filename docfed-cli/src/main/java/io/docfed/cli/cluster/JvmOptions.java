@@ -5,6 +5,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Topology;
+import io.docfed.store.embedded.segment.ResidentMemory;
 import io.docfed.view.build.BuildSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +37,8 @@ public final class JvmOptions {
   /** Returns the options of a node that shares its machine with localNodeCount - 1 others. */
   public static List<String> listOptions(
       NodeConfig node, Federation federation, int localNodeCount) {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -66,8 +69,7 @@ public final class JvmOptions {
               "-XX:MaxHeapFreeRatio=100",
               "-XX:GCTimeRatio=3"));
       if (node.heap() == null) {
-        long memoryBytes =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
         options.addAll(
             node.getRole() == Topology.Role.VIEW
                 ? listViewHeapOptions(memoryBytes, localNodeCount)
@@ -111,6 +113,11 @@ public final class JvmOptions {
       // A call wakes a process whose TLB is cold, and in a virtual machine each miss walks two page
       // tables.
       options.add("-XX:+UseTransparentHugePages");
+    }
+    if (localNodeCount > ResidentMemory.DEFAULT_BUDGET_DIVISOR / 2) {
+      // All nodes together may copy into at most half of the memory.
+      options.add(
+          "-D" + ResidentMemory.BUDGET_PROPERTY + "=" + (memoryBytes / 2 / localNodeCount >> 20));
     }
     if (node.heap() != null) {
       options.add("-Xmx" + node.heap());

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The CRC-32C of each block of a segment's sections. Thread-safe. */
 final class BlockChecksums {
@@ -24,6 +25,10 @@ final class BlockChecksums {
   private final MemorySegment checksums;
 
   private final ReadValidator validator;
+  private final @Nullable ResidentChunks residentChunks;
+
+  /** By chunk. */
+  private final boolean[] isResident;
 
   /** A direct-mapped cache of the verified blocks, each below the epoch of its verification. */
   private final long[] verifiedTags;
@@ -34,10 +39,20 @@ final class BlockChecksums {
 
   /** For a file that is written or verified in full. */
   BlockChecksums(Path path, MemorySegment file, long sectionBytes) {
-    this(path, file, sectionBytes, new ReadValidator(path));
+    this(path, file, sectionBytes, new ReadValidator(path), null);
   }
 
-  BlockChecksums(Path path, MemorySegment file, long sectionBytes, ReadValidator validator) {
+  BlockChecksums(
+      Path path,
+      MemorySegment file,
+      long sectionBytes,
+      ReadValidator validator,
+      @Nullable ResidentChunks residentChunks) {
+    this.residentChunks = residentChunks;
+    isResident =
+        residentChunks == null
+            ? new boolean[ResidentChunks.getChunk(file.byteSize()) + 1]
+            : residentChunks.getResidentFlags();
     this.path = path;
     this.validator = validator;
     sections = file.asSlice(0, sectionBytes);
@@ -71,7 +86,21 @@ final class BlockChecksums {
 
   /** Throws {@link CorruptSegmentException} unless the length bytes at offset are intact. */
   void verifyRange(long offset, long length) {
-    int firstBlock = (int) (offset >>> BLOCK_BITS);
+    if (!isResident(offset, length)) {
+      verifyFileRange(offset, length);
+    }
+  }
+
+  /** May return false for a resident range that is longer than a chunk. */
+  boolean isResident(long offset, long length) {
+    return isResident[ResidentChunks.getChunk(offset)]
+        && length >= 0
+        && length <= ResidentChunks.CHUNK_BYTES
+        && isResident[ResidentChunks.getChunk(offset + length)];
+  }
+
+  private void verifyFileRange(long offset, long length) {
+    int firstBlock = getBlock(offset);
     int lastBlock = (int) ((offset + length - 1) >> BLOCK_BITS);
     if (firstBlock != lastBlock || !isVerified(firstBlock)) {
       verifyBlocks(firstBlock, lastBlock);
@@ -80,12 +109,18 @@ final class BlockChecksums {
 
   /** Verifies length bytes at offset + index * stride, for the first count indexes. */
   void verifyElements(long offset, int stride, int length, int[] indexes, int count) {
-    if (count > MIN_TOUCHED_COUNT && !isVerified(getBlock(offset + (long) indexes[0] * stride))) {
+    int residentCount = 0;
+    while (residentCount < count
+        && isResident(offset + (long) indexes[residentCount] * stride, length)) {
+      residentCount++;
+    }
+    if (count - residentCount > MIN_TOUCHED_COUNT
+        && !isVerified(getBlock(offset + (long) indexes[residentCount] * stride))) {
       touchBlocks(offset, stride, indexes, count);
     }
     // The last element's final block is known to be intact.
     long validStart = Long.MIN_VALUE / 2;
-    for (int i = 0; i < count; i++) {
+    for (int i = residentCount; i < count; i++) {
       long start = offset + (long) indexes[i] * stride;
       if (start < validStart || start + length > validStart + BLOCK_BYTES) {
         verifyRange(start, length);
@@ -117,6 +152,17 @@ final class BlockChecksums {
         .forEach(block -> verifyBlock(block, buffer));
   }
 
+  /** Verifies the blocks in a copy of the file's bytes from offset, which starts a block. */
+  void verifyCopy(long offset, MemorySegment copy) {
+    byte[] buffer = new byte[BLOCK_BYTES];
+    long end = Math.min(offset + copy.byteSize(), sections.byteSize());
+    for (long start = offset; start < end; start += BLOCK_BYTES) {
+      int length = (int) Math.min(BLOCK_BYTES, end - start);
+      MemorySegment.copy(copy, ValueLayout.JAVA_BYTE, start - offset, buffer, 0, length);
+      compareChecksum(getBlock(start), buffer, length);
+    }
+  }
+
   private boolean isVerified(int block) {
     return verifiedTags[block & (verifiedTags.length - 1)] == getTag(block);
   }
@@ -129,17 +175,24 @@ final class BlockChecksums {
     for (int block = firstBlock; block <= lastBlock; block++) {
       int slot = block & (verifiedTags.length - 1);
       long tag = getTag(block);
-      if (verifiedTags[slot] != tag) {
+      if (verifiedTags[slot] != tag && !isResident[ResidentChunks.getChunk(getOffset(block))]) {
         verifyBlock(block, BUFFER.get());
         verifiedTags[slot] = tag;
+        if (residentChunks != null) {
+          residentChunks.recordVerification(getOffset(block));
+        }
       }
     }
   }
 
   /** Overwrites the buffer, which has {@link #BLOCK_BYTES} bytes. */
   private void verifyBlock(int block, byte[] buffer) {
+    compareChecksum(block, buffer, copyBlock(block, buffer));
+  }
+
+  private void compareChecksum(int block, byte[] bytes, int length) {
     if (checksums.getAtIndex(SegmentFile.INT, block)
-        != SegmentFile.computeChecksum(buffer, 0, copyBlock(block, buffer))) {
+        != SegmentFile.computeChecksum(bytes, 0, length)) {
       throw new CorruptSegmentException(path, "the block at offset " + getOffset(block));
     }
   }

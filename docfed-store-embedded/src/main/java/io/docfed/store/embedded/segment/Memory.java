@@ -61,6 +61,11 @@ record Memory(
     }
   }
 
+  /** Returns true only if the bytes need no verification and cause no page fault. */
+  boolean isResident(long offset, long length) {
+    return checksums != null && checksums.isResident(offset, length);
+  }
+
   void verifyElements(long offset, int stride, int length, int[] indexes, int count) {
     if (checksums != null) {
       checksums.verifyElements(offset, stride, length, indexes, count);

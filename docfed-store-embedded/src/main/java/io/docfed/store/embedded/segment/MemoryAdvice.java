@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryAdvice {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
+  private static final int MADV_HUGEPAGE = 14;
   static final int PAGE_BYTES = 4096;
   private static final @Nullable MethodHandle MADVISE = findMadvise();
 
@@ -23,6 +24,11 @@ final class MemoryAdvice {
   /** Turns off read-ahead, which would read megabytes for each cold document. */
   static void adviseRandom(MemorySegment mapping) {
     advise(mapping, MADV_RANDOM);
+  }
+
+  /** Only for Linux. */
+  static void adviseHugePages(MemorySegment mapping) {
+    advise(mapping, MADV_HUGEPAGE);
   }
 
   /** Starts reading the pages of a part of a mapping, without waiting for them. */

@@ -6,16 +6,27 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Runs every read of one store's segments. The kernel may evict a page and read it again at any
- * time, so a read uses only blocks that were verified after it began. Thread-safe.
+ * time, so a read uses only blocks that were verified after it began, or {@link ResidentChunks}.
+ * Thread-safe.
  */
 public final class ReadValidator {
   private final Path directory;
+  private final ResidentMemory residentMemory;
 
   /** Each read begins an epoch, and a verification counts only within its own. */
   private final AtomicLong epoch = new AtomicLong(1);
 
   public ReadValidator(Path directory) {
+    this(directory, ResidentMemory.SHARED);
+  }
+
+  ReadValidator(Path directory, ResidentMemory residentMemory) {
     this.directory = directory;
+    this.residentMemory = residentMemory;
+  }
+
+  ResidentMemory getResidentMemory() {
+    return residentMemory;
   }
 
   /** Returns the reader's result, or throws {@link CorruptSegmentException}. */

@@ -23,7 +23,9 @@ public final class RowSection {
    */
   public void requestRows(int firstRow, int count) {
     MemorySegment mapping = memory.segment();
-    if (count > 0 && mapping.byteSize() >= Segment.MIN_RANDOM_ACCESS_BYTES) {
+    if (count > 0
+        && mapping.byteSize() >= Segment.MIN_RANDOM_ACCESS_BYTES
+        && !memory.isResident(getAddress(firstRow), (long) count * stride)) {
       MemoryAdvice.requestPages(mapping, getAddress(firstRow), (long) count * stride);
     }
   }

@@ -28,6 +28,7 @@ public final class Segment {
   private final long byteSize;
   private final long importPosition;
   private final BlockChecksums checksums;
+  private final ResidentChunks residentChunks;
   private final SegmentLayout layout;
   private final SegmentData data;
   private final IdRange idRange;
@@ -39,7 +40,8 @@ public final class Segment {
       long importPosition,
       ReadValidator validator,
       Arena arena,
-      MemorySegment file)
+      MemorySegment file,
+      MemorySegment secondMapping)
       throws IOException {
     this.path = path;
     this.validator = validator;
@@ -47,7 +49,10 @@ public final class Segment {
     this.importPosition = importPosition;
     byteSize = file.byteSize();
     SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
-    checksums = new BlockChecksums(path, file, footer.sectionBytes(), validator);
+    residentChunks =
+        new ResidentChunks(
+            this, file, secondMapping, footer.sectionBytes(), validator.getResidentMemory());
+    checksums = new BlockChecksums(path, file, footer.sectionBytes(), validator, residentChunks);
     layout = footer.layout();
     data =
         SegmentData.allocate(
@@ -72,10 +77,14 @@ public final class Segment {
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
 
+      MemorySegment secondMapping =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, file.byteSize(), arena);
       if (file.byteSize() >= MIN_RANDOM_ACCESS_BYTES) {
         MemoryAdvice.adviseRandom(file);
+        MemoryAdvice.adviseRandom(secondMapping);
       }
-      Segment segment = new Segment(path, schema, importPosition, validator, arena, file);
+      Segment segment =
+          new Segment(path, schema, importPosition, validator, arena, file, secondMapping);
       SegmentLoader.scheduleLoad(segment);
       return segment;
     } catch (IOException | RuntimeException e) {
@@ -190,6 +199,7 @@ public final class Segment {
         ids.releaseBitmap();
       }
       streamTables().forEach(Table::releaseBitmap);
+      residentChunks.releaseCopies();
       arena.close();
     }
   }

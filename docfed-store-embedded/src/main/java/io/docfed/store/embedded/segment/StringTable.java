@@ -62,7 +62,9 @@ final class StringTable {
   void locate(WordBatch batch) {
     long tableBytes = slots.offset() - bytesOffset;
     // One range is cheaper than many, and has no more pages than the strings could lie on.
-    boolean verifiesTable = tableBytes <= (long) batch.size() * MemoryAdvice.PAGE_BYTES;
+    boolean verifiesTable =
+        tableBytes <= (long) batch.size() * MemoryAdvice.PAGE_BYTES
+            || memory.isResident(bytesOffset, tableBytes);
     if (verifiesTable) {
       memory.verifyRange(bytesOffset, tableBytes);
     } else {

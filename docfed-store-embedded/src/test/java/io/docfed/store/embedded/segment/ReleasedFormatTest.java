@@ -8,6 +8,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,20 +20,20 @@ import org.junit.jupiter.api.Test;
 class ReleasedFormatTest {
   private static final int ROW_COUNT = 1200;
 
-  private final Schema schema =
+  static final Schema SCHEMA =
       Schema.builder("invoices", "invoice_id", DataType.BIGINT)
           .beginCollection("payments")
           .addField("number", DataType.INTEGER, false)
           .addField("state", DataType.VARCHAR, false)
           .addField("amount", DataType.BIGINT, false)
           .build();
-  private final Fragment payments = schema.getCollection("payments");
+  private final Fragment payments = SCHEMA.getCollection("payments");
 
   @Test
   void readsEveryRowAndUsesTheStoredIndexes() throws Exception {
-    Path file = Path.of(ReleasedFormatTest.class.getResource("release-0.1.segment").toURI());
+    Path file = getSegmentPath();
     ReadValidator validator = new ReadValidator(file);
-    Segment segment = Segment.open(file, schema, 0, validator);
+    Segment segment = Segment.open(file, SCHEMA, 0, validator);
     Table table = Objects.requireNonNull(segment.findTable(payments.index()));
     List<FieldFilter> filters =
         List.of(
@@ -57,6 +58,10 @@ class ReleasedFormatTest {
           .isEqualTo(DocumentId.of(7L * (row - row % 3)));
     }
     segment.release();
+  }
+
+  static Path getSegmentPath() throws URISyntaxException {
+    return Path.of(ReleasedFormatTest.class.getResource("release-0.1.segment").toURI());
   }
 
   private static Row createRow(long row) {
