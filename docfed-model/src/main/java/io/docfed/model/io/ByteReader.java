@@ -1,11 +1,18 @@
 package io.docfed.model.io;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 
 /** Reads what a {@link ByteWriter} wrote. Malformed input throws IllegalArgumentException. */
 public final class ByteReader {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private final byte[] array;
   private final int end;
   private int position;
@@ -63,6 +70,9 @@ public final class ByteReader {
 
   /** Reads an unsigned value in 0..Integer.MAX_VALUE. */
   public int readVarInt() {
+    if (position < end && array[position] >= 0) {
+      return array[position++];
+    }
     long value = readVarLong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("varint " + value + " is outside the int range");
@@ -78,8 +88,23 @@ public final class ByteReader {
   }
 
   public long readSignedVarLong() {
-    long encoded = readVarLong();
+    long encoded = readVarLongByWord();
     return (encoded >>> 1) ^ -(encoded & 1);
+  }
+
+  /** Has no branch on the length, which the processor cannot predict for stored values. */
+  private long readVarLongByWord() {
+    if (position > array.length - Long.BYTES) {
+      return readVarLong();
+    }
+    long word = (long) WORDS.get(array, position);
+    long finalBytes = ~word & CONTINUATION_BITS;
+    int length = (Long.numberOfTrailingZeros(finalBytes) >>> 3) + 1;
+    if (finalBytes == 0 || length > end - position) {
+      return readVarLong();
+    }
+    position += length;
+    return Long.compress(word & (finalBytes ^ (finalBytes - 1)), ~CONTINUATION_BITS);
   }
 
   public byte[] readByteArray() {

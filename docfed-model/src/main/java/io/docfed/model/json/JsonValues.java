@@ -14,7 +14,12 @@ public final class JsonValues {
   private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
   private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.UTF_8);
-  private static final int MAX_NUMBER_BYTES = 48;
+
+  /**
+   * Bounds what {@link #formatLong} writes, including the bytes that it overwrites after its end.
+   */
+  static final int MAX_NUMBER_BYTES = 64;
+
   private static final long MICROS_PER_DAY = 86_400 * DataType.MICROS_PER_SECOND;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(DataType.MAX_STORED_PRECISION + 1).toArray();
@@ -52,13 +57,18 @@ public final class JsonValues {
 
   public static void writeStoredLong(
       ByteWriter output, DataType type, long value, boolean numbersAsStrings) {
+    output.setSize(
+        formatLong(output.reserve(MAX_NUMBER_BYTES), output.size(), type, value, numbersAsStrings));
+  }
+
+  /** Returns the end offset. */
+  static int formatLong(
+      byte[] target, int start, DataType type, long value, boolean numbersAsStrings) {
     if (type.kind() == DataType.Kind.BOOLEAN) {
-      output.writeBytes(value != 0 ? TRUE : FALSE);
-      return;
+      return copyLiteral(target, start, value != 0 ? TRUE : FALSE);
     }
     boolean quoted = numbersAsStrings || !type.isNumeric();
-    byte[] target = output.reserve(MAX_NUMBER_BYTES);
-    int position = output.size();
+    int position = start;
     if (quoted) {
       target[position++] = '"';
     }
@@ -71,10 +81,26 @@ public final class JsonValues {
     if (quoted) {
       target[position++] = '"';
     }
-    output.setSize(position);
+    return position;
   }
 
-  private static int formatDecimal(byte[] target, int start, long unscaled, int scale) {
+  static int formatNull(byte[] target, int start) {
+    return copyLiteral(target, start, NULL);
+  }
+
+  private static int copyLiteral(byte[] target, int start, byte[] literal) {
+    System.arraycopy(literal, 0, target, start, literal.length);
+    return start + literal.length;
+  }
+
+  /** Returns the end offset. */
+  static int formatDecimal(byte[] target, int start, long unscaled, int scale) {
+    return unscaled >= 0 && unscaled < DigitWords.LIMIT && scale < DigitWords.DIGIT_COUNT
+        ? DigitWords.formatDecimal(target, start, unscaled, scale)
+        : formatLongDecimal(target, start, unscaled, scale);
+  }
+
+  private static int formatLongDecimal(byte[] target, int start, long unscaled, int scale) {
     if (scale == 0) {
       return NumberOutput.outputLong(unscaled, target, start);
     }
@@ -92,11 +118,10 @@ public final class JsonValues {
   private static int formatDate(byte[] target, int start, long epochDay) {
     LocalDate date = LocalDate.ofEpochDay(epochDay);
     int year = date.getYear();
-    int position = start;
-    for (int limit = 1000; limit > 1 && year >= 0 && year < limit; limit /= 10) {
-      target[position++] = '0';
-    }
-    position = NumberOutput.outputInt(year, target, position);
+    int position =
+        year >= 0 && year <= 9999
+            ? DigitWords.formatPadded(target, start, year, 4)
+            : NumberOutput.outputInt(year, target, start);
     position = formatDigits(target, position, '-', date.getMonthValue(), 2);
     return formatDigits(target, position, '-', date.getDayOfMonth(), 2);
   }
@@ -120,6 +145,9 @@ public final class JsonValues {
   private static int formatDigits(
       byte[] target, int start, char separator, long value, int digitCount) {
     target[start] = (byte) separator;
+    if (digitCount <= DigitWords.DIGIT_COUNT) {
+      return DigitWords.formatPadded(target, start + 1, value, digitCount);
+    }
     long remaining = value;
     for (int i = digitCount; i > 0; i--) {
       target[start + i] = (byte) ('0' + remaining % 10);

@@ -1,13 +1,11 @@
 package io.docfed.model.json;
 
+import static io.docfed.model.json.DigitWords.WORDS;
+
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,16 +15,27 @@ import java.util.List;
  * strings move eight bytes at a time. Immutable.
  */
 public final class RowTranscoder {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
+  /** A prefix of up to this many words is copied without a loop. */
+  private static final int MIN_PREFIX_WORD_COUNT = 3;
+
   private final Member[] members;
+
+  /** Bounds a row's output, apart from the characters of its strings. */
+  private final int maxFixedBytes;
 
   /** A field, and the separator and key before its value, padded to whole words. */
   private record Member(
-      DataType type, boolean isText, boolean nullable, long[] prefixWords, int prefixLength) {}
+      DataType type,
+      boolean isText,
+      boolean isNumeric,
+      int scale,
+      boolean nullable,
+      long[] prefixWords,
+      int prefixLength) {}
 
   /**
    * Creates a transcoder for rows of the fields.
@@ -40,62 +49,101 @@ public final class RowTranscoder {
       ByteWriter prefix = new ByteWriter();
       prefix.writeByte(i == 0 ? firstSeparator : ',');
       prefix.writeBytes(JsonValues.encodeKey(field.name()));
-      byte[] padded = prefix.reserve(Long.BYTES);
-      long[] words = new long[Math.ceilDiv(prefix.size(), Long.BYTES)];
+      long[] words =
+          new long[Math.max(MIN_PREFIX_WORD_COUNT, Math.ceilDiv(prefix.size(), Long.BYTES))];
+      byte[] padded = prefix.reserve(words.length * Long.BYTES);
       Arrays.setAll(words, index -> (long) WORDS.get(padded, index * Long.BYTES));
+      DataType type = field.type();
       members[i] =
-          new Member(field.type(), field.type().isText(), field.nullable(), words, prefix.size());
+          new Member(
+              type,
+              type.isText(),
+              type.isNumeric(),
+              type.scale(),
+              field.nullable(),
+              words,
+              prefix.size());
     }
+    maxFixedBytes =
+        Arrays.stream(members)
+            .mapToInt(
+                member -> member.prefixWords().length * Long.BYTES + JsonValues.MAX_NUMBER_BYTES)
+            .sum();
   }
 
   /** Consumes one row and writes its members, without a closing brace. */
   public void transcode(ByteReader input, ByteWriter output, boolean numbersAsStrings) {
+    byte[] target = output.reserve(maxFixedBytes);
+    int position = output.size();
     for (Member member : members) {
-      long[] words = member.prefixWords();
-      byte[] target = output.reserve(words.length * Long.BYTES);
-      int position = output.size();
-      for (int i = 0; i < words.length; i++) {
-        WORDS.set(target, position + i * Long.BYTES, words[i]);
-      }
-      output.setSize(position + member.prefixLength());
+      position = copyPrefix(member, target, position);
       if (member.isText()) {
-        transcodeString(input, output);
+        int length = input.readVarInt() - 1;
+        int end =
+            length < 0
+                ? JsonValues.formatNull(target, position)
+                : tryCopyString(input, length, target, position);
+        if (end < 0) {
+          output.setSize(position);
+          JsonValues.writeString(output, input.readUtf8(length));
+          target = output.reserve(maxFixedBytes);
+          end = output.size();
+        }
+        position = end;
       } else if (member.nullable() && !input.readBoolean()) {
-        JsonValues.writeNull(output);
+        position = JsonValues.formatNull(target, position);
       } else {
-        JsonValues.writeStoredLong(
-            output, member.type(), input.readSignedVarLong(), numbersAsStrings);
+        long value = input.readSignedVarLong();
+        position =
+            member.isNumeric() && !numbersAsStrings
+                ? JsonValues.formatDecimal(target, position, value, member.scale())
+                : JsonValues.formatLong(target, position, member.type(), value, numbersAsStrings);
       }
     }
+    output.setSize(position);
   }
 
-  private static void transcodeString(ByteReader input, ByteWriter output) {
-    int length = input.readVarInt() - 1;
-    if (length < 0) {
-      JsonValues.writeNull(output);
-      return;
+  private static int copyPrefix(Member member, byte[] target, int start) {
+    long[] words = member.prefixWords();
+    WORDS.set(target, start + 2 * Long.BYTES, words[2]);
+    WORDS.set(target, start + Long.BYTES, words[1]);
+    WORDS.set(target, start, words[0]);
+    for (int i = MIN_PREFIX_WORD_COUNT; i < words.length; i++) {
+      WORDS.set(target, start + i * Long.BYTES, words[i]);
     }
+    return start + member.prefixLength();
+  }
+
+  /**
+   * Returns the end offset. Returns -1 and consumes nothing if the string needs escapes, or either
+   * array is too short.
+   */
+  private int tryCopyString(ByteReader input, int length, byte[] target, int start) {
     byte[] source = input.getArray();
     int offset = input.getPosition();
+    // The last word reaches past the string.
+    if (length > source.length - offset - Long.BYTES
+        || length > target.length - start - maxFixedBytes) {
+      return -1;
+    }
+    long escapedBytes = 0;
+    int copiedCount = 0;
+    // The condition keeps the compiler from unrolling a loop that runs only a few times.
+    for (; length - copiedCount >>> 3 != 0; copiedCount += Long.BYTES) {
+      long word = (long) WORDS.get(source, offset + copiedCount);
+      WORDS.set(target, start + 1 + copiedCount, word);
+      escapedBytes |= findEscapedBytes(word);
+    }
+    long word = (long) WORDS.get(source, offset + copiedCount);
+    WORDS.set(target, start + 1 + copiedCount, word);
+    escapedBytes |= findEscapedBytes(word) & (1L << Byte.SIZE * (length - copiedCount)) - 1;
+    if (escapedBytes != 0) {
+      return -1;
+    }
     input.skip(length);
-    byte[] target = output.reserve(length + Long.BYTES + 2);
-    int position = output.size() + 1;
-    // The last word may reach past the string, but not past the array.
-    boolean isPlain = offset + length + Long.BYTES <= source.length;
-    for (int i = 0; isPlain && i < length; i += Long.BYTES) {
-      long word = (long) WORDS.get(source, offset + i);
-      WORDS.set(target, position + i, word);
-      isPlain =
-          Long.numberOfTrailingZeros(findEscapedBytes(word)) / Byte.SIZE
-              >= Math.min(Long.BYTES, length - i);
-    }
-    if (isPlain) {
-      target[position - 1] = '"';
-      target[position + length] = '"';
-      output.setSize(position + length + 1);
-    } else {
-      JsonValues.writeString(output, new String(source, offset, length, StandardCharsets.UTF_8));
-    }
+    target[start] = '"';
+    target[start + 1 + length] = '"';
+    return start + length + 2;
   }
 
   /** Returns a word whose lowest set bit is in the first control character, quote or backslash. */

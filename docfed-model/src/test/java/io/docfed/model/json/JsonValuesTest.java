@@ -9,11 +9,15 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +38,35 @@ class JsonValuesTest {
         DataType.TIMESTAMP.toStoredValue(
             LocalDateTime.ofInstant(Instant.parse(text), ZoneOffset.UTC));
     assertThat(transcode(DataType.TIMESTAMP, stored, false)).isEqualTo('"' + text + '"');
+  }
+
+  @Test
+  void numbersOfEveryLengthAndScaleAreExact() {
+    Random random = new Random(1);
+    for (int scale = 0; scale <= 18; scale++) {
+      DataType type = DataType.decimal(18, scale);
+      for (long limit = 1; limit <= 100_000_000_000_000_000L; limit *= 10) {
+        for (long value :
+            LongStream.concat(LongStream.of(limit, limit - 1, -limit), random.longs(50, 0, limit))
+                .toArray()) {
+          assertThat(transcode(type, value, false))
+              .isEqualTo(BigDecimal.valueOf(value, scale).toPlainString());
+        }
+      }
+    }
+    for (long value : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
+      assertThat(transcode(DataType.BIGINT, value, false)).isEqualTo(Long.toString(value));
+    }
+  }
+
+  @Test
+  void everyGroupOfFourDigitsIsExactInBothHalves() {
+    ByteWriter json = new ByteWriter();
+    for (long group = 1; group < 10_000; group++) {
+      json.setSize(0);
+      JsonValues.writeStoredLong(json, DataType.BIGINT, group * 10_001, false);
+      assertThat(json.toByteArray()).asString().isEqualTo(Long.toString(group * 10_001));
+    }
   }
 
   @Test
@@ -65,9 +98,20 @@ class JsonValuesTest {
     Field field = new Field(1, 0, "value", type, true);
     ByteWriter encoded = new ByteWriter();
     RowCodec.write(encoded, List.of(field), Row.of(storedValue));
-    ByteWriter json = new ByteWriter(1);
-    new RowTranscoder(List.of(field), '{')
-        .transcode(new ByteReader(encoded.array(), 0, encoded.size()), json, numbersAsStrings);
-    return new String(json.toByteArray(), StandardCharsets.UTF_8).substring("{\"value\":".length());
+    String json = transcodeRow(field, encoded, numbersAsStrings, 1);
+    // Only arrays with spare bytes are copied by words.
+    assertThat(transcodeRow(field, encoded, numbersAsStrings, 1024)).isEqualTo(json);
+    return json.substring("{\"value\":".length());
+  }
+
+  private static String transcodeRow(
+      Field field, ByteWriter encoded, boolean numbersAsStrings, int spareBytes) {
+    byte[] input = Arrays.copyOf(encoded.array(), encoded.size() + spareBytes);
+    Arrays.fill(input, encoded.size(), input.length, (byte) '"');
+    ByteReader reader = new ByteReader(input, 0, encoded.size());
+    ByteWriter json = new ByteWriter(spareBytes);
+    new RowTranscoder(List.of(field), '{').transcode(reader, json, numbersAsStrings);
+    assertThat(reader.remaining()).isZero();
+    return new String(json.toByteArray(), StandardCharsets.UTF_8);
   }
 }
