@@ -98,7 +98,7 @@ public final class Deadline {
       addCancelListener(canceller);
     }
     try {
-      return future.get(getRemainingNanos(), TimeUnit.NANOSECONDS);
+      return CoarseTimer.getResult(future, getRemainingNanos());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof DocfedException failure
           ? failure

@@ -10,6 +10,7 @@ import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.DecisionCodec;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.CoarseTimer;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -124,7 +125,7 @@ final class RemoteConnection implements LogConnection {
   /** Returns the future's value, or null after timeoutNanos. Leaves the future to other waiters. */
   static <T> @Nullable T poll(CompletableFuture<T> future, long timeoutNanos, Deadline deadline) {
     try {
-      return future.get(Math.min(timeoutNanos, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS);
+      return CoarseTimer.getResult(future, Math.min(timeoutNanos, deadline.getRemainingNanos()));
     } catch (TimeoutException _) {
       deadline.check();
       return null;
