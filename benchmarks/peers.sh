@@ -4,7 +4,7 @@ set -euo pipefail
 
 print_usage() {
   cat <<USAGE
-Usage: benchmarks/peers.sh [OPTION VALUE]... [STEP]...
+Usage: benchmarks/peers.sh [OPTION VALUE]... [STEP]... [-- OPTIONS]
 
 Steps, run in the order given (default: opensearch central fdw trino docfed-postgresql docfed):
   prepare   only install, build and load the peers; the other steps do so when needed
@@ -28,13 +28,16 @@ Steps, run in the order given (default: opensearch central fdw trino docfed-post
   --memory GB     $memory_gb; PostgreSQL's shared buffers and Trino's heap; OpenSearch's heap is a third
   --port P        $port; uses ports up to P+510
   --work-dir DIR  $work_directory; installations, databases and results, kept for the next invocation
+
+OPTIONS replace the rates and times of the steps opensearch and docfed. They are those of docfed bench:
+--rate, --max-p99, --rate-step, --max-trials, --warm-up and --duration.
 USAGE
 }
 
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
 dossier_count=3000000 seed=1 cores=0-15 duration=12 rate_per_core=40 memory_gb=24 port=21400
 work_directory=${TMPDIR:-/tmp}/docfed-peers
-steps=()
+steps=() open_loop_options=()
 while (($#)); do
   case $1 in
     --dossiers) dossier_count=$2 && shift ;;
@@ -47,6 +50,7 @@ while (($#)); do
     --work-dir) work_directory=$(readlink -m "$2") && shift ;;
     prepare | opensearch | central | fdw | trino | docfed-postgresql | docfed-managed | docfed-read-only | adopt | docfed) steps+=("$1") ;;
     --help) print_usage && exit ;;
+    --) open_loop_options=("${@:2}") && break ;;
     *) echo "Unknown argument: $1" >&2 && print_usage >&2 && exit 2 ;;
   esac
   shift
@@ -134,8 +138,9 @@ measure_without_views() {
 }
 
 # The same for docfed and OpenSearch.
-open_loop_options=(--rate "$((375 * core_count / 4)),$((250 * core_count))" --max-p99 50 --max-trials 7
-  --warm-up "$((5 * duration))" --duration "$duration")
+((${#open_loop_options[@]})) ||
+  open_loop_options=(--rate "$((375 * core_count / 4)),$((250 * core_count))" --max-p99 50 --max-trials 7
+    --warm-up "$((5 * duration))" --duration "$duration")
 
 for step in "${steps[@]}"; do
   case $step in

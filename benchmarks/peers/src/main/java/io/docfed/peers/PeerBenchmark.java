@@ -103,6 +103,11 @@ public final class PeerBenchmark implements Callable<Integer> {
   @Option(names = "--max-trials", description = "The most runs of the search for --max-p99.")
   private int maxTrialCount = 6;
 
+  @Option(
+      names = "--rate-step",
+      description = "That search's factor between rates, until it bisects.")
+  private double rateStepFactor = 2;
+
   @Option(names = "--url", description = "The mediator of the action DOCFED.")
   private @Nullable URI mediatorUrl;
 
@@ -270,7 +275,7 @@ public final class PeerBenchmark implements Callable<Integer> {
               rates.isEmpty()
                   ? 0.45 * requireNonNull(headline).warm().answersPerSecond()
                   : rates.getLast(),
-              2,
+              rateStepFactor,
               maxTrialCount,
               trial,
               run -> run.meetsBounds(maxP99Millis, Double.POSITIVE_INFINITY));

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -19,6 +22,43 @@ import org.jspecify.annotations.Nullable;
 final class JsonScanner {
   /** The most bytes that may be read between two calls of {@link #refill}. */
   private static final int LOOKAHEAD = 16 * 1024;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  /** Text that is expected in the input, of which the first three words are compared at once. */
+  static final class Token {
+    private static final int WORD_BYTES = 3 * Long.BYTES;
+
+    private final byte[] bytes;
+    private final long[] words = new long[3];
+    private final long[] masks = new long[3];
+
+    Token(String text) {
+      bytes = text.getBytes(UTF_8);
+      for (int i = 0; i < Math.min(bytes.length, WORD_BYTES); i++) {
+        words[i / Long.BYTES] |= (bytes[i] & 0xFFL) << Byte.SIZE * (i % Long.BYTES);
+        masks[i / Long.BYTES] |= 0xFFL << Byte.SIZE * (i % Long.BYTES);
+      }
+    }
+
+    private boolean matches(byte[] input, int start, int limit) {
+      if (bytes.length > WORD_BYTES || limit - start < WORD_BYTES) {
+        return limit - start >= bytes.length
+            && Arrays.equals(input, start, start + bytes.length, bytes, 0, bytes.length);
+      }
+      return (computeDifference(input, start, 2)
+              | computeDifference(input, start, 1)
+              | computeDifference(input, start, 0))
+          == 0;
+    }
+
+    private long computeDifference(byte[] input, int start, int index) {
+      return ((long) WORDS.get(input, start + index * Long.BYTES) ^ words[index]) & masks[index];
+    }
+  }
 
   private final byte[] buffer;
   private @Nullable InputStream input;
@@ -54,6 +94,10 @@ final class JsonScanner {
 
   /** Consumes the byte if it is the next one after any whitespace. */
   boolean tryConsume(char expected) {
+    if (position < limit && buffer[position] == expected) {
+      position++;
+      return true;
+    }
     if (peekByte() != expected) {
       return false;
     }
@@ -62,12 +106,11 @@ final class JsonScanner {
   }
 
   /** Consumes the bytes if they come next, with no whitespace before them. */
-  boolean tryConsume(byte[] expected) {
-    int end = position + expected.length;
-    if (end > limit || !Arrays.equals(buffer, position, end, expected, 0, expected.length)) {
+  boolean tryConsume(Token expected) {
+    if (!expected.matches(buffer, position, limit)) {
       return false;
     }
-    position = end;
+    position += expected.bytes.length;
     return true;
   }
 
@@ -110,7 +153,20 @@ final class JsonScanner {
   int skipString() {
     consume('"');
     int start = position;
-    for (int index = start; index < limit; index++) {
+    int index = start;
+    while (limit - index >= Long.BYTES) {
+      long word = (long) WORDS.get(buffer, index);
+      long quotes = findBytes(word, '"');
+      long backslashes = findBytes(word, '\\');
+      if ((backslashes & (quotes ^ (quotes - 1))) != 0) {
+        break;
+      } else if (quotes != 0) {
+        position = index + (Long.numberOfTrailingZeros(quotes) >>> 3) + 1;
+        return start;
+      }
+      index += Long.BYTES;
+    }
+    for (; index < limit; index++) {
       byte next = buffer[index];
       if (next == '"') {
         position = index + 1;
@@ -120,6 +176,12 @@ final class JsonScanner {
       }
     }
     throw createError("the end of a string");
+  }
+
+  /** Returns a word whose lowest set bit is in the first byte that equals expected. */
+  private static long findBytes(long word, char expected) {
+    long difference = word ^ LOW_BITS * expected;
+    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
   }
 
   String readString() {
@@ -139,6 +201,27 @@ final class JsonScanner {
 
   /** Reads a non-negative integer. */
   long readInteger() {
+    if (limit - position >= Long.BYTES) {
+      long digits = (long) WORDS.get(buffer, position) ^ LOW_BITS * '0';
+      // The lowest set bit is in the first byte that is not a digit.
+      long others = (digits + LOW_BITS * (0x80 - 10) | digits) & HIGH_BITS;
+      int digitCount = Long.numberOfTrailingZeros(others) >>> 3;
+      if (digitCount > 0 && digitCount < Long.BYTES) {
+        position += digitCount;
+        return combineDigits(digits << Byte.SIZE * (Long.BYTES - digitCount));
+      }
+    }
+    return readIntegerByBytes();
+  }
+
+  /** Returns the number whose most significant digit is in the word's lowest byte. */
+  private static long combineDigits(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  private long readIntegerByBytes() {
     int first = peekByte();
     if (first < '0' || first > '9') {
       throw createError("a digit");

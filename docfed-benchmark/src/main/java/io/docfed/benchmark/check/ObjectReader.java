@@ -1,8 +1,7 @@
 package io.docfed.benchmark.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.benchmark.check.JsonScanner.Token;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -11,9 +10,9 @@ import java.util.function.Consumer;
  * with its type, in any order, and skips other fields. Fastest when the fields come as declared.
  */
 final class ObjectReader {
-  private static final byte[] NULL = "null".getBytes(UTF_8);
-  private static final byte[] TRUE = "true".getBytes(UTF_8);
-  private static final byte[] FALSE = "false".getBytes(UTF_8);
+  private static final Token NULL = new Token("null");
+  private static final Token TRUE = new Token("true");
+  private static final Token FALSE = new Token("false");
 
   /** How a value is checked and kept. */
   enum Type {
@@ -31,7 +30,7 @@ final class ObjectReader {
   /** One field, and its value in the object that was read last. */
   static final class Slot {
     private final String name;
-    private final byte[] quotedName;
+    private final Token quotedName;
     private final Type type;
     private Consumer<JsonScanner> nestedReader = JsonScanner::skipValue;
     private boolean nullable;
@@ -41,7 +40,7 @@ final class ObjectReader {
 
     private Slot(String name, Type type) {
       this.name = name;
-      this.quotedName = ('"' + name + "\":").getBytes(UTF_8);
+      this.quotedName = new Token('"' + name + "\":");
       this.type = type;
     }
   }

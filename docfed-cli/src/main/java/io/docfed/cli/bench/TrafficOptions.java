@@ -56,8 +56,8 @@ final class TrafficOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The driver's event loops. Default: one for every 8 cores.")
-  private int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+      description = "The driver's event loops. Default: one for every 4 cores.")
+  private int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
 
   @Option(
       names = "--timeout",
