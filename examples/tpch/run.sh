@@ -13,11 +13,11 @@ docfed=$example_directory/../../docfed
 
 # Builds first, so that the two commands of the pipeline do not both build.
 "$docfed" --version
-cluster_up=("$docfed" cluster up --config "$example_directory/federation.yaml" --data-dir "$data_directory" --port "$port")
+cluster_up_command=("$docfed" cluster up --config "$example_directory/federation.yaml" --data-dir "$data_directory" --port "$port")
 if [[ -e "$data_directory/cluster.yaml" ]]; then
-  "${cluster_up[@]}"
+  "${cluster_up_command[@]}"
 else
-  "$docfed" tpch generate --scale-factor "$scale_factor" | "${cluster_up[@]}" --import -
+  "$docfed" tpch generate --scale-factor "$scale_factor" | "${cluster_up_command[@]}" --import -
 fi
 trap '"$docfed" cluster down --data-dir "$data_directory"' EXIT
 "$docfed" tpch run --scale-factor "$scale_factor" --data-dir "$data_directory"

@@ -65,8 +65,8 @@ class OutageProbe(Probe):
         for sql, expected in references.items():
             status, answer = self.run_query(sql, snapshot=expected["snapshot"])
             self.outcomes.append(f"{situation} {status}")
-            is_right = status == 200 and answer["complete"] and answer["rows"] == expected["rows"]
-            if not is_right and not (may_fail and status == 503):
+            is_correct = status == 200 and answer["complete"] and answer["rows"] == expected["rows"]
+            if not is_correct and not (may_fail and status == 503):
                 self.report_violation(f"{situation}: {sql} gave {status} {str(answer)[:400]}")
 
     def amend_dossier(self, situation, dossier_id, change):

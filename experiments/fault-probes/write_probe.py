@@ -74,7 +74,7 @@ class WriteProbe(Probe):
         self.large_versions = collections.defaultdict(lambda: [(0, None)])
         self.large_reads = []
 
-    def settle_amendment(self, dossier_id, change, mediator=None):
+    def resolve_amendment(self, dossier_id, change, mediator=None):
         """Sends an amendment until its outcome is final, and returns the commit or None."""
         body = {"amendment_id": uuid.uuid4().hex, "type": "dossiers", "id": dossier_id} | change
         status, result = self.send_request("POST", "/v1/amendments", body, mediator, timeout=90)
@@ -92,26 +92,26 @@ class WriteProbe(Probe):
         """Sends each change to another mediator, and returns the index of the committed one."""
         with concurrent.futures.ThreadPoolExecutor(len(changes)) as executor:
             commits = list(executor.map(
-                lambda change, mediator: self.settle_amendment(dossier_id, change, mediator),
+                lambda change, mediator: self.resolve_amendment(dossier_id, change, mediator),
                 changes, random.sample(self.mediators, len(changes))))
-        winners = [index for index, commit in enumerate(commits) if commit]
-        self.outcomes.append(f"{name} race with {len(winners)} commits")
-        if len(winners) > 1:
+        committed_indexes = [index for index, commit in enumerate(commits) if commit]
+        self.outcomes.append(f"{name} race with {len(committed_indexes)} commits")
+        if len(committed_indexes) > 1:
             self.report_violation(f"{name} on dossier {dossier_id} committed twice: {commits}")
-        return winners[0] if winners else None
+        return committed_indexes[0] if committed_indexes else None
 
     def race_creates(self):
         dossier_id = next(self.next_ids)
         dossiers = [create_dossier(dossier_id, f"P0{n}") for n in random.sample(range(1, 5), 2)]
-        winner = self.race_amendments("create", dossier_id, [{"create": d} for d in dossiers])
-        self.mrns_by_id[dossier_id] = None if winner is None else dossiers[winner]["mrn"]
+        committed_index = self.race_amendments("create", dossier_id, [{"create": d} for d in dossiers])
+        self.mrns_by_id[dossier_id] = None if committed_index is None else dossiers[committed_index]["mrn"]
 
     def repeat_create(self):
-        taken_ids = [key for key, mrn in list(self.mrns_by_id.items())[-200:] if mrn]
-        if taken_ids:
-            dossier_id = random.choice([taken_ids[-1], random.choice(taken_ids)])
+        existing_ids = [key for key, mrn in list(self.mrns_by_id.items())[-200:] if mrn]
+        if existing_ids:
+            dossier_id = random.choice([existing_ids[-1], random.choice(existing_ids)])
             self.outcomes.append("create of a taken id")
-            if self.settle_amendment(dossier_id, {"create": create_dossier(dossier_id)}):
+            if self.resolve_amendment(dossier_id, {"create": create_dossier(dossier_id)}):
                 self.report_violation(f"dossier {dossier_id} was created again")
 
     def race_import_with_create(self):
@@ -121,7 +121,7 @@ class WriteProbe(Probe):
             response = executor.submit(
                 self.send_request, "POST", "/v1/imports", json.dumps(imported), timeout=30)
             time.sleep(random.random() ** 2)
-            commit = self.settle_amendment(dossier_id, {"create": created})
+            commit = self.resolve_amendment(dossier_id, {"create": created})
         is_imported = response.result()[0] == 200
         self.outcomes.append(f"import race: import {is_imported}, create {bool(commit)}")
         if is_imported and commit:
@@ -134,14 +134,14 @@ class WriteProbe(Probe):
         template = create_dossier(1)["inspections"][0] | {"inspection_number": key}
         items = [template | {"findings": uuid.uuid4().hex} for _ in range(2)]
         changes = [{"insert": {"inspections": [item]}} for item in items]
-        winner = self.race_amendments("insert", self.insert_id, changes)
-        if winner is not None:
-            self.findings_by_key[key] = items[winner]["findings"]
+        committed_index = self.race_amendments("insert", self.insert_id, changes)
+        if committed_index is not None:
+            self.findings_by_key[key] = items[committed_index]["findings"]
 
     def amend_large_dossier(self, dossier_id):
         before = self.large_dossiers.get(dossier_id)
         name, change, after = draw_large_change(dossier_id, before)
-        commit = self.settle_amendment(dossier_id, change)
+        commit = self.resolve_amendment(dossier_id, change)
         self.outcomes.append(f"large {name} {'committed' if commit else 'refused'}")
         if commit:
             self.large_dossiers[dossier_id] = after
@@ -277,7 +277,7 @@ def main():
     parser.add_argument("--imports", action="store_true", help="also race imports with creates")
     arguments = parser.parse_args()
     probe = WriteProbe(arguments)
-    if not probe.settle_amendment(probe.insert_id, {"create": create_dossier(probe.insert_id)}):
+    if not probe.resolve_amendment(probe.insert_id, {"create": create_dossier(probe.insert_id)}):
         raise RuntimeError(f"cannot create dossier {probe.insert_id}")
     end_time = time.monotonic() + arguments.duration
 

@@ -22,7 +22,7 @@ async function assertAccessible(page) {
 }
 
 /** Presses Tab until the target has the focus. @param {Locator} target */
-async function tabTo(target) {
+async function focusByTabKey(target) {
   for (let count = 0; !(await target.evaluate((element) => element === document.activeElement)); count++) {
     assert.ok(count < MAX_TAB_COUNT, `Tab does not reach ${target}`);
     await target.page().keyboard.press("Tab");
@@ -35,21 +35,21 @@ testInBrowser("a search and an amendment need only the keyboard", async (page) =
   await page.goto(MEDIATOR_URL);
   await page.locator("input:focus").waitFor();
   await keyboard.type(`${ADMIN_TOKEN}\n`);
-  await tabTo(page.getByLabel("Field"));
+  await focusByTabKey(page.getByLabel("Field"));
   await keyboard.type("Carrier");
-  await tabTo(page.getByLabel("Value"));
+  await focusByTabKey(page.getByLabel("Value"));
   await keyboard.type(carrier.slice(0, -1));
   await page.getByRole("option", { name: carrier }).waitFor();
   await keyboard.press("ArrowDown");
   await keyboard.type("\n\n");
-  await tabTo(page.getByRole("link", { name: id }));
+  await focusByTabKey(page.getByRole("link", { name: id }));
   await keyboard.press("Enter");
-  await tabTo(getButton(getCard(page, "Line items"), "Amend"));
+  await focusByTabKey(getButton(getCard(page, "Line items"), "Amend"));
   await keyboard.press("Enter");
   await page.locator("fieldset :focus").waitFor();
-  await tabTo(page.getByLabel("Quantity"));
+  await focusByTabKey(page.getByLabel("Quantity"));
   await keyboard.type("42");
-  await tabTo(getButton(page, "Preview"));
+  await focusByTabKey(getButton(page, "Preview"));
   await keyboard.press("Enter");
   await getButton(page, "Commit").waitFor();
   await keyboard.press("Tab");

@@ -102,15 +102,15 @@ testInBrowser("a draft survives leaving the page and a reload, until it is commi
 
 testInBrowser("a conflict shows who changed what, and the commit keeps both changes", async (page) => {
   const { id } = await createDossier();
-  const rival = await createUser({ role: "officer" });
+  const concurrentUser = await createUser({ role: "officer" });
   await openHeaderEditor(page, id);
   await fillEditor(page, { "Declared value": "1.25" });
   await clickButton(page, "Preview");
   await getButton(page, "Commit").waitFor();
-  await amendDossier(id, { set: { status: "SEIZED" }, reason: "tip-off" }, rival.token);
+  await amendDossier(id, { set: { status: "SEIZED" }, reason: "tip-off" }, concurrentUser.token);
   await clickButton(page, "Commit");
   const outcome = page.locator(".outcome");
-  await waitForText(outcome, `Update by ${rival.user}`);
+  await waitForText(outcome, `Update by ${concurrentUser.user}`);
   await waitForText(outcome, "tip-off");
   assert.deepEqual(await outcome.locator("del, ins").allTextContents(), ["RELEASED", "SEIZED"]);
   await clickButton(page, "Preview against the new version");

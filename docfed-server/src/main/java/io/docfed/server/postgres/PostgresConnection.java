@@ -22,7 +22,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int MAX_QUEUED_BYTES = 256 << 10;
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
-  private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
+  static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
 
   /** Events that the session handles in order with the messages. */
   private enum Signal {

@@ -101,7 +101,7 @@ final class Session {
     if (token == null) {
       terminate(
           new DocfedException(
-              ErrorCode.TIMEOUT, "the login did not finish within the authentication timeout"));
+              ErrorCode.TIMEOUT, "the login did not finish within %d s".formatted(PostgresConnection.CHECK_INTERVAL.toSeconds())));
     }
     portals.removeIf(Portal::isExpired);
   }

@@ -6,7 +6,7 @@ import { createHistory } from "../document/history.js";
 import { createButton, createCard, createElement, revealElement, setChildren } from "../dom.js";
 import { focusFirstProblem } from "../values/value-input.js";
 import { deleteDraft, findDraft, saveDraft } from "./drafts.js";
-import { markInvalidValue, markRepeatedKeys, markTakenKeys, readVersion } from "./refusals.js";
+import { markInvalidValue, markRepeatedKeys, markExistingKeys, readVersion } from "./refusals.js";
 import { createRowEditor, formatRowTitle } from "./row-editor.js";
 
 /** Covers the mediator's queue and its wait for the commit log. */
@@ -159,7 +159,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   /** Lists the amendments since the draft began. The next preview expects a version that the list includes. @param {AbortSignal} signal */
   async function showConflict(signal) {
     const latestVersion = await readVersion(schema, id, undefined, signal);
-    const previewAgain = () => {
+    const repeatPreview = () => {
       draft.version = latestVersion ?? draft.version;
       storeDraft();
       showPreview();
@@ -168,7 +168,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
       createBanner(
         "error",
         "This document has been amended since you began, as listed below. Nothing of yours was saved.",
-        createButton("Preview against the new version", previewAgain),
+        createButton("Preview against the new version", repeatPreview),
         createButton("Discard and reload", discardDraft),
       ),
       createHistory({ schema, id, signal, afterVersion: Number(draft.version) }),
@@ -184,7 +184,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
         await showConflict(signal);
         return;
       } else if (hasErrorCode(error, "ALREADY_EXISTS")) {
-        await markTakenKeys(schema, id, editors, signal);
+        await markExistingKeys(schema, id, editors, signal);
       }
     } catch (lookupError) {
       if (signal.aborted) return;

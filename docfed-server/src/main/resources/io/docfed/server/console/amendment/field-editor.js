@@ -30,8 +30,8 @@ function parseFieldText(fragment, field, text, isConfirmed) {
   }
   const allowedValues = findPartitionValues(fragment, field);
   if (allowedValues && !allowedValues.includes(text)) {
-    const more = allowedValues.length > MAX_LISTED_VALUES ? ", …" : ".";
-    return { problem: `Enter one of ${allowedValues.slice(0, MAX_LISTED_VALUES).join(", ")}${more}` };
+    const suffix = allowedValues.length > MAX_LISTED_VALUES ? ", …" : ".";
+    return { problem: `Enter one of ${allowedValues.slice(0, MAX_LISTED_VALUES).join(", ")}${suffix}` };
   }
   return (!isConfirmed && findTextQuestion(text)) || { value: text };
 }

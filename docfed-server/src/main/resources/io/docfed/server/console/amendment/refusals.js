@@ -35,7 +35,7 @@ export function markRepeatedKeys(editors) {
 }
 
 /** Marks each new item whose key the document has. @param {Schema} schema @param {string} id @param {RowEditor[]} editors @param {AbortSignal} signal */
-export async function markTakenKeys(schema, id, editors, signal) {
+export async function markExistingKeys(schema, id, editors, signal) {
   for (const editor of editors.filter(({ isNew }) => isNew)) {
     const key = quoteName(getKeyField(editor.fragment).name);
     const sql = `SELECT ${key} ${formatDocumentScope(schema, editor.fragment.name)} AND ${key} = $2`;

@@ -39,7 +39,7 @@ function createHeaderCard(header, row, form) {
   const writableValues = header.fields
     .filter(({ name }) => !row._missing?.[name] && views.some((view) => isWritable(view) && view.fields.includes(name)))
     .map(({ name }) => [name, row[name]]);
-  const edit = () => form?.editRow(header, Object.fromEntries(writableValues));
+  const editHeader = () => form?.editRow(header, Object.fromEntries(writableValues));
   const entries = header.fields.map(({ name, type }) =>
     createElement(
       "div",
@@ -47,7 +47,7 @@ function createHeaderCard(header, row, form) {
       createElement("dd", row._missing?.[name] ? createElement("span.null", "unknown") : createValue(row[name], type)),
     ),
   );
-  const action = form && writableValues.length > 0 && createButton("Amend", edit, ".link");
+  const action = form && writableValues.length > 0 && createButton("Amend", editHeader, ".link");
   return createPartCard("Header", views, action, createElement("dl.fields", entries));
 }
 

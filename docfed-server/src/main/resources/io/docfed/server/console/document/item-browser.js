@@ -100,12 +100,12 @@ export function createItemBrowser({
     Object.assign(position, { searchText, firstIndex: 0 });
     showItems();
   });
-  const goTo = createLookupForm(`Go to ${formatName(keyField.name).toLowerCase()}`, "", "Go", (keyText) => {
+  const lookupForm = createLookupForm(`Go to ${formatName(keyField.name).toLowerCase()}`, "", "Go", (keyText) => {
     find.input.value = "";
     Object.assign(position, { searchText: "", keyText });
     showItems();
   });
   showItems();
   const hasLookups = count > MAX_PLAIN_ROW_COUNT || position.searchText !== "";
-  return [createElement("div.bar", hasLookups && [find.element, goTo.element], status), tableSlot];
+  return [createElement("div.bar", hasLookups && [find.element, lookupForm.element], status), tableSlot];
 }

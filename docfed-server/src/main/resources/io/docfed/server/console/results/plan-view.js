@@ -24,14 +24,14 @@ function createStep(step) {
 /** @param {SubqueryTrace[]} subqueries */
 function createSourceTable(subqueries) {
   /** @param {SubqueryTrace[]} calls @param {"row_count" | "byte_count" | "elapsed_millis"} name */
-  const sum = (calls, name) => calls.reduce((total, call) => total + call[name], 0);
+  const sumField = (calls, name) => calls.reduce((total, call) => total + call[name], 0);
   const totals = [...Map.groupBy(subqueries, (call) => call.source)]
     .map(([source, calls]) => ({
       source,
       calls,
-      rows: sum(calls, "row_count"),
-      bytes: sum(calls, "byte_count"),
-      millis: sum(calls, "elapsed_millis"),
+      rows: sumField(calls, "row_count"),
+      bytes: sumField(calls, "byte_count"),
+      millis: sumField(calls, "elapsed_millis"),
     }))
     .sort((left, right) => right.bytes - left.bytes);
   /** @param {(typeof totals)[number]} total @param {"rows" | "bytes" | "millis"} name */

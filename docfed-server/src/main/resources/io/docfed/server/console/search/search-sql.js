@@ -42,17 +42,17 @@ function formatPeriodComparison(column, operator, text, addValue) {
   const start = Date.parse(hasTime ? `${text}Z` : text);
   const end = start + (hasTime ? MINUTE_MILLIS : DAY_MILLIS);
   /** @param {">=" | "<"} sign @param {number} millis */
-  const compare = (sign, millis) => `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
+  const formatBound = (sign, millis) => `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
   switch (operator) {
     case "=":
-      return `${compare(">=", start)} AND ${compare("<", end)}`;
+      return `${formatBound(">=", start)} AND ${formatBound("<", end)}`;
     case "<>":
-      return `(${compare("<", start)} OR ${compare(">=", end)})`;
+      return `(${formatBound("<", start)} OR ${formatBound(">=", end)})`;
     case ">=":
     case "<":
-      return compare(operator, start);
+      return formatBound(operator, start);
     default:
-      return compare(operator === ">" ? ">=" : "<", end);
+      return formatBound(operator === ">" ? ">=" : "<", end);
   }
 }
 
