@@ -15,7 +15,7 @@ final class LoadBenchmark {
     Path directory = Path.of(arguments[0]);
     long count = Long.parseLong(arguments[1]);
     CustomsGenerator generator = new CustomsGenerator(1, count);
-    List<Source> sources = arguments.length == 2 ? Stores.FEDERATION.sources() : Arrays.stream(arguments).skip(2).map(Stores::getSource).toList();
+    List<Source> sources = arguments.length == 2 ? Stores.FEDERATION.getSources() : Arrays.stream(arguments).skip(2).map(Stores::getSource).toList();
     Map<String, long[]> totals = new TreeMap<>();
     sources.reversed().parallelStream().forEach(source -> {
       long nanos = load(directory, generator, source);

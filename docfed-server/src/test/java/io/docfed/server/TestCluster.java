@@ -108,7 +108,7 @@ final class TestCluster implements AutoCloseable {
     this.directory = directory;
     Credentials credentials = Credentials.ofSecret("the secret of the test cluster");
     List<Topology.Node> nodes = new ArrayList<>();
-    for (Source source : federation.sources()) {
+    for (Source source : federation.getSources()) {
       nodes.add(
           new Topology.Node(
               source.name(), Topology.Role.SOURCE, source.name(), 0, "127.0.0.1", findFreePort()));

@@ -189,7 +189,7 @@ final class JsonScanner {
     return new String(buffer, start, position - 1 - start, UTF_8);
   }
 
-  /** Tells whether the bytes at an offset from {@link #skipString} start with the ASCII text. */
+  /** Returns whether the bytes at an offset from {@link #skipString} start with the ASCII text. */
   boolean startsWith(int offset, String text) {
     for (int index = 0; index < text.length(); index++) {
       if (offset + index >= limit || buffer[offset + index] != text.charAt(index)) {

@@ -76,7 +76,7 @@ public final class BackupCommand implements Callable<Integer> {
             CommitLogs.connect(
                 config.federation(), config.getTopology(), connection.getTransport())) {
       List<Shard> shards =
-          config.federation().shards().stream()
+          config.federation().getShards().stream()
               .filter(shard -> !shard.source().readOnly())
               .toList();
       Map<Shard, String> unmappedNamesByShard = checkUnmappedData(connection, shards);
@@ -87,7 +87,8 @@ public final class BackupCommand implements Callable<Integer> {
       for (Shard shard : shards) {
         tasks.add(_ -> backUpShard(connection, shard, head, backup.getShardFile(shard)));
       }
-      // All exports start at once, because a node keeps the snapshot only for one that has started.
+      // All exports start concurrently, because a node keeps the snapshot only for one that has
+      // started.
       ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
       backup.writeManifest(head.snapshot().number(), unmappedNamesByShard);

@@ -99,12 +99,13 @@ public final class JvmOptions {
       }
     }
     if (localNodeCount > Runtime.getRuntime().availableProcessors()
-        && federation.sources().stream()
+        && federation.getSources().stream()
             .anyMatch(
                 source ->
                     source.name().equals(node.node().source())
                         && !source.getHeaderSelection().isEmpty())) {
-      // Many partition processes compile the same code at once. Less inlining halves that work, and
+      // Many partition processes compile the same code concurrently. Less inlining halves that
+      // work, and
       // their calls then take 8% longer. journal/many-jvms.md has the measurements.
       options.addAll(
           List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500"));

@@ -157,7 +157,7 @@ public record LocalLayout(
     for (int i = 0; i < ClusterConfig.LOG_NODE_COUNT; i++) {
       nodes.add(createLogNode(i + 1, HOST, i));
     }
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       for (int replica = 0; replica < chooseReplicaCount(shard, previous); replica++) {
         NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).getName());
         nodes.add(

@@ -50,7 +50,7 @@ final class ProfileCommand implements Callable<Integer> {
               node ->
                   readCpuTime(cluster, node).minus(Objects.requireNonNull(startTimes.get(node))));
       System.out.println("sources:  # size: MB on disk for one copy; load: CPU seconds");
-      for (Source source : cluster.getConfig().federation().sources()) {
+      for (Source source : cluster.getConfig().federation().getSources()) {
         long byteCount = 0;
         Duration cpuTime = Duration.ZERO;
         for (Map.Entry<NodeConfig, Duration> entry : cpuTimes.entrySet()) {

@@ -65,7 +65,7 @@ public record ClusterConfig(
     Map<String, ConfigNode> shards = root.getMap("shards");
     shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));
     Federation sharded =
-        FederationLoader.place(
+        FederationLoader.applyPlacement(
             declared,
             source -> {
               ConfigNode entry = shards.get(source.name());
@@ -83,7 +83,7 @@ public record ClusterConfig(
       throw tokenHash.createError("expected a SHA-256 hash as 64 lowercase hexadecimal digits");
     }
     return new ClusterConfig(
-        FederationLoader.place(
+        FederationLoader.applyPlacement(
             sharded,
             source ->
                 source.withPlacement(
@@ -99,14 +99,14 @@ public record ClusterConfig(
 
   /** Returns the {@code shards} and {@code nodes} sections of a cluster file. */
   public static String formatPlacement(Federation federation, List<NodeConfig> nodes) {
-    return federation.sources().stream()
-            .filter(source -> source.shardCount() > 1)
+    return federation.getSources().stream()
+            .filter(source -> source.getShardCount() > 1)
             .map(
                 source ->
                     "  "
                         + source
                         + ": "
-                        + (source.ranges().size() == 1 ? source.shardCount() : source.ranges())
+                        + (source.ranges().size() == 1 ? source.getShardCount() : source.ranges())
                         + "\n")
             .collect(Collectors.joining("", "shards:\n", ""))
         + nodes.stream()
@@ -219,7 +219,7 @@ public record ClusterConfig(
         throw section.createError("no view node holds shard " + shard);
       }
     }
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       if (topology.getReplicas(shard.source().name(), shard.number()).isEmpty()) {
         throw section.createError(
             "no node holds shard " + shard.number() + " of source " + shard.source());

@@ -93,7 +93,7 @@ public record NodeConfig(
         role == Topology.Role.SOURCE
             ? getSource(federation, entry.get("source").asString(), entry)
             : null;
-    int shardCount = source == null ? FederationLoader.MAX_SHARDS : source.shardCount();
+    int shardCount = source == null ? FederationLoader.MAX_SHARDS : source.getShardCount();
     int shard = entry.find("shard").map(number -> number.asInt(0, shardCount - 1)).orElse(0);
     String heap = entry.find("heap").map(ConfigNode::asString).orElse(null);
     if (heap != null && !HEAP_SIZE.matcher(heap).matches()) {
@@ -130,7 +130,8 @@ public record NodeConfig(
           "the federation has no source \""
               + name
               + "\""
-              + Suggestions.suggestName(name, Lists.transform(federation.sources(), Source::name)));
+              + Suggestions.suggestName(
+                  name, Lists.transform(federation.getSources(), Source::name)));
     }
     return source;
   }

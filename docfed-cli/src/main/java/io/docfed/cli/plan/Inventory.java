@@ -26,7 +26,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
   /**
    * A machine.
    *
-   * @param roles none for a spare, which gets a directory and a certificate for later
+   * @param roles none for a standby machine, which gets a directory and a certificate for later
    * @param capacity relative to the other machines of its pool
    * @param sources those that it is reserved for. If empty, it runs any that no host names
    */
@@ -47,7 +47,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
       return new Demand(size * factor, load * factor);
     }
 
-    double max() {
+    double getMax() {
       return Math.max(size, load);
     }
   }
@@ -69,7 +69,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
                   new Demand(size, entry.find("load").map(Inventory::readWeight).orElse(0.0)));
             });
     boolean isUniform = weights.isEmpty();
-    for (Source source : federation.sources()) {
+    for (Source source : federation.getSources()) {
       if (weights.putIfAbsent(source, new Demand(1, 0)) == null && !isUniform) {
         throw root.get("sources").createError("no size is given for " + source);
       }
@@ -84,7 +84,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
                   + ClusterConfig.LOG_NODE_COUNT
                   + " hosts with the role commit-log, and at least one with the role mediator");
     }
-    for (Source source : federation.sources()) {
+    for (Source source : federation.getSources()) {
       long poolCount =
           inventory.listPools().stream().filter(pool -> pool.sources().contains(source)).count();
       if (poolCount != 1) {
@@ -151,7 +151,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
   private static double readWeight(ConfigNode node) {
     long thousandths = (Long) node.parseAs(WEIGHT_TYPE);
     if (thousandths <= 0) {
-      throw node.createError("expected a positive number");
+      throw node.createError("expected a positive number, not " + node.asString());
     }
     return thousandths / 1000.0;
   }

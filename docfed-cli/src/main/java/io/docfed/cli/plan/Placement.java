@@ -34,13 +34,13 @@ record Placement(
       utilization.putAll(placement.utilization());
     }
     Federation federation =
-        FederationLoader.place(
+        FederationLoader.applyPlacement(
             declared,
             source ->
                 source.withPlacement(
                     Objects.requireNonNull(ranges.get(source)), source.replicaCount()));
     List<Replica> replicas = new ArrayList<>();
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       List<Inventory.Host> hosts =
           Objects.requireNonNull(shardHosts.get(shard.source())).get(shard.number());
       for (int index = 0; index < hosts.size(); index++) {

@@ -108,7 +108,7 @@ public final class PlanCommand implements Callable<Integer> {
     }
     ConfigNode declaration = ConfigNode.load(federationFile);
     Federation federation =
-        FederationLoader.place(
+        FederationLoader.applyPlacement(
             FederationLoader.load(federationFile),
             source ->
                 source.withPlacement(source.ranges(), chooseReplicaCount(source, declaration)));
@@ -132,7 +132,7 @@ public final class PlanCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%d shards, %d nodes. Copy %s to each machine, and there run: docfed cluster start --data-dir COPY%n",
-        placement.federation().shards().size(),
+        placement.federation().getShards().size(),
         nodes.size(),
         outputDirectory.resolve("hosts/HOST"));
     return 0;

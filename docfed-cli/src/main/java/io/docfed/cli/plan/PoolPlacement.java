@@ -60,7 +60,7 @@ record PoolPlacement(
                         : weightOf.apply(source).load() / totalLoad / source.replicaCount()));
     Source largest =
         Collections.max(
-                demands.entrySet(), Comparator.comparingDouble(entry -> entry.getValue().max()))
+                demands.entrySet(), Comparator.comparingDouble(entry -> entry.getValue().getMax()))
             .getKey();
     // The largest source has its own shard limit, so that small shards of the others can fill the
     // gaps.
@@ -94,7 +94,7 @@ record PoolPlacement(
   }
 
   private double getPeakUtilization() {
-    return utilization.values().stream().mapToDouble(Demand::max).max().orElse(0);
+    return utilization.values().stream().mapToDouble(Demand::getMax).max().orElse(0);
   }
 
   private int countShards() {
@@ -112,15 +112,16 @@ record PoolPlacement(
     demands.forEach(
         (source, demand) -> {
           int shardCount =
-              source.shardCount() > 1 || source.store().getProperties().hasExternalDatabase()
-                  ? source.shardCount()
+              source.getShardCount() > 1 || source.store().getProperties().hasExternalDatabase()
+                  ? source.getShardCount()
                   : Math.clamp(
                       (long)
-                          Math.ceil(demand.max() * hosts.size() / shardLimit.applyAsDouble(source)),
+                          Math.ceil(
+                              demand.getMax() * hosts.size() / shardLimit.applyAsDouble(source)),
                       1,
                       FederationLoader.MAX_SHARDS);
           List<ShardRange> ranges =
-              source.shardCount() > 1
+              source.getShardCount() > 1
                   ? source.ranges()
                   : rangePolicy.chooseRanges(source, shardCount);
           rangesBySource.put(source, ranges);
@@ -138,7 +139,7 @@ record PoolPlacement(
         parts.stream().mapToDouble(part -> part.demand().size() * part.replicaCount()).sum();
     parts.replaceAll(
         part -> new Part(part.source(), part.replicaCount(), part.demand().times(1 / totalSize)));
-    parts.sort(Comparator.comparingDouble(part -> -part.demand().max()));
+    parts.sort(Comparator.comparingDouble(part -> -part.demand().getMax()));
     double totalCapacity = hosts.stream().mapToDouble(Host::capacity).sum();
     Map<Source, List<List<Host>>> shardHosts = new HashMap<>();
     Map<Host, Demand> utilization = new HashMap<>();
@@ -160,7 +161,8 @@ record PoolPlacement(
         Host host =
             Collections.min(
                 candidates,
-                Comparator.comparingDouble(candidate -> utilizationAfter.apply(candidate).max()));
+                Comparator.comparingDouble(
+                    candidate -> utilizationAfter.apply(candidate).getMax()));
         candidates.remove(host);
         utilization.put(host, utilizationAfter.apply(host));
         chosen.add(host);

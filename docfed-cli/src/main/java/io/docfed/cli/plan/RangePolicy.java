@@ -15,7 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a source with many shards into ranges. A page's ids lie close together, so it then needs
+ * Divides a source with many shards into ranges. A page's ids are close together, so it then needs
  * few shards. See journal/shard-ranges.md.
  *
  * @param largestId of the data that the sizes describe, or 0 if it is unknown

@@ -45,10 +45,10 @@ public final class ConfigCommand {
               + " has no source "
               + sourceName
               + Suggestions.suggestName(
-                  sourceName, Lists.transform(federation.sources(), Source::name)));
+                  sourceName, Lists.transform(federation.getSources(), Source::name)));
     }
     List<Shard> shards =
-        federation.shards().stream()
+        federation.getShards().stream()
             .filter(shard -> sourceName == null || shard.source().name().equals(sourceName))
             .filter(shard -> shard.source().store().getProperties().hasExternalDatabase())
             .toList();
@@ -83,7 +83,7 @@ public final class ConfigCommand {
 
   private static void compareIds(Federation federation, List<Shard> checkedShards) {
     try (IdComparison comparison = new IdComparison(federation)) {
-      for (Shard shard : federation.shards()) {
+      for (Shard shard : federation.getShards()) {
         try {
           if (IdComparison.appliesTo(federation, shard)) {
             comparison.addShard(shard);

@@ -55,12 +55,12 @@ public final class DemoDatabases implements AutoCloseable {
       throws IOException, InterruptedException {
     Federation federation = FederationLoader.parse(federationText);
     Map<String, String> types =
-        federation.sources().stream().collect(Collectors.toMap(Source::name, chooseStore));
+        federation.getSources().stream().collect(Collectors.toMap(Source::name, chooseStore));
     if (Files.exists(directory)) {
       DurableFiles.deleteDirectory(directory);
     }
     startServers(types.values());
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       if (POSTGRESQL.equals(types.get(shard.source().name()))) {
         createDatabase(nameDatabase(shard.source()) + "_" + shard.number());
       }

@@ -65,7 +65,7 @@ final class IdComparison implements AutoCloseable {
     Source source = shard.source();
     return source.store().getProperties().hasExternalDatabase()
         && source.capabilities().scan()
-        && (source.shardCount() > 1 || !federation.listOtherPartitions(source).isEmpty());
+        && (source.getShardCount() > 1 || !federation.listOtherPartitions(source).isEmpty());
   }
 
   /** Throws DocfedException if the shard's database cannot be opened. */

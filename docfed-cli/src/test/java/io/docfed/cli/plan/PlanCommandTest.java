@@ -49,7 +49,7 @@ class PlanCommandTest {
   @CsvSource({"4, 1", "12, 2", "120, 1", "190, 3"})
   void balancesHostsAndSeparatesReplicas(int hostCount, int replicaCount) throws IOException {
     Federation federation =
-        FederationLoader.place(
+        FederationLoader.applyPlacement(
             FederationLoader.load(FEDERATION_FILE),
             source -> source.withPlacement(source.ranges(), replicaCount));
     Placement placement =
@@ -57,11 +57,11 @@ class PlanCommandTest {
             federation,
             Inventory.read(ConfigNode.parse("hosts", formatHosts(hostCount)), federation));
     assertThat(placement.utilization()).hasSize(hostCount);
-    assertThat(placement.utilization().values()).allMatch(used -> used.max() <= 1.12);
-    assertThat(placement.federation().shards().size())
+    assertThat(placement.utilization().values()).allMatch(used -> used.getMax() <= 1.12);
+    assertThat(placement.federation().getShards().size())
         .isLessThanOrEqualTo(33 + hostCount / replicaCount);
     assertThat(placement.replicas())
-        .hasSize(placement.federation().shards().size() * replicaCount)
+        .hasSize(placement.federation().getShards().size() * replicaCount)
         .extracting(replica -> replica.shard() + " on " + replica.host().name())
         .doesNotHaveDuplicates();
   }
@@ -79,7 +79,7 @@ class PlanCommandTest {
     assertThat(tariff.ranges())
         .hasSizeGreaterThanOrEqualTo(10)
         .allMatch(range -> range.shardCount() >= 8 && range.shardCount() <= 9);
-    assertThat(placement.utilization().values()).allMatch(used -> used.max() <= 1.12);
+    assertThat(placement.utilization().values()).allMatch(used -> used.getMax() <= 1.12);
     for (Shard shard : placement.federation().getShards(tariff)) {
       assertThat(placement.replicas())
           .filteredOn(replica -> replica.shard().equals(shard))
@@ -91,8 +91,8 @@ class PlanCommandTest {
             .mapToObj(tariff::getShardNumber)
             .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
     assertThat(countsByShard.values())
-        .hasSize(tariff.shardCount())
-        .allMatch(count -> count < 1.05e6 / tariff.shardCount());
+        .hasSize(tariff.getShardCount())
+        .allMatch(count -> count < 1.05e6 / tariff.getShardCount());
   }
 
   @Test
@@ -112,7 +112,7 @@ class PlanCommandTest {
   }
 
   @Test
-  void keepsEachPoolToItsSources() throws IOException {
+  void restrictsEachPoolToItsSources() throws IOException {
     Federation federation = FederationLoader.load(FEDERATION_FILE);
     String hosts =
         formatHosts(12)
@@ -120,9 +120,9 @@ class PlanCommandTest {
             .replaceAll("host-([89]):", "host-$1: {sources: [treasury, lab]}");
     Placement placement =
         Placement.compute(federation, Inventory.read(ConfigNode.parse("hosts", hosts), federation));
-    assertThat(placement.federation().findSource("tariff").shardCount()).isEqualTo(5);
+    assertThat(placement.federation().findSource("tariff").getShardCount()).isEqualTo(5);
     assertThat(placement.utilization()).hasSize(12);
-    assertThat(placement.utilization().values()).allMatch(used -> used.max() <= 1.12);
+    assertThat(placement.utilization().values()).allMatch(used -> used.getMax() <= 1.12);
     assertThat(placement.replicas())
         .allSatisfy(
             replica ->
@@ -159,8 +159,8 @@ class PlanCommandTest {
   void writesDirectoryThatEachHostLoads() throws IOException {
     ClusterDirectory host = writePlan();
     ClusterConfig config = host.loadConfig();
-    assertThat(config.federation().findSource("tariff").shardCount()).isGreaterThan(1);
-    assertThat(config.federation().sources()).allMatch(source -> source.replicaCount() == 2);
+    assertThat(config.federation().findSource("tariff").getShardCount()).isGreaterThan(1);
+    assertThat(config.federation().getSources()).allMatch(source -> source.replicaCount() == 2);
     assertThat(host.listLocalNodes(config))
         .isNotEmpty()
         .allMatch(node -> node.node().host().equals("host-0"));
@@ -194,18 +194,18 @@ class PlanCommandTest {
   }
 
   @Test
-  void defaultOfTwoReplicasYieldsToTheFederationFile() throws IOException {
+  void federationFileOverridesTheDefaultOfTwoReplicas() throws IOException {
     Path federationFile =
         Files.writeString(
             directory.resolve("federation.yaml"),
             Files.readString(FEDERATION_FILE).replace("\n  lab:\n", "\n  lab:\n    replicas: 1\n"));
 
-    assertThat(writePlan(federationFile).loadConfig().federation().sources())
+    assertThat(writePlan(federationFile).loadConfig().federation().getSources())
         .allMatch(source -> source.replicaCount() == (source.name().equals("lab") ? 1 : 2));
   }
 
   @Test
-  void viewHostsFormPairsAndTheSpareOneCopiesTheNewestIds() throws IOException {
+  void viewHostsFormPairsAndTheUnpairedOneCopiesTheNewestIds() throws IOException {
     String viewHosts =
         IntStream.range(0, 5)
             .mapToObj(index -> "  view" + index + ": {roles: [view]}\n")

@@ -230,7 +230,7 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId, Deadline deadline) {
-    // A commit is final wherever it is found, so this first look needs no quorum.
+    // A commit is final wherever it is found, so this first lookup needs no quorum.
     Commit.Amendment committed = findAmendment(amendmentId, 0, deadline);
     if (committed == null
         && connection.propose(new Command.Abort(amendmentId), deadline)

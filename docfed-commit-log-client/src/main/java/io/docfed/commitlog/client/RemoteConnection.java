@@ -34,7 +34,7 @@ final class RemoteConnection implements LogConnection {
   /** How long an operation is retried. It covers several elections. */
   static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A paused leader never answers, so a call that takes this long looks for a newer one. */
+  /** A paused leader never answers, so a call that takes this long searches for a newer one. */
   private static final long LEADER_CHECK_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS + 150);
 
@@ -57,7 +57,8 @@ final class RemoteConnection implements LogConnection {
   private LogHead readHead(Deadline deadline, long expiryNanos) {
     LogHead head = reader.readHead(deadline, expiryNanos);
     if (head == null) {
-      throw createUnavailableException("no leader was confirmed by a majority");
+      throw createUnavailableException(
+          "no leader was confirmed by a majority of the " + members.size() + " members");
     }
     return head;
   }

@@ -236,7 +236,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     if (guard.hasRowFilter()
         && !(request.operation() instanceof AmendmentRequest.Create)
         && !context.readDraft(reader, guard).isVisible(guard)) {
-      throw Refusals.notFound(schema, request.id());
+      throw Refusals.createNotFound(schema, request.id());
     }
   }
 
@@ -274,7 +274,10 @@ public final class AmendmentCoordinator implements AmendmentService {
     };
   }
 
-  /** An earlier attempt may have committed, or may still be running: the abort settles both. */
+  /**
+   * An earlier attempt may have committed, or may still be running: the abort determines the
+   * outcome in both cases.
+   */
   private AmendmentOutcome refuseRequest(AmendmentRequest request, DocfedException error) {
     if (error.code() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
       return new AmendmentOutcome.Pending();

@@ -70,7 +70,7 @@ final class BatchAttempt {
 
   /**
    * Commits a small create without reading anything, if {@link UnusedIds} knows its id. The id may
-   * have been taken since, so only {@link #run} can tell why the create must be refused.
+   * have been taken since, so only {@link #run} can determine why the create must be refused.
    */
   void tryCreateWithoutReading(PendingAmendment amendment) {
     AmendmentRequest request = amendment.request;
@@ -122,7 +122,7 @@ final class BatchAttempt {
     }
   }
 
-  /** Refuses what the header rules out, and returns the next amendments that can go together. */
+  /** Refuses what the header excludes, and returns the next amendments that can share a batch. */
   private static List<PendingAmendment> selectAmendments(
       List<PendingAmendment> waiting, DocumentDraft draft) {
     List<PendingAmendment> selected = new ArrayList<>();

@@ -44,7 +44,7 @@ final class ChangeList {
   /** The source is null if the federation no longer has one with that name. */
   void add(String sourceName, @Nullable Source source, RowChange change) {
     Fragment fragment = schema.getFragment(change.fragmentIndex());
-    Object key = fragment.isHeader() ? null : change.key();
+    Object key = fragment.isHeader() ? null : change.getKey();
     Entry entry =
         entries.computeIfAbsent(new RowId(fragment.index(), key), _ -> new Entry(fragment, key));
     FragmentView view = source == null ? null : source.findView(fragment);

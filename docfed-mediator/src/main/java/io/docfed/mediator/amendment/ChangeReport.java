@@ -57,7 +57,7 @@ final class ChangeReport {
     this.guard = guard;
     this.format = format;
     sourcesByShardName =
-        context.federation().shards().stream()
+        context.federation().getShards().stream()
             .collect(Collectors.toMap(Shard::name, Shard::source));
   }
 
@@ -103,7 +103,7 @@ final class ChangeReport {
         && beforeVersion == Long.MAX_VALUE
         && context.createReader(id, context.log().readSnapshot(Deadline.unlimited())).readHeader()
             == null) {
-      throw Refusals.notFound(schema, id);
+      throw Refusals.createNotFound(schema, id);
     }
     long oldestVersion = page.isEmpty() ? 0 : page.getLast().number();
     boolean hasMore = !page.isEmpty() && !reader.readPage(oldestVersion, 1).isEmpty();
@@ -141,7 +141,7 @@ final class ChangeReport {
       Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
       DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
       if (!draft.isVisible(guard)) {
-        throw Refusals.notFound(schema, id);
+        throw Refusals.createNotFound(schema, id);
       }
       header = draft.readFilterValues(guard).applyTo(requireNonNull(draft.getHeader()));
       undoneVersion = snapshot.number() + 1;
@@ -243,7 +243,7 @@ final class ChangeReport {
     json.writeBooleanField("changes_truncated", hasMore || count > format.maxChangeCount());
   }
 
-  /** Leaves out a row in which the user can see no difference, such as a header's new version. */
+  /** Omits a row in which the user can see no difference, such as a header's new version. */
   private boolean isShown(ChangeList.Entry entry) {
     if (!guard.isVisible(entry.fragment)) {
       return false;
@@ -264,7 +264,7 @@ final class ChangeReport {
     Fragment fragment = entry.fragment;
     json.writeStartObject();
     json.writeStringField("collection", fragment.isHeader() ? null : fragment.name());
-    Field keyField = fragment.keyField();
+    Field keyField = fragment.getKeyField();
     writeValue(json, "key", keyField.type(), guard.isVisible(keyField) ? entry.key : null);
     json.writeObjectField("sources", entry.sourceNames);
     List<Field> fields = listShownFields(entry);

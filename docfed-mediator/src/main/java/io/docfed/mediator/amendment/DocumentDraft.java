@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One document at a snapshot, with the amendments of one batch applied in turn. It holds the header
- * and the items that they name, and streams whole collections.
+ * One document at a snapshot, with the amendments of one batch applied sequentially. It holds the
+ * header and the items that they name, and streams whole collections.
  */
 final class DocumentDraft {
   private final Schema schema;
@@ -87,7 +87,7 @@ final class DocumentDraft {
   }
 
   boolean isVisible(PolicyGuard guard) {
-    // Read for an absent document too, so that an outage does not tell it from a hidden one.
+    // Read for an absent document too, so that an outage does not distinguish it from a hidden one.
     AmendmentRequest.Patch filterValues = readFilterValues(guard);
     return stored != null && guard.permits(id, filterValues.applyTo(stored.row()));
   }
@@ -108,7 +108,7 @@ final class DocumentDraft {
       return;
     }
     if (!isVisible(guard)) {
-      throw Refusals.notFound(schema, id);
+      throw Refusals.createNotFound(schema, id);
     }
     Object version = requireNonNull(getHeader()).get(Schema.VERSION_FIELD);
     if (request.expectedVersion() != null && !request.expectedVersion().equals(version)) {
@@ -192,14 +192,14 @@ final class DocumentDraft {
         .edits()
         .forEach(
             (collection, edits) -> {
-              router.checkWritable(collection.keyField());
+              router.checkWritable(collection.getKeyField());
               edits.forEach((key, edit) -> changes.add(editItem(collection, key, edit)));
             });
     changes.forEach(change -> router.routeItem(headerChange, change, sink));
     evictItems(headerChange, update.edits(), sink);
     for (RowChange change : changes) {
       getItems(schema.getFragment(change.fragmentIndex()))
-          .compute(change.key(), (_, _) -> change.after());
+          .compute(change.getKey(), (_, _) -> change.after());
     }
   }
 
@@ -247,7 +247,7 @@ final class DocumentDraft {
         }
         Consumer<Row> mover =
             item -> {
-              if (!edited.containsKey(item.key())) {
+              if (!edited.containsKey(item.getKey())) {
                 Row moved = after == null ? null : item;
                 router.routeItem(
                     headerChange, new RowChange(collection.index(), item, moved), sink);

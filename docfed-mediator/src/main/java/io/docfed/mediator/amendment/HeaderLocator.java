@@ -47,7 +47,7 @@ final class HeaderLocator {
 
   /** Returns the holder according to the {@link LocationHint}, or null. May block. */
   @Nullable Source findHintedHolder(DocumentId id, ViewGroup group, Snapshot snapshot) {
-    Row location = group.isRoot() ? hint.guessLocation(id, snapshot) : null;
+    Row location = group.isRoot() ? hint.predictLocation(id, snapshot) : null;
     return location == null ? null : findHolder(group, location);
   }
 

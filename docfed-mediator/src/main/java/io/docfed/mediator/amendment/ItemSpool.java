@@ -54,12 +54,12 @@ final class ItemSpool implements AutoCloseable {
       Thread.yield();
     }
     long key =
-        item.key() instanceof Long number
+        item.getKey() instanceof Long number
             ? number
-            : Hashing.sipHash24().hashUnencodedChars((String) item.key()).asLong();
+            : Hashing.sipHash24().hashUnencodedChars((String) item.getKey()).asLong();
     if (!keys.computeIfAbsent(collection, _ -> new LongOpenHashSet()).add(key)) {
       throw Refusals.createInvalid(
-          collection + " has two items with " + Refusals.describeKey(collection, item.key()));
+          collection + " has two items with " + Refusals.describeKey(collection, item.getKey()));
     }
     encoded.setSize(0);
     encoded.writeVarLong(collection.index());

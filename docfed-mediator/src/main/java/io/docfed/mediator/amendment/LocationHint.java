@@ -8,5 +8,5 @@ import org.jspecify.annotations.Nullable;
 /** Saves an amendment from asking every source for a header. A misprediction costs one call. */
 public interface LocationHint {
   /** Returns a header row with the fields that select the document's root source, or null. */
-  @Nullable Row guessLocation(DocumentId id, Snapshot snapshot);
+  @Nullable Row predictLocation(DocumentId id, Snapshot snapshot);
 }

@@ -16,7 +16,7 @@ final class Refusals {
     return new DocfedException(ErrorCode.INVALID_REQUEST, message);
   }
 
-  static DocfedException notFound(Schema schema, DocumentId id) {
+  static DocfedException createNotFound(Schema schema, DocumentId id) {
     return new DocfedException(
         ErrorCode.NOT_FOUND, describeDocument(schema, id) + " does not exist");
   }
@@ -35,6 +35,6 @@ final class Refusals {
   }
 
   static String describeKey(Fragment collection, Object key) {
-    return FieldFilter.In.of(collection.keyField(), key).toString();
+    return FieldFilter.In.of(collection.getKeyField(), key).toString();
   }
 }

@@ -252,7 +252,7 @@ final class RequestParser {
 
   private void readEdit(JsonParser parser, Fragment collection, AmendmentRequest.EditKind kind)
       throws IOException {
-    Field keyField = collection.keyField();
+    Field keyField = collection.getKeyField();
     AmendmentRequest.Patch patch =
         kind == AmendmentRequest.EditKind.DELETE ? null : readPatch(parser, collection, "an item");
     Object key =

@@ -209,13 +209,13 @@ final class SourceReader {
         row = hinted == null || hinted.equals(cached) ? null : askGuessedHolder(group, hinted);
       }
     }
-    return row == null ? askSources(group, group.sources()) : row;
+    return row == null ? querySources(group, group.sources()) : row;
   }
 
   private @Nullable Row askGuessedHolder(ViewGroup group, Source holder) {
     prefetchItems(holder::equals);
     try {
-      return askSources(group, List.of(holder));
+      return querySources(group, List.of(holder));
     } catch (DocfedException _) {
       // The document may have moved to a source that is reachable.
       return null;
@@ -223,7 +223,7 @@ final class SourceReader {
   }
 
   /** Returns as soon as one source has the row, whatever the state of the others. */
-  private @Nullable Row askSources(ViewGroup group, List<Source> sources) {
+  private @Nullable Row querySources(ViewGroup group, List<Source> sources) {
     RowProjection projection = RowProjection.of(group.fragment(), group.fields());
     CompletableFuture<Optional<Row>> result = new CompletableFuture<>();
     SourceCalls<Page> calls = new SourceCalls<>();
@@ -285,11 +285,11 @@ final class SourceReader {
         Page page = pages.next();
         List<Row> rows = page.decodeRows();
         for (Row row : rows) {
-          if (search.keys().contains(row.key())) {
-            requireNonNull(found.get(search.collection())).put(row.key(), row);
+          if (search.keys().contains(row.getKey())) {
+            requireNonNull(found.get(search.collection())).put(row.getKey(), row);
           }
         }
-        Object lastKey = page.hasMore() ? rows.getLast().key() : null;
+        Object lastKey = page.hasMore() ? rows.getLast().getKey() : null;
         Object nextKey = lastKey == null ? null : search.keys().higher(lastKey);
         if (nextKey != null) {
           Object below = findKeyBelow(nextKey);
@@ -314,7 +314,7 @@ final class SourceReader {
       Page page = call.awaitAll().getFirst();
       List<Row> rows = page.decodeRows();
       rows.forEach(consumer);
-      afterKey = page.hasMore() ? rows.getLast().key() : null;
+      afterKey = page.hasMore() ? rows.getLast().getKey() : null;
     } while (afterKey != null);
   }
 

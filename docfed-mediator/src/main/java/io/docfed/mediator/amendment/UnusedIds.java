@@ -18,19 +18,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a create from asking every partition whether its id is free. It remembers the largest id at
- * a recent snapshot, so any larger one was unused then. A create commits with that snapshot as the
+ * Saves a create from asking every partition whether its id is free. It caches the largest id at a
+ * recent snapshot, so any larger one was unused then. A create commits with that snapshot as the
  * one it read, and the log rejects it if the id has been created, or anything imported, since.
  * Thread-safe.
  */
 final class UnusedIds {
-  /** Also bounds how long a change that makes no commit, a forced adoption, can go unnoticed. */
-  private static final Duration LIFETIME = Duration.ofSeconds(10);
+  /** Also bounds how long a change that makes no commit, a forced adoption, can stay undetected. */
+  private static final Duration BOUND_LIFETIME = Duration.ofSeconds(10);
 
   /** A refresh precedes the expiry, so that frequent creates always find a bound. */
-  private static final Duration REFRESH_INTERVAL = LIFETIME.dividedBy(2);
+  private static final Duration REFRESH_INTERVAL = BOUND_LIFETIME.dividedBy(2);
 
-  /** A refresh costs what a create's own check does, so it pays only if creates recur. */
+  /** A refresh costs what a create's own check does, so it saves calls only if creates recur. */
   private static final int MIN_CREATES_PER_REFRESH = 2;
 
   /** The largest id is null if there was no document. */
@@ -74,7 +74,7 @@ final class UnusedIds {
     refreshBound(snapshot);
   }
 
-  /** Forgets the bound, after the log has rejected a create that relied on it. */
+  /** Invalidates the bound, after the log has rejected a create that relied on it. */
   synchronized void invalidate() {
     bound = null;
     nextRefresh = Deadline.afterMillis(0);
@@ -82,7 +82,7 @@ final class UnusedIds {
 
   /** Does not wait. A failure leaves the bound unknown. */
   private void refreshBound(Snapshot snapshot) {
-    Deadline expiry = Deadline.after(LIFETIME);
+    Deadline expiry = Deadline.after(BOUND_LIFETIME);
     Subquery.Find findLargest =
         new Subquery.Find(Selection.of(), Order.IDENTITY_DESCENDING, 1, List.of());
     SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, expiry, false, 0);

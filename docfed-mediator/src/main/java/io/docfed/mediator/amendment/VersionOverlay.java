@@ -42,7 +42,7 @@ public final class VersionOverlay implements SourceClient {
   /** Returns {@code sources} itself if no document with a read-only header can be amended. */
   public static SourceClient wrap(Federation federation, SourceClient sources, CommitLog log) {
     List<Shard> writableShards =
-        federation.shards().stream().filter(shard -> !shard.source().readOnly()).toList();
+        federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     return writableShards.isEmpty()
             || federation.rootGroup().sources().stream().noneMatch(Source::readOnly)
         ? sources

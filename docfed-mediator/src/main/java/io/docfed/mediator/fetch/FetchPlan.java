@@ -92,9 +92,10 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
                       parameters)
                   .getCoveringAtom(collection);
       List<Field> fields =
-          items.fields().contains(collection.keyField())
+          items.fields().contains(collection.getKeyField())
               ? items.fields()
-              : Stream.concat(Stream.of(collection.keyField()), items.fields().stream()).toList();
+              : Stream.concat(Stream.of(collection.getKeyField()), items.fields().stream())
+                  .toList();
       parts.add(
           new Part(
               parts.size(),

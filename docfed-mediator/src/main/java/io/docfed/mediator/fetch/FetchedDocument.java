@@ -69,11 +69,11 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public Iterable<Row> getItems(Fragment collection) {
-    return getItems(collection, getPart(collection.keyField()).maxItems());
+    return getItems(collection, getPart(collection.getKeyField()).maxItems());
   }
 
   private Iterable<Row> getItems(Fragment collection, int maxItems) {
-    FetchPlan.Part part = getPart(collection.keyField());
+    FetchPlan.Part part = getPart(collection.getKeyField());
     if (parts.getMissingSources(part).isEmpty()) {
       return () -> parts.iterateRows(part, maxItems);
     }
@@ -123,7 +123,7 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public long getItemCount(Fragment collection) {
-    FetchPlan.Part part = getPart(collection.keyField());
+    FetchPlan.Part part = getPart(collection.getKeyField());
     checkKnown(part);
     return parts.countRows(part);
   }
@@ -135,7 +135,7 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public void writeCollection(Fragment collection, JsonSink sink, boolean numbersAsStrings) {
-    writer.writeCollection(parts, getPart(collection.keyField()), sink, numbersAsStrings);
+    writer.writeCollection(parts, getPart(collection.getKeyField()), sink, numbersAsStrings);
   }
 
   private FetchPlan.Part getPart(Field field) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** One document's row blocks and unreachable sources, for each part of a fetch plan. */
 final class FetchedParts {
   private static final Comparator<Row> KEY_ORDER =
-      (left, right) -> Values.compare(left.key(), right.key());
+      (left, right) -> Values.compare(left.getKey(), right.getKey());
 
   private final SubqueryRunner runner;
   private final FetchPlan plan;
@@ -119,7 +119,7 @@ final class FetchedParts {
             merged,
             row -> {
               if (merged.hasNext() && KEY_ORDER.compare(row, merged.peek()) == 0) {
-                throw createOverlapError(part, blocks, part.getFragment().keyField().name());
+                throw createOverlapError(part, blocks, part.getFragment().getKeyField().name());
               }
               return row;
             });

@@ -28,7 +28,7 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
   /** Returns whether the source's ids are verified, so that its counts cannot be used. */
   public boolean isNeeded(Source source) {
     return source.readOnly()
-        && (source.shardCount() > 1
+        && (source.getShardCount() > 1
             || !runner.getFederation().listOtherPartitions(source).isEmpty());
   }
 
@@ -112,7 +112,7 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
   /** Throws SOURCE_ERROR if a read-only shard has returned a document of another shard. */
   static void checkShard(SubqueryRunner.Reply<?> reply) {
     Shard shard = reply.shard();
-    if (shard.source().readOnly() && shard.source().shardCount() > 1) {
+    if (shard.source().readOnly() && shard.source().getShardCount() > 1) {
       IdList ids = reply.getReturnedIds();
       if (shard.selectIds(ids).size() < ids.size()) {
         throw new DocfedException(

@@ -170,14 +170,15 @@ final class CsvInput implements DocumentInput {
       } catch (DocfedException e) {
         throw locate(entry).createError(e.getMessage());
       }
-      if (rowsByKey.get(fragment.index()).put(fragment.isHeader() ? 0L : row.key(), row) != null) {
+      if (rowsByKey.get(fragment.index()).put(fragment.isHeader() ? 0L : row.getKey(), row)
+          != null) {
         throw locate(entry)
             .createError(
                 fragment.isHeader()
                     ? "duplicate " + identity + ", which is also on line " + first.line()
                     : identity
                         + " already has an item with "
-                        + FieldFilter.In.of(fragment.keyField(), row.key()));
+                        + FieldFilter.In.of(fragment.getKeyField(), row.getKey()));
       }
     }
     return new Document(

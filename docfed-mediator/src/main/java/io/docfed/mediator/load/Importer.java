@@ -141,7 +141,7 @@ public final class Importer {
             + Hashing.farmHashFingerprint64().hashString(generatedImport, StandardCharsets.UTF_8);
     StagedImport staged = new StagedImport(federation, writer, importId, deadline);
     List<Shard> shards =
-        federation.shards().stream().filter(shard -> !shard.source().readOnly()).toList();
+        federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     Map<Shard, Long> stagedCounts = new ConcurrentHashMap<>();
     AtomicInteger finishedCount = new AtomicInteger();
     runForEach(

@@ -57,7 +57,7 @@ final class StagedImport {
 
   /** Sends each source the part of the document that its view selects. */
   void addDocument(Document document, Location location) {
-    for (Source source : federation.sources()) {
+    for (Source source : federation.getSources()) {
       if (!FieldFilter.matchesAll(source.getHeaderSelection(), document.getHeader())) {
         continue;
       }

@@ -44,9 +44,9 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
     switch (expression) {
       case Expression.HeaderField reference -> fields.add(reference.field());
       case Expression.ItemField reference -> fields.add(reference.field());
-      case Expression.Exists exists -> fields.add(exists.variable().collection().keyField());
+      case Expression.Exists exists -> fields.add(exists.variable().collection().getKeyField());
       case Expression.ItemAggregate aggregate ->
-          fields.add(aggregate.variable().collection().keyField());
+          fields.add(aggregate.variable().collection().getKeyField());
       default -> {}
     }
     expression.children().forEach(child -> collectFields(child, fields));

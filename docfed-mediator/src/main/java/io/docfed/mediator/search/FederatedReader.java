@@ -73,7 +73,7 @@ final class FederatedReader implements DocumentReader {
    * that reads only fetched fields is applied again.
    */
   private Predicate<FetchedDocument> createRecheck(Expression filter, Projection projection) {
-    if (runner.getFederation().sources().stream().noneMatch(Source::readOnly)) {
+    if (runner.getFederation().getSources().stream().noneMatch(Source::readOnly)) {
       return _ -> true;
     }
     Expression fetchedConjuncts =

@@ -33,14 +33,14 @@ final class LookupListing {
     this.context = context;
     weights =
         new double
-            [lookup.branches().stream().mapToInt(branch -> branch.source().shardCount()).sum()];
+            [lookup.branches().stream().mapToInt(branch -> branch.source().getShardCount()).sum()];
     double totalCount = 0;
     for (Branch branch : lookup.branches()) {
       double count =
           context.statistics().get(branch.source()).estimateDocumentCount(branch.pushedAtoms());
       totalCount += count;
       for (Shard shard : context.getFederation().getShards(branch.source())) {
-        weights[shards.size()] = (count + 1) / branch.source().shardCount();
+        weights[shards.size()] = (count + 1) / branch.source().getShardCount();
         shards.add(new ShardListing(shard, branch));
       }
     }

@@ -63,7 +63,7 @@ final class RecheckOperator implements SearchOperator {
   private static void collectFields(Atom atom, Set<Field> fields) {
     atom.filters().forEach(filter -> fields.add(filter.field()));
     if (!atom.fragment().isHeader()) {
-      fields.add(atom.fragment().keyField());
+      fields.add(atom.fragment().getKeyField());
     }
   }
 

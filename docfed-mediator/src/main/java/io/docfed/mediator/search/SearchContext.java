@@ -84,9 +84,9 @@ record SearchContext(
     for (Source source : sources) {
       SourceCosts costs = getRunner().getCosts(source);
       double weight = statistics.get(source).getDocumentCount() + 1;
-      shardCount += source.shardCount();
+      shardCount += source.getShardCount();
       maxBoundIds = Math.min(maxBoundIds, source.capabilities().maxBoundIds());
-      callNanos += costs.callNanos() * source.shardCount();
+      callNanos += costs.callNanos() * source.getShardCount();
       boundIdNanos += costs.boundIdNanos() / sources.size();
       resultIdNanos += costs.resultIdNanos() * weight;
       documentCount += weight;

@@ -72,7 +72,7 @@ final class StatisticsCache {
   private synchronized void refreshStale(Snapshot snapshot) {
     long now = System.nanoTime();
     List<CompletableFuture<?>> awaited = new ArrayList<>();
-    for (Source source : federation.sources()) {
+    for (Source source : federation.getSources()) {
       Request last = lastRequests.get(source);
       SourceStatistics known = statisticsBySource.get(source);
       List<Shard> shards =

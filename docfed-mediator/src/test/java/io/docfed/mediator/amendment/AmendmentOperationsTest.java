@@ -63,7 +63,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
   void dropRemovesEveryRowAndTheIdCanBeCreatedAgain() {
     commit("'drop': true");
 
-    assertThat(FEDERATION.sources()).allMatch(source -> listRows(source.name()).isEmpty());
+    assertThat(FEDERATION.getSources()).allMatch(source -> listRows(source.name()).isEmpty());
     assertThat(describeRefusal(amend("'drop': true"))).startsWith("NOT_FOUND");
     assertThat(commit(ORDER)).isEqualTo(3);
   }
@@ -151,7 +151,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
     assertThat(listRows("new")).hasSize(itemCount - 4);
     assertThat(listRows("south")).hasSize(1 + 20_000 - 3);
     commit("'drop': true");
-    assertThat(FEDERATION.sources()).allMatch(source -> listRows(source.name()).isEmpty());
+    assertThat(FEDERATION.getSources()).allMatch(source -> listRows(source.name()).isEmpty());
     assertThat(sources.largestPrepareRowCount).hasValueLessThan(itemCount / 2);
   }
 

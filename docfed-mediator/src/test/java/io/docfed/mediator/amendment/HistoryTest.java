@@ -54,7 +54,7 @@ class HistoryTest extends AmendmentFixture {
   @Test
   void outlivesTheDocumentAndItsSourcesAndIsPaged() throws IOException {
     commit("'drop': true");
-    FEDERATION.sources().forEach(source -> sources.unreachable.add(source.name()));
+    FEDERATION.getSources().forEach(source -> sources.unreachable.add(source.name()));
 
     JsonNode page = readHistory(2, 10, new ChangeFormat(0, 2, true), Principal.ADMINISTRATOR);
     assertThat(page.findValuesAsText("operation")).containsExactly("create");

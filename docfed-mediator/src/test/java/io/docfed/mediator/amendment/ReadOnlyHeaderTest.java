@@ -49,7 +49,7 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
   @BeforeEach
   void publishHeader() {
     sources.publishRow(
-        federation.shards().getFirst(), ID, federation.schema().header(), Row.of(0L, "N"));
+        federation.getShards().getFirst(), ID, federation.schema().header(), Row.of(0L, "N"));
   }
 
   @Test
@@ -92,7 +92,7 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
   }
 
   private Row readHeader(long snapshot) {
-    Shard shard = federation.shards().getFirst();
+    Shard shard = federation.getShards().getFirst();
     FragmentView view = shard.source().views().getFirst();
     RowProjection projection = RowProjection.of(view.fragment(), view.fields());
     Deadline deadline = Deadline.unlimited();

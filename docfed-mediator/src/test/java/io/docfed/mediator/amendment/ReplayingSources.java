@@ -133,7 +133,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   /** Adds a row to a read-only source, as its owner would. */
   synchronized void publishRow(Shard shard, DocumentId id, Fragment fragment, Row row) {
     getRows(new RowId(shard.name(), id, fragment.index()))
-        .put(fragment.isHeader() ? "" : row.key(), List.of(new Version(0, row)));
+        .put(fragment.isHeader() ? "" : row.getKey(), List.of(new Version(0, row)));
   }
 
   private void applyCommit(Commit.Amendment commit) {
@@ -142,7 +142,8 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       for (RowChange row : change.change().rows()) {
         List<Version> own =
             getRows(new RowId(change.shardName(), commit.documentId(), row.fragmentIndex()))
-                .computeIfAbsent(row.fragmentIndex() == 0 ? "" : row.key(), _ -> new ArrayList<>());
+                .computeIfAbsent(
+                    row.fragmentIndex() == 0 ? "" : row.getKey(), _ -> new ArrayList<>());
         assertThat(row.before()).isEqualTo(findRow(own, commit.number()));
         own.add(new Version(commit.number(), row.after()));
       }

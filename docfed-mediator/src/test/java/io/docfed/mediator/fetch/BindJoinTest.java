@@ -70,14 +70,14 @@ class BindJoinTest {
             FEDERATION,
             new FakeSources(rowCount),
             QueryContext.createUnlimited(Deadline.unlimited()),
-            new Snapshot(0, new long[FEDERATION.shards().size()]),
+            new Snapshot(0, new long[FEDERATION.getShards().size()]),
             new ReaderOptions(new Object[0], true, false, false, Expression.TRUE));
     RowProjection header = new RowProjection(Atom.of(FEDERATION.schema().header()), List.of(), 1);
     return new BindJoin(runner)
             .execute(
                 new BindJoin.Request<>(
                     IdList.of(ID),
-                    FEDERATION.sources(),
+                    FEDERATION.getSources(),
                     true,
                     (_, ids) -> new Subquery.Fetch(ids, List.of(header), null, 1024)))
             .unknownIdsBySource()

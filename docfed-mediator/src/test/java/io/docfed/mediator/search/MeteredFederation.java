@@ -106,7 +106,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
                     .collect(Collectors.joining()));
     List<Document> documents =
         IntStream.rangeClosed(1, documentCount).mapToObj(id -> drawDocument(id, random)).toList();
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       Store store =
           StoreProvider.forSource(shard.source())
               .open(

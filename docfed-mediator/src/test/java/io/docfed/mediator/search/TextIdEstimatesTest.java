@@ -33,8 +33,8 @@ class TextIdEstimatesTest {
 
   @Test
   void sourcesAreWeightedByDocumentCountAndNotBySampleSize() {
-    Source large = federation.sources().getFirst();
-    Source small = federation.sources().getLast();
+    Source large = federation.getSources().getFirst();
+    Source small = federation.getSources().getLast();
     FederationStatistics statistics =
         new FederationStatistics(
             federation,

@@ -47,7 +47,7 @@ public final class Federation {
     for (Source source : sources) {
       int firstIndex = allShards.size();
       List<Shard> own =
-          IntStream.range(0, source.shardCount())
+          IntStream.range(0, source.getShardCount())
               .mapToObj(number -> new Shard(firstIndex + number, source, number))
               .toList();
       shardsBySource.put(source.name(), own);
@@ -93,7 +93,7 @@ public final class Federation {
     return schema;
   }
 
-  public List<Source> sources() {
+  public List<Source> getSources() {
     return sources;
   }
 
@@ -105,7 +105,7 @@ public final class Federation {
     return viewCatalog.views();
   }
 
-  public List<Shard> shards() {
+  public List<Shard> getShards() {
     return shards;
   }
 

@@ -55,7 +55,7 @@ public record Source(
     return new Source(name, views, capabilities, readOnly, newRanges, newReplicaCount, store);
   }
 
-  public int shardCount() {
+  public int getShardCount() {
     return ranges.getLast().getEndShardNumber();
   }
 
@@ -81,7 +81,7 @@ public record Source(
   public int getShardNumber(DocumentId id) {
     return id instanceof DocumentId.Numeric number
         ? getShardNumber(number.value())
-        : Math.floorMod((id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32, shardCount());
+        : Math.floorMod((id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32, getShardCount());
   }
 
   public int getShardNumber(long id) {

@@ -24,8 +24,8 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
   }
 
   /** Returns the key of the changed item. Only for collections. */
-  public Object key() {
-    return Objects.requireNonNull(after != null ? after : before).key();
+  public Object getKey() {
+    return Objects.requireNonNull(after != null ? after : before).getKey();
   }
 
   public void write(ByteWriter output) {

@@ -33,7 +33,7 @@ final class CoverageCheck {
   CoverageCheck(Federation federation, ConfigNode sourcesNode) {
     this.federation = federation;
     this.sourcesNode = sourcesNode;
-    federation.sources().stream()
+    federation.getSources().stream()
         .flatMap(source -> source.views().stream())
         .flatMap(view -> view.selection().stream())
         .collect(Collectors.groupingBy(FieldFilter::field))

@@ -27,7 +27,7 @@ public final class FederationChange {
     if (!edited.getRemovedSourceNames().containsAll(stored.getRemovedSourceNames())) {
       throw createError("removed_sources no longer lists all of " + stored.getRemovedSourceNames());
     }
-    for (Source before : stored.sources()) {
+    for (Source before : stored.getSources()) {
       Source after = edited.findSource(before.name());
       if (after == null
           && before.readOnly()

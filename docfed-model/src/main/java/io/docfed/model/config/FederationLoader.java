@@ -35,10 +35,10 @@ public final class FederationLoader {
    * Returns the federation with each source's {@link Source#withPlacement} as the function gives
    * it.
    */
-  public static Federation place(Federation federation, UnaryOperator<Source> placement) {
+  public static Federation applyPlacement(Federation federation, UnaryOperator<Source> placement) {
     return new Federation(
         federation.schema(),
-        federation.sources().stream().map(placement).toList(),
+        federation.getSources().stream().map(placement).toList(),
         federation.getViewCatalog(),
         federation.getRemovedSourceNames());
   }
@@ -94,7 +94,7 @@ public final class FederationLoader {
     }
     return new Federation(
         schema,
-        federation.sources(),
+        federation.getSources(),
         new ViewCatalogReader(federation, uncopiedSources).readCatalog(root),
         readRemovedNames(root, federation));
   }

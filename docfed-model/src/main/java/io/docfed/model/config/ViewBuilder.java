@@ -154,14 +154,14 @@ final class ViewBuilder {
         addIndex(List.of(field));
       }
     }
-    federation.sources().stream()
+    federation.getSources().stream()
         .flatMap(source -> source.store().compositeIndexes().stream())
         .filter(storedFields::containsAll)
         .forEach(this::addIndex);
   }
 
   private boolean isAcceptedBySources(Field field, FieldFilter.Operator operator) {
-    return federation.sources().stream()
+    return federation.getSources().stream()
         .anyMatch(
             source ->
                 source.capabilities().filters().getOrDefault(field, Set.of()).contains(operator));

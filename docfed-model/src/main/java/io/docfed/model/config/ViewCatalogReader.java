@@ -193,7 +193,7 @@ final class ViewCatalogReader {
                       summand ->
                           isCopyable(
                               builder,
-                              summand.items().fragment().keyField(),
+                              summand.items().fragment().getKeyField(),
                               "view " + viewName + " omits " + name))) {
                 builder.addExpression(name, summands);
               } else {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DocumentParser {
   private static final Comparator<Row> KEY_ORDER =
-      (left, right) -> Values.compare(left.key(), right.key());
+      (left, right) -> Values.compare(left.getKey(), right.getKey());
 
   private final Schema schema;
   private final DocumentValidator validator;

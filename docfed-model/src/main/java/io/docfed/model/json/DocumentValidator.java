@@ -76,12 +76,12 @@ public final class DocumentValidator {
       Object previousKey = null;
       for (Row item : document.getRows(collection)) {
         checkItem(collection, document.getHeader(), item);
-        if (previousKey != null && Values.compare(previousKey, item.key()) >= 0) {
+        if (previousKey != null && Values.compare(previousKey, item.getKey()) >= 0) {
           throw new DocfedException(
               ErrorCode.INVALID_REQUEST,
-              collection + " has two items with " + describeValue(collection.keyField(), item));
+              collection + " has two items with " + describeValue(collection.getKeyField(), item));
         }
-        previousKey = item.key();
+        previousKey = item.getKey();
       }
     }
   }

@@ -20,7 +20,7 @@ public record Fragment(int index, String name, List<Field> fields) {
   }
 
   /** Returns the field that identifies an item within one document. Only for collections. */
-  public Field keyField() {
+  public Field getKeyField() {
     return fields.getFirst();
   }
 

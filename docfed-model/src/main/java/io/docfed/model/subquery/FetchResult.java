@@ -175,7 +175,7 @@ public final class FetchResult {
       int rowCount = 0;
       int totalCount = 0;
       for (Row row : rows) {
-        if ((fetch.afterKey() == null || Values.compare(row.key(), fetch.afterKey()) > 0)
+        if ((fetch.afterKey() == null || Values.compare(row.getKey(), fetch.afterKey()) > 0)
             && projection.atom().matches(row)) {
           totalCount++;
           if (rowCount < projection.maxRows() && !isFull()) {

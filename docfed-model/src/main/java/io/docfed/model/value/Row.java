@@ -42,7 +42,7 @@ public final class Row {
   }
 
   /** Returns an item's key. */
-  public Object key() {
+  public Object getKey() {
     return Objects.requireNonNull(values[0]);
   }
 

@@ -34,7 +34,7 @@ class FederationLoaderTest {
   @Test
   void loadsCustomsExample() throws IOException {
     Federation federation = FederationLoader.load(Path.of("../examples/customs/federation.yaml"));
-    assertThat(federation.sources()).hasSize(33);
+    assertThat(federation.getSources()).hasSize(33);
     assertThat(federation.rootGroup().sources()).hasSize(30);
     assertThat(federation.rootGroup().fields()).isEqualTo(federation.schema().header().fields());
     assertThat(federation.findSource("port-07").getHeaderSelection()).hasToString("[port = 'P07']");
@@ -54,13 +54,13 @@ class FederationLoaderTest {
             "[note] at [notes]",
             "[number, shipped] at [old, new]",
             "[tag] at [north, south]");
-    assertThat(federation.shards()).hasSize(6);
+    assertThat(federation.getShards()).hasSize(6);
     assertThat(federation.findSource("notes").readOnly()).isTrue();
   }
 
   @Test
   void acceptsByteOrderMarkAndCrlf() {
-    assertThat(FederationLoader.parse((char) 0xFEFF + ORDERS.replace("\n", "\r\n")).sources())
+    assertThat(FederationLoader.parse((char) 0xFEFF + ORDERS.replace("\n", "\r\n")).getSources())
         .hasSize(5);
   }
 

@@ -26,7 +26,7 @@ class StatisticsResultTest {
                 .fragments()
                 .getFirst()
                 .rows())
-        .extracting(Row::key)
+        .extracting(Row::getKey)
         .containsExactlyElementsOf(
             LongStream.range(0, 128).mapToObj(i -> (Object) (8 * i)).toList());
   }

@@ -21,7 +21,7 @@ public final class FederationStatistics {
   public FederationStatistics(
       Federation federation, Map<Source, SourceStatistics> statisticsBySource) {
     this.statisticsBySource = Map.copyOf(statisticsBySource);
-    isComplete = statisticsBySource.keySet().containsAll(federation.sources());
+    isComplete = statisticsBySource.keySet().containsAll(federation.getSources());
     List<SourceStatistics> roots =
         federation.rootGroup().sources().stream().map(this::get).toList();
     documentCount =

@@ -93,7 +93,7 @@ public final class Expressions {
   }
 
   public static Expression getKey(Variable variable) {
-    return new ItemField(variable, variable.collection().keyField());
+    return new ItemField(variable, variable.collection().getKeyField());
   }
 
   public static List<Expression> getConjuncts(Expression condition) {

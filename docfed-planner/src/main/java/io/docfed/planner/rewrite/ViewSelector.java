@@ -76,7 +76,7 @@ public final class ViewSelector {
   private static boolean haveDisjointKeys(Source first, Source second, Fragment collection) {
     List<FieldFilter> keyFilters =
         first.getView(collection).selection().stream()
-            .filter(filter -> filter.field().equals(collection.keyField()))
+            .filter(filter -> filter.field().equals(collection.getKeyField()))
             .toList();
     return FieldFilters.areDisjoint(first.getHeaderSelection(), second.getHeaderSelection())
         || FieldFilters.areDisjoint(keyFilters, second.getView(collection).selection());

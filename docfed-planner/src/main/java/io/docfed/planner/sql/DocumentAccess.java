@@ -43,7 +43,7 @@ public final class DocumentAccess {
     Map<String, Field> fieldsByName = new HashMap<>();
     schema.header().getDeclaredFields().forEach(field -> fieldsByName.put(field.name(), field));
     for (Fragment collection : schema.getCollections()) {
-      fieldsByName.put(collection.name(), collection.keyField());
+      fieldsByName.put(collection.name(), collection.getKeyField());
       collection.fields().forEach(field -> fieldsByName.put(collection + "." + field, field));
     }
     for (String name : hiddenNames) {
@@ -85,7 +85,7 @@ public final class DocumentAccess {
   }
 
   public boolean isVisible(Fragment fragment) {
-    return fragment.isHeader() || !hiddenFields.contains(fragment.keyField());
+    return fragment.isHeader() || !hiddenFields.contains(fragment.getKeyField());
   }
 
   public boolean isVisible(Field field) {

@@ -72,7 +72,7 @@ public final class CatalogEndpoints {
                       .put("type", field.type().toString())
                       .put("nullable", field.nullable()));
       ArrayNode views = node.putArray("views");
-      for (Source source : federation.sources()) {
+      for (Source source : federation.getSources()) {
         FragmentView view = source.findView(fragment);
         if (view != null) {
           describeView(views.addObject(), source, view, access);

@@ -101,7 +101,9 @@ final class Session {
     if (token == null) {
       terminate(
           new DocfedException(
-              ErrorCode.TIMEOUT, "the login did not finish within %d s".formatted(PostgresConnection.CHECK_INTERVAL.toSeconds())));
+              ErrorCode.TIMEOUT,
+              "the login did not finish within %d s"
+                  .formatted(PostgresConnection.CHECK_INTERVAL.toSeconds())));
     }
     portals.removeIf(Portal::isExpired);
   }

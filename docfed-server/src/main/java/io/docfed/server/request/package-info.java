@@ -1,4 +1,6 @@
-/** The life of a client request on any protocol: admission, cancellation, metrics and audit. */
+/**
+ * The life cycle of a client request on any protocol: admission, cancellation, metrics and audit.
+ */
 @NullMarked
 package io.docfed.server.request;
 

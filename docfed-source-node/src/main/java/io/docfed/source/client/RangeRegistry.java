@@ -75,7 +75,7 @@ public final class RangeRegistry {
 
   /** Returns the names of the sources whose configured ranges contradict the active ones. */
   static List<String> listContradictedSources(Federation federation, Map<String, byte[]> metadata) {
-    return federation.shards().stream()
+    return federation.getShards().stream()
         .filter(
             shard -> {
               Entry entry =

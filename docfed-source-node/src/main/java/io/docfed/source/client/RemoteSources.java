@@ -36,7 +36,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
 
   public RemoteSources(Federation federation, Topology topology, Transport transport) {
     replicaSets =
-        federation.shards().stream()
+        federation.getShards().stream()
             .map(
                 shard ->
                     new ReplicaSet(

@@ -38,7 +38,7 @@ public final class ViewRegistry {
     byte[] names = metadata.get(INITIAL_SOURCES_KEY);
     if (names == null) {
       String ownNames =
-          federation.sources().stream().map(Source::name).collect(Collectors.joining("\n"));
+          federation.getSources().stream().map(Source::name).collect(Collectors.joining("\n"));
       log.putMetadata(INITIAL_SOURCES_KEY, ownNames.getBytes(StandardCharsets.UTF_8), deadline);
       names = Objects.requireNonNull(log.readMetadata(deadline).get(INITIAL_SOURCES_KEY));
     }

@@ -80,7 +80,7 @@ final class PartitionCheck {
   boolean isNeeded() {
     Source source = shard.source();
     return source.store().getProperties().hasExternalDatabase()
-        && (!otherShards.isEmpty() || source.shardCount() > 1)
+        && (!otherShards.isEmpty() || source.getShardCount() > 1)
         && (!source.readOnly() || source.capabilities().scan());
   }
 

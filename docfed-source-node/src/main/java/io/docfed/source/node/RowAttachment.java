@@ -76,7 +76,7 @@ final class RowAttachment {
    */
   @Nullable Shard findPrerequisite(Snapshot snapshot, List<String> initialSourceNames) {
     List<Source> roots = federation.rootGroup().sources();
-    return federation.shards().stream()
+    return federation.getShards().stream()
         .filter(other -> roots.contains(shard.source()) && !roots.contains(other.source()))
         .filter(
             other ->

@@ -62,7 +62,7 @@ final class RowSpool implements Closeable {
   /** Rows may come in any order. */
   void addRow(int fragmentIndex, Row row) throws IOException {
     Row previous = lastRowByFragment.put(fragmentIndex, row);
-    isSorted &= previous == null || Values.compare(previous.key(), row.key()) < 0;
+    isSorted &= previous == null || Values.compare(previous.getKey(), row.getKey()) < 0;
     int start = buffer.size();
     offsetsByFragment.get(fragmentIndex).add(flushedBytes + start);
     buffer.reserve(HEADER_BYTES);
@@ -83,7 +83,8 @@ final class RowSpool implements Closeable {
     flush();
     MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, flushedBytes, arena);
     LongComparator byKey =
-        (left, right) -> Values.compare(readRow(file, left).key(), readRow(file, right).key());
+        (left, right) ->
+            Values.compare(readRow(file, left).getKey(), readRow(file, right).getKey());
     List<List<Row>> rowsByFragment = new ArrayList<>();
     for (LongArrayList offsets : offsetsByFragment) {
       if (!isSorted) {

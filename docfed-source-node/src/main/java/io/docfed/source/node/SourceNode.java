@@ -131,7 +131,7 @@ public final class SourceNode implements AutoCloseable {
 
   /** Returns the shard that a source node holds. */
   public static Shard getShard(Federation federation, Topology.Node node) {
-    return federation.shards().stream()
+    return federation.getShards().stream()
         .filter(
             shard ->
                 shard.source().name().equals(node.source()) && shard.number() == node.shardIndex())

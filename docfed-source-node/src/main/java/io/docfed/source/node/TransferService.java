@@ -257,7 +257,7 @@ final class TransferService implements AutoCloseable {
         if (rows.size() >= totalCount) {
           return isContinued;
         }
-        Object afterKey = rows.isEmpty() ? null : rows.getLast().key();
+        Object afterKey = rows.isEmpty() ? null : rows.getLast().getKey();
         FetchResult next =
             execute(
                 new Subquery.Fetch(

@@ -19,7 +19,7 @@ record KeySpan(int fragmentIndex, Object minKey, Object maxKey) {
     if (rows.stream().anyMatch(row -> row.fragmentIndex() != fragmentIndex)) {
       return null;
     }
-    List<Object> keys = rows.stream().map(RowChange::key).toList();
+    List<Object> keys = rows.stream().map(RowChange::getKey).toList();
     return new KeySpan(
         fragmentIndex,
         Collections.min(keys, Values::compare),

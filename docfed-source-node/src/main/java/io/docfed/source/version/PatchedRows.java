@@ -85,7 +85,7 @@ final class PatchedRows extends AbstractIterator<Row> {
             && !projection.getFragment().isHeader()
             && (stored.getByteCount() >= MAX_WINDOW_BYTES
                 || stored.getTotalCount(0, 0) > storedRows.size());
-    lastKey = hasMore ? storedRows.getLast().key() : null;
+    lastKey = hasMore ? storedRows.getLast().getKey() : null;
 
     changed.refresh();
     TreeMap<Object, RowChange> images = new TreeMap<>(Values::compare);
@@ -100,7 +100,7 @@ final class PatchedRows extends AbstractIterator<Row> {
 
     TreeMap<Object, Row> rows = new TreeMap<>(Values::compare);
     for (Row row : storedRows) {
-      Object key = projection.getFragment().isHeader() ? HEADER_KEY : row.key();
+      Object key = projection.getFragment().isHeader() ? HEADER_KEY : row.getKey();
       if (isInWindow(key) && !images.containsKey(key)) {
         rows.put(key, row);
       }
@@ -129,7 +129,7 @@ final class PatchedRows extends AbstractIterator<Row> {
       if (change.fragmentIndex() != fragment.index()) {
         continue;
       }
-      Object key = fragment.isHeader() ? HEADER_KEY : change.key();
+      Object key = fragment.isHeader() ? HEADER_KEY : change.getKey();
       if (isInWindow(key)) {
         images.putIfAbsent(key, change);
         if (images.size() > MAX_WINDOW_IMAGES) {

@@ -199,7 +199,7 @@ public final class SubqueryCodec {
       for (RowProjection projection : projections) {
         checkArgument(
             !projection.getFragment().isHeader(), "the header has no key to continue after");
-        checkType(projection.getFragment().keyField().type(), afterKey);
+        checkType(projection.getFragment().getKeyField().type(), afterKey);
       }
     }
     return new Subquery.Fetch(ids, projections, afterKey, input.readVarInt());

@@ -79,7 +79,7 @@ final class ShardCluster implements AutoCloseable {
   ShardCluster(Path directory, int replicaCount) throws Exception {
     this.directory = directory;
     federation = new Federation(Orders.SCHEMA, List.of(Orders.createSource(replicaCount)));
-    shard = federation.shards().getFirst();
+    shard = federation.getShards().getFirst();
     log = InMemoryCommitLogs.create(federation, clockMillis::get);
     List<Topology.Node> members = new ArrayList<>();
     for (int i = 0; i < replicaCount; i++) {

@@ -229,7 +229,7 @@ public final class MemoryStore implements Store {
     List<Row> header = current == null ? List.of() : current.getRows(Orders.HEADER);
     Map<Object, Row> items = new TreeMap<>(Values::compare);
     if (current != null) {
-      current.getRows(Orders.ITEMS).forEach(item -> items.put(item.key(), item));
+      current.getRows(Orders.ITEMS).forEach(item -> items.put(item.getKey(), item));
     }
     for (RowChange row : change.rows()) {
       if (row.fragmentIndex() == Schema.HEADER_INDEX) {
@@ -237,7 +237,7 @@ public final class MemoryStore implements Store {
       } else if (row.isDeleteAll()) {
         items.clear();
       } else {
-        items.compute(row.key(), (_, _) -> row.after());
+        items.compute(row.getKey(), (_, _) -> row.after());
       }
     }
     Document changed = new Document(change.id(), List.of(header, List.copyOf(items.values())));

@@ -108,7 +108,7 @@ public final class Orders {
     rows.add(new RowChange(0, current == null ? null : current.getHeader(), drawHeader()));
     for (long number : random.longs(random.nextInt(3), 0, 5).distinct().toArray()) {
       Row before =
-          items.stream().filter(item -> item.key().equals(number)).findFirst().orElse(null);
+          items.stream().filter(item -> item.getKey().equals(number)).findFirst().orElse(null);
       rows.add(
           new RowChange(
               1, before, before != null && random.nextBoolean() ? null : drawItem(number)));

@@ -201,7 +201,9 @@ class VersionedStoreTest {
             .map(
                 item ->
                     new RowChange(
-                        1, item, random.nextBoolean() ? null : orders.drawItem((Long) item.key())))
+                        1,
+                        item,
+                        random.nextBoolean() ? null : orders.drawItem((Long) item.getKey())))
             .toList();
     commitChanges(
         Lists.partition(rows, 10_000).stream()
@@ -211,7 +213,7 @@ class VersionedStoreTest {
     RowProjection projection = RowProjection.of(Orders.ITEMS, Orders.ITEMS.fields());
     List<Row> read = new ArrayList<>();
     for (boolean hasMore = true; hasMore; ) {
-      Object afterKey = read.isEmpty() ? null : read.getLast().key();
+      Object afterKey = read.isEmpty() ? null : read.getLast().getKey();
       Subquery.Fetch fetch =
           new Subquery.Fetch(IdList.of(document.id()), List.of(projection), afterKey, 100_000);
       FetchResult result = versions.execute(fetch, 1, Deadline.unlimited());

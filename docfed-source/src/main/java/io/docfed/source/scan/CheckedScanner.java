@@ -67,7 +67,7 @@ final class CheckedScanner {
     Set<Field> needed = new HashSet<>(fields);
     filters.forEach(filter -> needed.add(filter.field()));
     if (!atom.fragment().isHeader()) {
-      needed.add(atom.fragment().keyField());
+      needed.add(atom.fragment().getKeyField());
     }
     return new RowScan(
         new Atom(atom.fragment(), filters),
@@ -161,7 +161,8 @@ final class CheckedScanner {
     int comparison =
         scan.descending() ? previous.id().compareTo(row.id()) : row.id().compareTo(previous.id());
     if (comparison == 0 && !fragment.isHeader()) {
-      comparison = scan.descending() ? 1 : Values.compare(row.row().key(), previous.row().key());
+      comparison =
+          scan.descending() ? 1 : Values.compare(row.row().getKey(), previous.row().getKey());
     }
     if (comparison < 0 || (comparison == 0 && getSource().readOnly())) {
       throw StoredValueException.createForDocument(

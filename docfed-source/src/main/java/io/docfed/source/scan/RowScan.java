@@ -32,7 +32,7 @@ public record RowScan(
   public boolean matches(DocumentId id, Row row) {
     return range.contains(id)
         && (ids == null || ids.contains(id))
-        && (afterKey == null || Values.compare(row.key(), afterKey) > 0)
+        && (afterKey == null || Values.compare(row.getKey(), afterKey) > 0)
         && atom.matches(row);
   }
 }

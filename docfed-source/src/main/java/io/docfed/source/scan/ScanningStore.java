@@ -119,6 +119,6 @@ public abstract class ScanningStore extends ReadableStore {
             ? sample.rowCount()
             : sample.rowCount() * rows.size() / sample.rows().size();
     return new StatisticsResult.FragmentSample(
-        sample.fragmentIndex(), rowCount / shard.source().shardCount(), rows);
+        sample.fragmentIndex(), rowCount / shard.source().getShardCount(), rows);
   }
 }

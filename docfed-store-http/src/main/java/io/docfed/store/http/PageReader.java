@@ -176,7 +176,7 @@ final class PageReader {
   }
 
   private RowKey getKey(ScannedRow row) {
-    return new RowKey(row.id(), fragment.isHeader() ? null : row.row().key());
+    return new RowKey(row.id(), fragment.isHeader() ? null : row.row().getKey());
   }
 
   /** Returns false if an earlier page had one of the rows. */

@@ -140,7 +140,7 @@ final class FetchQuery {
             ? "LIMIT 2"
             : Sql.of(
                 "ORDER BY {} LIMIT (SELECT {})",
-                table.getField(projection.getFragment().keyField()).getSortKey("r"),
+                table.getField(projection.getFragment().getKeyField()).getSortKey("r"),
                 Sql.bindLong(projection.maxRows() + 1L)));
   }
 
@@ -156,7 +156,7 @@ final class FetchQuery {
     }
     DocumentId nextKey = DocumentId.fromStoredValue(afterKey).getSuccessor();
     SqlField key =
-        scope.getTable(projection.getFragment()).getField(projection.getFragment().keyField());
+        scope.getTable(projection.getFragment()).getField(projection.getFragment().getKeyField());
     return Sql.and(
         rows, nextKey == null ? Sql.FALSE : key.matchRange("r", nextKey.getStoredValue(), null));
   }

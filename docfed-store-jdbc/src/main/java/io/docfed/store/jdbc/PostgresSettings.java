@@ -56,7 +56,7 @@ record PostgresSettings(
             "override_constraints",
             "mapping"));
     String url = options.getString("url");
-    if (source.shardCount() > 1 && !url.contains(SHARD_PLACEHOLDER)) {
+    if (source.getShardCount() > 1 && !url.contains(SHARD_PLACEHOLDER)) {
       throw options.createError(
           "url", "each shard needs its own database; put " + SHARD_PLACEHOLDER + " in the URL");
     }

@@ -71,7 +71,7 @@ final class ValueCheck {
           fragment.index(),
           !table.hasUniqueKey()
               || !Sql.FALSE.equals(invalidIds.get(fragment))
-              || (!table.isHeader() && fieldsToCheck.contains(fragment.keyField()))
+              || (!table.isHeader() && fieldsToCheck.contains(fragment.getKeyField()))
               || hasFieldToCheck(table.getMapping().view().selection()));
     }
   }
@@ -182,7 +182,7 @@ final class ValueCheck {
           connection,
           projection.atom(),
           fetch.ids(),
-          fragment.isHeader() ? List.of() : List.of(fragment.keyField()));
+          fragment.isHeader() ? List.of() : List.of(fragment.getKeyField()));
     }
   }
 

@@ -42,7 +42,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
     assertThat(schema.getCollection("lines").fields())
         .map(Field::name)
         .containsExactly("n", "product");
-    Capabilities capabilities = federation.sources().getFirst().capabilities();
+    Capabilities capabilities = federation.getSources().getFirst().capabilities();
     assertThat(capabilities.filters().keySet())
         .map(Field::name)
         .containsExactlyInAnyOrder("total", "product");
@@ -53,7 +53,8 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
         .anyMatch(note -> note.contains("scan"))
         .anyMatch(note -> note.contains("customers"));
     assertThat(
-            new PostgresStoreProvider().checkSource(schema, federation.shards().getFirst(), true))
+            new PostgresStoreProvider()
+                .checkSource(schema, federation.getShards().getFirst(), true))
         .isEmpty();
   }
 }

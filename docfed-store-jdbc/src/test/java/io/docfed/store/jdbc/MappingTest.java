@@ -219,7 +219,7 @@ class MappingTest extends ReadOnlyFixture {
                 .checkSource(
                     federation.schema(),
                     SERVER.configureShard(
-                        federation.sources().getFirst(),
+                        federation.getSources().getFirst(),
                         database,
                         true,
                         "{mapping: {orders: {name: %s}}}".formatted(table)),

@@ -44,7 +44,7 @@ final class TestSource {
         FederationLoader.parse(
             "{document: orders, %s, sources: {shop: {view: \"%s\"}}}".formatted(schemaYaml, view));
     schema = federation.schema();
-    source = federation.sources().getFirst();
+    source = federation.getSources().getFirst();
   }
 
   Store openReadOnly(String options) {

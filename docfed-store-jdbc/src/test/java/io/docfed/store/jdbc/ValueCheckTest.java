@@ -154,7 +154,7 @@ class ValueCheckTest extends ReadOnlyFixture {
       assertThat(store.find(smallest, LATEST).ids()).containsExactly(DocumentId.of(1));
       assertThat(
               store.count(
-                  Selection.of(Atom.of(lines, FieldFilter.In.of(lines.keyField(), 1L))), LATEST))
+                  Selection.of(Atom.of(lines, FieldFilter.In.of(lines.getKeyField(), 1L))), LATEST))
           .isEqualTo(1);
 
       source.execute("INSERT INTO lines VALUES (1, 1)");

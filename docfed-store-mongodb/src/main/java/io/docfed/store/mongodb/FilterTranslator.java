@@ -126,7 +126,7 @@ final class FilterTranslator {
       }
     }
     if (scan.afterKey() != null && fragment.arrayPath() == null) {
-      BsonField key = fragment.getField(scan.atom().fragment().keyField());
+      BsonField key = fragment.getField(scan.atom().fragment().getKeyField());
       BsonValue value = key.findBsonValue(scan.afterKey());
       if (value != null) {
         clauses.add(

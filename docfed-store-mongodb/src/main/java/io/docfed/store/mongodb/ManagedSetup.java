@@ -99,7 +99,7 @@ final class ManagedSetup {
       checkCollection(database, fragment.collectionName());
       checkPaths(fragment);
     }
-    if (database.getSource().shardCount() > 1 || database.getSource().replicaCount() > 1) {
+    if (database.getSource().getShardCount() > 1 || database.getSource().replicaCount() > 1) {
       throw database.createError(
           "a managed MongoDB source has one shard and one replica; replicate it in MongoDB instead");
     }

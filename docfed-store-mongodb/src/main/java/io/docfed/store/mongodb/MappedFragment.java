@@ -151,7 +151,7 @@ record MappedFragment(
     }
     return array.asArray().stream()
         .map(item -> readRow(id, item.asDocument(), needed))
-        .sorted(Comparator.comparing(row -> row.row().key(), Values::compare))
+        .sorted(Comparator.comparing(row -> row.row().getKey(), Values::compare))
         .toList();
   }
 
@@ -167,7 +167,7 @@ record MappedFragment(
       return query;
     }
     BsonField key = fields.getFirst();
-    List<BsonValue> keys = Lists.transform(rows, row -> key.toBsonValue(row.key()));
+    List<BsonValue> keys = Lists.transform(rows, row -> key.toBsonValue(row.getKey()));
     return query.append(
         key.getPath(),
         keys.size() == 1 ? keys.getFirst() : new BsonDocument("$in", new BsonArray(keys)));
@@ -212,7 +212,7 @@ record MappedFragment(
   BsonObjectId deriveObjectId(DocumentId id, Row row) {
     Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(id.toString()).putChar('\0');
     if (!getFragment().isHeader()) {
-      hasher.putUnencodedChars(row.key().toString());
+      hasher.putUnencodedChars(row.getKey().toString());
     }
     ByteBuffer bytes = ByteBuffer.wrap(hasher.hash().asBytes());
     if (id instanceof DocumentId.Numeric number) {

@@ -93,7 +93,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
     insert("{id: 1, v: %s}".formatted(valid));
     try (Store store =
         server.openStore(
-            federation.schema(), federation.sources().getFirst(), database, Map.of())) {
+            federation.schema(), federation.getSources().getFirst(), database, Map.of())) {
       assertThat(store.count(selection, LATEST)).isEqualTo(1);
       insert("{id: 2, v: %s}".formatted(invalid));
       assertFails(
@@ -111,7 +111,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
                         "{id: %d, number: %d, status: 'P', amount: 5}".formatted(i / 2500, i)))
             .toList());
     RowProjection projection =
-        new RowProjection(Atom.of(fragment), List.of(fragment.keyField()), 1);
+        new RowProjection(Atom.of(fragment), List.of(fragment.getKeyField()), 1);
     try (Store store = openStore(true)) {
       FetchResult result =
           store.fetch(
@@ -248,7 +248,8 @@ class ReadOnlyStoreTest extends PaymentsFixture {
                     LocalDate.of(2026, 1, 1).toEpochDay(),
                     Long.MAX_VALUE)));
     try (Store store =
-        server.openStore(federation.schema(), federation.sources().getFirst(), database, options)) {
+        server.openStore(
+            federation.schema(), federation.getSources().getFirst(), database, options)) {
       FindResult found =
           store.find(
               new Subquery.Find(

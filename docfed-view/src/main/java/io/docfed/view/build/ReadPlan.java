@@ -111,7 +111,7 @@ public record ReadPlan(
   private static List<Field> listFields(StoredAggregate aggregate) {
     List<Field> fields =
         new ArrayList<>(Lists.transform(aggregate.items().filters(), FieldFilter::field));
-    fields.add(aggregate.items().fragment().keyField());
+    fields.add(aggregate.items().fragment().getKeyField());
     if (aggregate.summedField() != null) {
       fields.add(aggregate.summedField());
     }

@@ -63,7 +63,7 @@ final class StreamedRows extends AbstractList<Row> {
         ? (left.isEmpty() ? right : left)
         : new StreamedRows(
             Iterables.mergeSorted(
-                List.of(left, right), Comparator.comparing(Row::key, Values::compare)),
+                List.of(left, right), Comparator.comparing(Row::getKey, Values::compare)),
             left.size() + right.size());
   }
 

@@ -94,7 +94,7 @@ final class DocumentUpdate {
     }
     Row before = change.before() == null ? null : change.before().project(stored.fields());
     Row after = change.after() == null ? null : change.after().project(stored.fields());
-    ItemKey key = new ItemKey(collection.index(), change.key());
+    ItemKey key = new ItemKey(collection.index(), change.getKey());
     RowChange other = itemChanges.remove(key);
     if (other != null) {
       before = before != null ? before : other.before();

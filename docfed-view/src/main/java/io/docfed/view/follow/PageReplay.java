@@ -34,7 +34,7 @@ final class PageReplay {
     this.log = log;
     this.maxRowCount = maxRowCount;
     sourcesByShard =
-        federation.shards().stream().collect(Collectors.toMap(Shard::name, Shard::source));
+        federation.getShards().stream().collect(Collectors.toMap(Shard::name, Shard::source));
   }
 
   SliceWriter createWriter(Slice slice) {

@@ -209,7 +209,7 @@ final class SliceWriter {
           rows =
               stored.fragment().isHeader()
                   ? List.of()
-                  : readRows(id, stored, rows.getLast().key())) {
+                  : readRows(id, stored, rows.getLast().getKey())) {
         rows.forEach(row -> deletes.add(new RowChange(stored.fragment().index(), row, null)));
         checkState(
             deletes.size() <= maxRowCount, "document %s has over %s stored rows", id, maxRowCount);

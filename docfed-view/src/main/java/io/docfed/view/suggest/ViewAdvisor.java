@@ -200,7 +200,7 @@ public final class ViewAdvisor {
     for (List<LinearComparison.Term> terms : expressionCounts.elementSet()) {
       if (expressionCounts.count(terms) >= minCount
           && terms.stream()
-              .allMatch(term -> isCopyable(term.total().items().fragment().keyField()))) {
+              .allMatch(term -> isCopyable(term.total().items().fragment().getKeyField()))) {
         expressions.put("expression_" + (expressions.size() + 1), text.formatExpression(terms));
       }
     }

@@ -89,7 +89,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
   SimulatedSources(Federation federation, Path directory) {
     this.federation = federation;
     log = InMemoryCommitLogs.create(federation, clockMillis::get);
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       stores.add(
           new EmbeddedStoreProvider()
               .open(federation.schema(), shard, directory.resolve(shard.name()), false));
@@ -136,14 +136,14 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
   synchronized void importDocuments(List<Document> documents) {
     String importId = UUID.randomUUID().toString();
     Map<String, byte[]> manifests = new HashMap<>();
-    federation.shards().forEach(shard -> manifests.put(shard.name(), new byte[0]));
+    federation.getShards().forEach(shard -> manifests.put(shard.name(), new byte[0]));
     IdRange bounds = IdList.copyOf(Lists.transform(documents, Document::id)).getRange();
     long number =
         log.commitImport(
             importId, readSnapshot().number(), manifests, bounds, _ -> false, NO_DEADLINE);
     SortedMap<DocumentId, Document> next = new TreeMap<>(getDocuments());
     documents.forEach(document -> next.put(document.id(), withVersion(document, number)));
-    for (Shard shard : federation.shards()) {
+    for (Shard shard : federation.getShards()) {
       try (BulkLoad load = stores.get(shard.index()).beginLoad(importId)) {
         documents.stream()
             .filter(document -> shard.covers(document.id()))
@@ -162,7 +162,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     long number = head.snapshot().number() + 1;
     Document before = getDocuments().get(id);
     Document after = document == null ? null : withVersion(document, number);
-    List<Source> sources = new ArrayList<>(federation.sources());
+    List<Source> sources = new ArrayList<>(federation.getSources());
     Collections.shuffle(sources, random);
     List<ChangePart> parts = new ArrayList<>();
     for (Source source : sources) {
@@ -215,7 +215,8 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     return document == null
         ? Map.of()
         : Maps.uniqueIndex(
-            source.select(document).getRows(fragment), row -> fragment.isHeader() ? "" : row.key());
+            source.select(document).getRows(fragment),
+            row -> fragment.isHeader() ? "" : row.getKey());
   }
 
   private static Document withVersion(Document document, long version) {

@@ -110,7 +110,7 @@ public final class RandomDocuments {
       TreeMap<Object, Row> byKey = new TreeMap<>(Values::compare);
       for (int i = 0; i < rowCount; i++) {
         Row row = nextRow(view, number, rowCount * 2);
-        byKey.put(row.key(), row);
+        byKey.put(row.getKey(), row);
       }
       rows.set(view.fragment().index(), List.copyOf(byKey.values()));
     }
@@ -190,9 +190,9 @@ public final class RandomDocuments {
     for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
       Row drawn = nextRow(view, number, rows.size() * 2 + 3);
       Row before =
-          rows.stream().filter(row -> row.key().equals(drawn.key())).findAny().orElse(null);
+          rows.stream().filter(row -> row.getKey().equals(drawn.getKey())).findAny().orElse(null);
       byKey.put(
-          drawn.key(),
+          drawn.getKey(),
           new RowChange(
               view.fragment().index(),
               before,
@@ -210,7 +210,7 @@ public final class RandomDocuments {
     if (!view.fragment().isHeader()) {
       int key = random.nextInt(keyCount);
       values[0] =
-          !view.fragment().keyField().type().isText()
+          !view.fragment().getKeyField().type().isText()
               ? (Object) (key - 2L)
               : EDGE_CASE_STRINGS.get(key % EDGE_CASE_STRINGS.size())
                   + (key < EDGE_CASE_STRINGS.size() ? "" : key);

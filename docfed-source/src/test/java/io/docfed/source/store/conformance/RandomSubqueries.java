@@ -91,8 +91,8 @@ final class RandomSubqueries {
         && !document.getRows(view.fragment()).isEmpty()) {
       Object afterKey =
           random.nextBoolean()
-              ? documents.pick(document.getRows(view.fragment())).key()
-              : documents.nextValue(view.fragment().keyField(), 0);
+              ? documents.pick(document.getRows(view.fragment())).getKey()
+              : documents.nextValue(view.fragment().getKeyField(), 0);
       return new Subquery.Fetch(
           IdList.of(document.id()), List.of(nextProjection(view)), afterKey, maxBytes);
     }

@@ -101,11 +101,11 @@ public final class ReferenceStore {
       TreeMap<Object, Row> byKey = new TreeMap<>(Values::compare);
       old.document()
           .getRows(fragment)
-          .forEach(row -> byKey.put(fragment.isHeader() ? 0L : row.key(), row));
+          .forEach(row -> byKey.put(fragment.isHeader() ? 0L : row.getKey(), row));
       change.rows().stream()
           .filter(row -> row.fragmentIndex() == fragment.index())
           .forEach(
-              row -> byKey.compute(fragment.isHeader() ? 0L : row.key(), (_, _) -> row.after()));
+              row -> byKey.compute(fragment.isHeader() ? 0L : row.getKey(), (_, _) -> row.after()));
       rows.add(List.copyOf(byKey.values()));
     }
     Document document = new Document(change.id(), rows);

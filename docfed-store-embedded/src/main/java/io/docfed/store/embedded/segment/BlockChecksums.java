@@ -129,7 +129,9 @@ final class BlockChecksums {
     }
   }
 
-  /** Starts the TLB and cache misses of all blocks together, before each is verified in turn. */
+  /**
+   * Starts the TLB and cache misses of all blocks together, before each is verified sequentially.
+   */
   private void touchBlocks(long offset, int stride, int[] indexes, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {

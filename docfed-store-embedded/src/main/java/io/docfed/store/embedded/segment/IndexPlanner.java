@@ -115,7 +115,7 @@ final class IndexPlanner {
       } else if (schema.supports(field, FieldFilter.Operator.RANGE)
           && rowCount >= RowMatcher.MIN_SCAN_ROWS
           && !field.type().isText()
-          && (view.fragment().isHeader() || !field.equals(view.fragment().keyField()))
+          && (view.fragment().isHeader() || !field.equals(view.fragment().getKeyField()))
           && !isClustered.test(field)) {
         dimensions.add(createDimension(Kind.RANGE, field, getSingleKeyCount(field)));
       }
@@ -126,7 +126,7 @@ final class IndexPlanner {
     }
   }
 
-  /** Leaves out the fields whose filter alone keeps only a few rows. */
+  /** Omits the fields whose filter alone keeps only a few rows. */
   private List<Dimension> groupDimensions(List<Dimension> dimensions) {
     List<Dimension> result = new ArrayList<>();
     List<IndexPart> group = new ArrayList<>();

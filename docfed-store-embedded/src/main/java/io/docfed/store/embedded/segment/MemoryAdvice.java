@@ -9,7 +9,7 @@ import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the kernel how a mapping will be read. Does nothing where madvise is unavailable or
+ * Advises the kernel how a mapping will be read. Does nothing where madvise is unavailable or
  * refuses.
  */
 final class MemoryAdvice {
@@ -43,7 +43,8 @@ final class MemoryAdvice {
         MADVISE.invokeExact(range, range.byteSize(), advice);
       }
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot call madvise", e);
+      throw new IllegalStateException(
+          "cannot call madvise with advice %d on %d bytes".formatted(advice, range.byteSize()), e);
     }
   }
 

@@ -30,7 +30,7 @@ public final class RowSection {
     }
   }
 
-  /** Requests the pages of the rows, with one call for each run of rows that lie close together. */
+  /** Requests the pages of the rows, with one call for each run of rows that are close together. */
   void requestRows(int[] rows, int count) {
     int maxGap = MemoryAdvice.PAGE_BYTES / Math.max(1, stride);
     for (int i = 0; i < count; ) {
@@ -49,7 +49,7 @@ public final class RowSection {
     memory.verifyElements(offset, stride, stride, rows, count);
   }
 
-  /** Loads the first cache lines of the rows, and returns a meaningless sum of them. */
+  /** Loads the first cache lines of the rows, and returns an arbitrary sum of them. */
   public long touchRows(int firstRow, int count) {
     long start = getAddress(firstRow);
     long lastOffset = (long) count * stride;

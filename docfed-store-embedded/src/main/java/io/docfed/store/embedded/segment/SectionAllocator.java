@@ -10,7 +10,7 @@ final class SectionAllocator {
   private static final int ALIGNMENT = 64;
 
   private final Memory memory;
-  private long size;
+  private long allocatedByteCount;
 
   SectionAllocator(Memory memory) {
     this.memory = memory;
@@ -26,12 +26,13 @@ final class SectionAllocator {
   }
 
   long getByteCount() {
-    return size;
+    return allocatedByteCount;
   }
 
   long allocate(long byteCount) {
-    long offset = size;
-    size = Math.ceilDiv(size + byteCount + Long.BYTES, ALIGNMENT) * ALIGNMENT;
+    long offset = allocatedByteCount;
+    allocatedByteCount =
+        Math.ceilDiv(allocatedByteCount + byteCount + Long.BYTES, ALIGNMENT) * ALIGNMENT;
     return offset;
   }
 

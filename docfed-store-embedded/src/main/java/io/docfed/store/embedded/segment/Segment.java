@@ -158,7 +158,7 @@ public final class Segment {
     return idRange;
   }
 
-  /** Returns the position of the import that brought the document, or 0 if a change created it. */
+  /** Returns the position of the import that added the document, or 0 if a change created it. */
   public long getImportPosition(int ordinal) {
     return data.importPositions().get(ordinal);
   }

@@ -86,7 +86,7 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
       } else if (changes.getFirst().isDeleteAll()) {
         newRows[fragmentIndex] = RowSet.EMPTY;
       } else {
-        changes.sort(Comparator.comparing(RowChange::key, Values::compare));
+        changes.sort(Comparator.comparing(RowChange::getKey, Values::compare));
         newRows[fragmentIndex] = rows[fragmentIndex].withItems(changes);
       }
     }
@@ -107,7 +107,7 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
         Row before = Objects.requireNonNull(stored.table()).readRow(row);
         if (fragmentIndex == Schema.HEADER_INDEX
             ? current.size() == 0
-            : current.findAddedRow(0, before.key()) < 0) {
+            : current.findAddedRow(0, before.getKey()) < 0) {
           changes.add(new RowChange(fragmentIndex, before, null));
         }
       }

@@ -71,7 +71,7 @@ public final class RowCursor {
       return rows.to();
     }
     int row =
-        rows.table().findRow(nextStoredRow, rows.to(), rows.addedRows()[nextAddedIndex].key());
+        rows.table().findRow(nextStoredRow, rows.to(), rows.addedRows()[nextAddedIndex].getKey());
     return row >= 0 ? row : -row - 1;
   }
 }

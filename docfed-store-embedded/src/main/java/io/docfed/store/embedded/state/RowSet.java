@@ -85,7 +85,7 @@ public record RowSet(
     int addedIndex = 0;
     int removedIndex = 0;
     for (RowChange change : changes) {
-      int found = findAddedRow(addedIndex, change.key());
+      int found = findAddedRow(addedIndex, change.getKey());
       int end = found >= 0 ? found : -found - 1;
       added.addElements(added.size(), addedRows, addedIndex, end - addedIndex);
       addedIndex = found >= 0 ? end + 1 : end;
@@ -93,7 +93,7 @@ public record RowSet(
         added.add(change.after());
       }
       // Stored rows are in key order too, so the removed ones merge without a sort.
-      int row = table == null ? -1 : table.findRow(from, to, change.key());
+      int row = table == null ? -1 : table.findRow(from, to, change.getKey());
       if (row >= 0 && !isRemoved(row)) {
         int removedEnd = getNextIndex(Arrays.binarySearch(removedRows, row));
         removed.addElements(removed.size(), removedRows, removedIndex, removedEnd - removedIndex);
@@ -125,6 +125,6 @@ public record RowSet(
         fromIndex,
         addedRows.length,
         Row.of(key),
-        (left, right) -> Values.compare(left.key(), right.key()));
+        (left, right) -> Values.compare(left.getKey(), right.getKey()));
   }
 }

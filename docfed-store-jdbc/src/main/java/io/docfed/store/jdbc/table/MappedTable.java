@@ -189,7 +189,7 @@ public final class MappedTable {
     List<@Nullable String> literals = new ArrayList<>(2);
     literals.add(identity.formatValue(mapping.toExternalId(id).getStoredValue()));
     if (!isHeader()) {
-      literals.add(columns.getFirst().formatValue(row.key()));
+      literals.add(columns.getFirst().formatValue(row.getKey()));
     }
     return literals;
   }
