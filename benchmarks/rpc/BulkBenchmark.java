@@ -4,7 +4,7 @@ import java.util.*;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Usage: server|client HOST PORT [STREAM_COUNT]. The client reads incompressible bulk streams for 8 s,
+ * Usage: server|client HOST PORT [STREAM_COUNT [LANE]]. The client reads incompressible bulk streams for 8 s,
  * and times 20 KB calls beside them. bulk-link.sh runs both ends over a shaped link.
  */
 final class BulkBenchmark {
@@ -14,7 +14,7 @@ final class BulkBenchmark {
   static void main(String[] arguments) throws Exception {
     var node = new Topology.Node("server", Topology.Role.MEDIATOR, null, 0, arguments[1], Integer.parseInt(arguments[2]));
     Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-benchmark"), 2);
-    byte[] item = new byte[512 << 10];
+    byte[] item = new byte[256 << 10];
     new Random(1).nextBytes(item);
     if (arguments[0].equals("server")) {
       transport.listen(node, new Routes()
@@ -23,10 +23,11 @@ final class BulkBenchmark {
       Thread.currentThread().join();
     }
     Peer peer = transport.connect(node);
+    Lane lane = arguments.length > 4 ? Lane.valueOf(arguments[4]) : Lane.BULK;
     LongAdder bulkBytes = new LongAdder();
     for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
       Thread.startVirtualThread(() -> {
-        try (ResponseStream stream = peer.openStream(Lane.BULK, STREAM, new byte[0], Deadline.unlimited())) {
+        try (ResponseStream stream = peer.openStream(lane, STREAM, new byte[0], Deadline.unlimited())) {
           while (true) { bulkBytes.add(stream.readItem().length); }
         } catch (InterruptedException e) {
           throw new IllegalStateException(e);

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: bulk-link.sh LIBRARY_DIRECTORY STREAM_COUNT CONGESTION_CONTROL. Runs BulkBenchmark between two private network
+# Usage: bulk-link.sh LIBRARY_DIRECTORY STREAM_COUNT CONGESTION_CONTROL [LANE]. Runs BulkBenchmark between two private network
 # namespaces, over a 1 Gbit/s link with a 50 ms queue. Needs root, iproute2 and Java 25.
 set -euo pipefail
 if [[ -z ${IN_NAMESPACE:-} ]]; then
@@ -20,4 +20,4 @@ tc qdisc add dev server root tbf rate 1gbit burst 128kb latency 50ms
 nsenter --net --target "$client_namespace" sh -c 'ip address add 10.0.0.2/24 dev client && ip link set client up'
 "${benchmark[@]}" server 10.0.0.1 7000 &
 until ss --numeric --no-header --listening --tcp | grep -q 7000; do sleep 0.2; done
-nsenter --net --target "$client_namespace" "${benchmark[@]}" client 10.0.0.1 7000 "$2"
+nsenter --net --target "$client_namespace" "${benchmark[@]}" client 10.0.0.1 7000 "$2" "${4:-BULK}"

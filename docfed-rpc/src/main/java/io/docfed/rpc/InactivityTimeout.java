@@ -26,7 +26,8 @@ final class InactivityTimeout {
 
   static boolean isExceeded(int silentTicks, Lane lane, boolean duringHandshake) {
     int limit =
-        MIN_TICKS * (lane == Lane.BULK ? BULK_FACTOR : duringHandshake ? HANDSHAKE_FACTOR : 1);
+        MIN_TICKS
+            * (lane != Lane.INTERACTIVE ? BULK_FACTOR : duringHandshake ? HANDSHAKE_FACTOR : 1);
     if (silentTicks < limit) {
       return false;
     }

@@ -19,12 +19,14 @@ public final class Peer implements AutoCloseable {
   private final Topology.Node node;
   private final Link interactive;
   private final Link bulk;
+  private final Link fileCopy;
 
   Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
     this.transport = transport;
     this.node = node;
     interactive = new Link(transport, node, Lane.INTERACTIVE, interactiveOutbox);
     bulk = new Link(transport, node, Lane.BULK, bulkOutbox);
+    fileCopy = new Link(transport, node, Lane.FILE_COPY, bulkOutbox);
   }
 
   public Topology.Node getNode() {
@@ -47,7 +49,13 @@ public final class Peer implements AutoCloseable {
       ResponseListener listener) {
     Frames.checkPayloadSize(payload);
     ClientCall call = new ClientCall(method, payload, deadline, queryId, listener);
-    (lane == Lane.BULK ? bulk : interactive).startCall(call);
+    Link link =
+        switch (lane) {
+          case INTERACTIVE -> interactive;
+          case BULK -> bulk;
+          case FILE_COPY -> fileCopy;
+        };
+    link.startCall(call);
     return call;
   }
 
@@ -109,6 +117,7 @@ public final class Peer implements AutoCloseable {
   public void close() {
     interactive.close();
     bulk.close();
+    fileCopy.close();
     transport.removePeer(this);
   }
 }

@@ -82,7 +82,8 @@ final class ReplicaCopier {
     ByteWriter request = new ByteWriter();
     request.writeVarLong(minCommit);
     try (ResponseStream stream =
-        replica.openStream(Lane.BULK, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
+        replica.openStream(
+            Lane.FILE_COPY, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
       // An empty first item says that the replica is ready.
       var _ = stream.readItem();
       startListener.run();

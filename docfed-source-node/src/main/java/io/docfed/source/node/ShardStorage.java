@@ -139,8 +139,8 @@ public final class ShardStorage implements AutoCloseable {
   void replaceWithFiles(ResponseStream stream) throws IOException, InterruptedException {
     Path copy = createTransferPath();
     try {
-      DirectoryTransfer.receiveFiles(stream, copy);
-      StoreProvider.forSource(shard.source()).verifyFiles(copy);
+      DirectoryTransfer.receiveFiles(
+          stream, copy, StoreProvider.forSource(shard.source())::verifyFile);
       moveStoreToPreviousDirectory();
       Files.move(copy, storeDirectory);
       DurableFiles.syncFile(directory);

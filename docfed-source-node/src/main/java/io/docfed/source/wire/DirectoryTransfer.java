@@ -2,6 +2,7 @@ package io.docfed.source.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.ResponseStream;
@@ -9,15 +10,33 @@ import io.docfed.rpc.ServerCall;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
-/** Copies a directory over a stream. Each item is a file's relative path and its next bytes. */
+/**
+ * Copies a directory over a stream. Each item is a file's relative path and its next bytes, and a
+ * file's last item is shorter than the others.
+ */
 public final class DirectoryTransfer {
   private static final int CHUNK_BYTES = 256 << 10;
+
+  /** A file is flushed after this many bytes, so that the disk works while the next arrive. */
+  private static final long SYNC_INTERVAL_BYTES = 64 << 20;
+
+  /** Throws if a received file is damaged. */
+  public interface FileVerifier {
+    void verifyFile(Path file) throws IOException;
+  }
 
   private DirectoryTransfer() {}
 
@@ -45,22 +64,67 @@ public final class DirectoryTransfer {
     }
   }
 
-  /** Writes the stream's files durably into a new directory. */
-  public static void receiveFiles(ResponseStream stream, Path directory)
+  /**
+   * Writes the stream's files durably into a new directory. Another thread flushes and verifies
+   * each file while the next one arrives, and so finds it in the page cache.
+   */
+  public static void receiveFiles(ResponseStream stream, Path directory, FileVerifier verifier)
       throws IOException, InterruptedException {
-    for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
-      ByteReader input = new ByteReader(item);
-      Path file = directory.resolve(input.readString());
-      Files.createDirectories(requireNonNull(file.getParent()));
-      try (OutputStream output =
-          Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-        output.write(item, input.getPosition(), input.remaining());
+    try (ExecutorService finisher =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("copy-sync").factory())) {
+      Queue<Future<?>> tasks = new ArrayDeque<>();
+      for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
+        ByteReader input = new ByteReader(item);
+        Path file = directory.resolve(input.readString());
+        boolean isLastChunk = input.remaining() < CHUNK_BYTES;
+        long fileBytes =
+            appendChunk(file, ByteBuffer.wrap(item, input.getPosition(), input.remaining()));
+        if (isLastChunk || fileBytes % SYNC_INTERVAL_BYTES == 0) {
+          tasks.add(
+              finisher.submit(
+                  () -> {
+                    DurableFiles.syncFile(file);
+                    if (isLastChunk) {
+                      verifier.verifyFile(file);
+                    }
+                    return null;
+                  }));
+        }
+        while (!tasks.isEmpty() && tasks.element().isDone()) {
+          awaitTask(tasks.remove());
+        }
+      }
+      for (Future<?> task : tasks) {
+        awaitTask(task);
       }
     }
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) {
-        DurableFiles.syncFile(path);
+      for (Path subdirectory : paths.filter(Files::isDirectory).toList()) {
+        DurableFiles.syncFile(subdirectory);
       }
+    }
+  }
+
+  /** Returns the file's new size. */
+  private static long appendChunk(Path file, ByteBuffer chunk) throws IOException {
+    Files.createDirectories(requireNonNull(file.getParent()));
+    try (FileChannel output =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      while (chunk.hasRemaining()) {
+        output.write(chunk);
+      }
+      return output.size();
+    }
+  }
+
+  private static void awaitTask(Future<?> task) throws IOException, InterruptedException {
+    try {
+      task.get();
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IllegalStateException(e);
     }
   }
 }

@@ -76,8 +76,8 @@ public interface StoreProvider {
     return false;
   }
 
-  /** Throws SOURCE_ERROR if a copy of the result of {@link Store#linkFiles} is damaged. */
-  default void verifyFiles(Path directory) throws IOException {}
+  /** Throws SOURCE_ERROR if a copy of one file of {@link Store#linkFiles} is damaged. */
+  default void verifyFile(Path file) throws IOException {}
 
   /** Returns the provider of the source's store type, or throws SOURCE_ERROR. */
   static StoreProvider forSource(Source source) {

@@ -1,6 +1,7 @@
 package io.docfed.store.embedded;
 
-import com.google.common.io.MoreFiles;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -48,9 +48,8 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   }
 
   @Override
-  public void verifyFiles(Path directory) throws IOException {
-    Path segments = directory.resolve("segments");
-    for (Path file : Files.exists(segments) ? MoreFiles.listFiles(segments) : List.<Path>of()) {
+  public void verifyFile(Path file) throws IOException {
+    if (requireNonNull(file.getParent()).endsWith("segments")) {
       try {
         Segment.verify(file);
       } catch (CorruptSegmentException e) {

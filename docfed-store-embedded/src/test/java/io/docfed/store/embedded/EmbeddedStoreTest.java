@@ -90,12 +90,12 @@ class EmbeddedStoreTest {
   void refusesACopyOfFilesWithAFlippedBit() throws IOException {
     Path file = importAndClose();
     StoreProvider provider = new EmbeddedStoreProvider();
-    provider.verifyFiles(directory);
+    provider.verifyFile(file);
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 4;
     Files.write(SilentDamageTest.makeWritable(file), bytes);
 
-    assertThatThrownBy(() -> provider.verifyFiles(directory))
+    assertThatThrownBy(() -> provider.verifyFile(file))
         .isInstanceOf(DocfedException.class)
         .hasMessageContaining(file.getFileName() + " is corrupt");
   }

@@ -14,6 +14,7 @@ import io.docfed.view.storage.StoredView;
 import io.docfed.view.storage.ViewFingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,9 @@ public final class SliceFactory {
   private final BuildSettings settings;
   private final BuildThrottle throttle;
   private final Consumer<Slice> catchUp;
+
+  /** One copy fills the link. Each further one would only lengthen its queue. */
+  private final Semaphore transferPermit = new Semaphore(1, true);
 
   /** {@code catchUp} replays the log for a new slice, and follows for it from then on. */
   public SliceFactory(
@@ -69,11 +73,17 @@ public final class SliceFactory {
   void copySlice(
       StoredView view, SliceTransfer.Offer offer, SliceDescriptor descriptor, Deadline deadline)
       throws IOException, InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    Stopwatch stopwatch = Stopwatch.createUnstarted();
     Path directory = view.createSlicePath();
     Slice slice;
     try {
-      SliceTransfer.copyFiles(view.getDefinition().name(), offer, directory, deadline);
+      transferPermit.acquire();
+      try {
+        stopwatch.start();
+        SliceTransfer.copyFiles(view.getDefinition().name(), offer, directory, deadline);
+      } finally {
+        transferPermit.release();
+      }
       slice = view.openCopy(directory, descriptor);
     } catch (IOException | InterruptedException | RuntimeException e) {
       DurableFiles.deleteDirectory(directory);

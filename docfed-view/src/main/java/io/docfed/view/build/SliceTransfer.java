@@ -136,8 +136,8 @@ public final class SliceTransfer {
     request.writeString(viewName);
     request.writeString(requireNonNull(offer.sliceName()));
     try (ResponseStream stream =
-        offer.peer().openStream(Lane.BULK, COPY_METHOD, request.toByteArray(), deadline)) {
-      DirectoryTransfer.receiveFiles(stream, directory);
+        offer.peer().openStream(Lane.FILE_COPY, COPY_METHOD, request.toByteArray(), deadline)) {
+      DirectoryTransfer.receiveFiles(stream, directory, _ -> {});
     }
   }
 }
