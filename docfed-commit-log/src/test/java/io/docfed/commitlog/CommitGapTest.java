@@ -6,7 +6,7 @@ import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
-import io.docfed.commitlog.state.MemoryKeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
 import io.docfed.model.id.IdRange;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -12,7 +12,7 @@ import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
-import io.docfed.commitlog.state.MemoryKeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;

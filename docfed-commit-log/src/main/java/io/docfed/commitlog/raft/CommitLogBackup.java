@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import io.docfed.storage.RocksKeyValueStore;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -113,7 +114,7 @@ public final class CommitLogBackup {
       extractFiles(file, extracted);
       // Edited in scratch, so that a killed restore never leaves an archive with the old metadata.
       Path edited = scratch.resolve("edited");
-      try (RocksKeyValueStore store = new RocksKeyValueStore(scratch.resolve("archive"), _ -> {})) {
+      try (RocksKeyValueStore store = ArchiveStores.open(scratch.resolve("archive"), _ -> {})) {
         store.restoreCheckpoint(extracted);
         LogStateMachine machine = new LogStateMachine(store);
         editMetadata(machine, metadataEditor);
@@ -121,7 +122,7 @@ public final class CommitLogBackup {
         store.createCheckpoint(edited);
       }
       try (RocksKeyValueStore store =
-          new RocksKeyValueStore(LogDirectory.getArchive(directory), _ -> {})) {
+          ArchiveStores.open(LogDirectory.getArchive(directory), _ -> {})) {
         store.restoreCheckpoint(edited);
         saveRaftSnapshot(store, memberNames, directory);
       }

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import io.docfed.storage.RocksKeyValueStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -87,7 +88,7 @@ public final class CommitLogNode implements AutoCloseable {
           .filter(name -> !name.equals(nodeName))
           .forEach(name -> peers.put(name, transport.connect(topology.getNode(name))));
       RocksKeyValueStore store =
-          new RocksKeyValueStore(LogDirectory.getArchive(directory), this::stopOnFailure);
+          ArchiveStores.open(LogDirectory.getArchive(directory), this::stopOnFailure);
       closers.push(store::close);
 
       RecoveryGate gate = new RecoveryGate();

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import io.docfed.storage.RocksKeyValueStore;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;

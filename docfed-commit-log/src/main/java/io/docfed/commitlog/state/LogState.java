@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.storage.KeyValueStore;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.io.ByteReader;

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.storage.KeyValueStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.commitlog.Decision;

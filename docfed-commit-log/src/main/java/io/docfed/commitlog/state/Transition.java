@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.storage.KeyValueStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 

@@ -8,7 +8,7 @@ import io.docfed.commitlog.raft.QueryServer;
 import io.docfed.commitlog.state.ArchiveAnswers;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
-import io.docfed.commitlog.state.MemoryKeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
 import java.util.concurrent.CompletableFuture;

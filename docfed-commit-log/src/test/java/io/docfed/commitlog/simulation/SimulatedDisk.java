@@ -2,8 +2,8 @@ package io.docfed.commitlog.simulation;
 
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.EntryTime;
-import io.docfed.commitlog.state.KeyValueStore;
-import io.docfed.commitlog.state.MemoryKeyValueStore;
+import io.docfed.storage.KeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,24 +29,17 @@ final class SimulatedDisk {
 
   KeyValueStore openStore(Random random) {
     storeWrites.subList(random.nextInt(storeWrites.size() + 1), storeWrites.size()).clear();
-    KeyValueStore memory = new MemoryKeyValueStore();
-    storeWrites.forEach(memory::write);
-    return new KeyValueStore() {
-      @Override
-      public byte[] get(byte[] key) {
-        return memory.get(key);
-      }
-
-      @Override
-      public List<byte[]> scanKeys(byte[] from, byte[] to, boolean descending, int limit) {
-        return memory.scanKeys(from, to, descending, limit);
-      }
-
-      @Override
-      public void write(List<KeyValueStore.Entry> entries) {
-        storeWrites.add(entries);
-        memory.write(entries);
-      }
-    };
+    List<List<KeyValueStore.Entry>> survivingWrites = List.copyOf(storeWrites);
+    storeWrites.clear();
+    KeyValueStore store =
+        new MemoryKeyValueStore() {
+          @Override
+          public synchronized void write(List<KeyValueStore.Entry> entries) {
+            storeWrites.add(entries);
+            super.write(entries);
+          }
+        };
+    survivingWrites.forEach(store::write);
+    return store;
   }
 }

@@ -1,5 +1,11 @@
 package io.docfed.store.embedded;
 
+import io.docfed.storage.RocksKeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
+import io.docfed.storage.KeyValueStore;
+import io.docfed.store.embedded.segment.Utf8Key;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -34,12 +40,32 @@ final class Manifest implements AutoCloseable {
   private static final String CHANGE_PREFIX = "change/";
   private static final String JOURNAL_PREFIX = "journal/";
 
+  /** Most records are deleted within minutes, and many stores may share one machine. */
+  private static final long WRITE_BUFFER_BYTES = 8 << 20;
+
+  private static final int MAX_OPEN_FILES = 256;
+
   private final KeyValueStore records;
   private final boolean durable;
 
   Manifest(Path directory, boolean durable) throws IOException {
     this.durable = durable;
-    records = durable ? new RocksKeyValueStore(directory) : new MemoryKeyValueStore();
+    records = durable ? openDurableRecords(directory) : new MemoryKeyValueStore();
+  }
+
+  private static KeyValueStore openDurableRecords(Path directory) throws IOException {
+    return new RocksKeyValueStore(
+        directory,
+        new RocksKeyValueStore.Settings(
+            /* hasWriteAheadLog= */ true,
+            options ->
+                options
+                    .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                    .setMaxOpenFiles(MAX_OPEN_FILES)
+                    .setStatsDumpPeriodSec(0)
+                    .setStatsPersistPeriodSec(0),
+            _ -> {},
+            () -> new IllegalStateException("the store in " + directory + " is closed")));
   }
 
   /** The changes of one write that no segment holds yet. */
@@ -89,7 +115,7 @@ final class Manifest implements AutoCloseable {
   }
 
   void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
-    records.scan(
+    scanPrefix(
         JOURNAL_PREFIX + keyPrefix,
         (key, value) -> consumer.accept(key.substring(JOURNAL_PREFIX.length()), value));
   }
@@ -99,7 +125,7 @@ final class Manifest implements AutoCloseable {
   }
 
   void linkFiles(Path target) {
-    records.linkFiles(target);
+    records.createCheckpoint(target);
   }
 
   void sync() {
@@ -113,11 +139,19 @@ final class Manifest implements AutoCloseable {
 
   private <T> Map<String, T> readAll(String prefix, Function<ByteReader, T> decoder) {
     Map<String, T> values = new LinkedHashMap<>();
-    records.scan(
+    scanPrefix(
         prefix,
         (key, value) ->
             values.put(key.substring(prefix.length()), decoder.apply(new ByteReader(value))));
     return values;
+  }
+
+  private void scanPrefix(String prefix, BiConsumer<String, byte[]> consumer) {
+    byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
+    records.scanEntries(
+        start,
+        Utf8Key.getPrefixEnd(start),
+        (key, value) -> consumer.accept(new String(key, StandardCharsets.UTF_8), value));
   }
 
   private static String getShadowPrefix(Segment segment) {
@@ -197,7 +231,10 @@ final class Manifest implements AutoCloseable {
 
     /** The batch is durable after the next {@link Manifest#sync}. */
     void commit() {
-      records.write(entries);
+      List<KeyValueStore.Entry> encoded = new ArrayList<>(entries.size());
+      entries.forEach(
+          (key, value) -> encoded.add(new KeyValueStore.Entry(key.getBytes(StandardCharsets.UTF_8), value)));
+      records.write(encoded);
     }
 
     private void put(String key, Consumer<ByteWriter> encoder) {

@@ -1,5 +1,7 @@
-package io.docfed.commitlog.state;
+package io.docfed.storage;
 
+import java.util.function.BiConsumer;
+import java.nio.file.Path;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +11,8 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap, for a log that runs inside one process. */
-public final class MemoryKeyValueStore implements KeyValueStore {
+/** A store on the heap, for data that need not outlive the process. */
+public class MemoryKeyValueStore implements KeyValueStore {
   private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 
   @Override
@@ -28,6 +30,15 @@ public final class MemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public void scanEntries(byte[] from, byte[] to, BiConsumer<byte[], byte[]> consumer) {
+    NavigableMap<byte[], byte[]> range;
+    synchronized (this) {
+      range = new TreeMap<>(values.subMap(from, to));
+    }
+    range.forEach(consumer);
+  }
+
+  @Override
   public synchronized void write(List<Entry> entries) {
     for (Entry entry : entries) {
       if (entry.value() == null) {
@@ -36,5 +47,18 @@ public final class MemoryKeyValueStore implements KeyValueStore {
         values.put(entry.key(), entry.value());
       }
     }
+  }
+
+  @Override
+  public void sync() {}
+
+  @Override
+  public void createCheckpoint(Path target) {
+    throw new UnsupportedOperationException("a store on the heap has no files to link into " + target);
+  }
+
+  @Override
+  public synchronized void close() {
+    values.clear();
   }
 }

@@ -1,10 +1,8 @@
-package io.docfed.commitlog.raft;
+package io.docfed.storage;
 
+import java.util.function.Supplier;
+import java.util.function.BiConsumer;
 import com.google.common.io.MoreFiles;
-import io.docfed.commitlog.state.KeyValueStore;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
-import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,14 +27,8 @@ import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/**
- * The state machine's store on disk. It has no write-ahead log of its own: after a crash it holds
- * the entries up to its last flush, and the Raft log supplies the rest.
- */
-final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
-  /** Bounds the entries that are applied again after a crash, to about 20,000. */
-  private static final long WRITE_BUFFER_BYTES = 32 << 20;
-
+/** A store in a RocksDB directory. The module that uses it must declare rocksdbjni. */
+public final class RocksKeyValueStore implements KeyValueStore {
   static {
     RocksDB.loadLibrary();
   }
@@ -44,12 +36,11 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private final Path directory;
   private final Path staged;
   private final Path replaced;
-  private final Consumer<UncheckedIOException> failureListener;
-  private final BloomFilter filter = new BloomFilter(10);
+  private final Settings settings;
   private final Options options = new Options();
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteOptions writeOptions = new WriteOptions();
 
-  /** Held exclusively only to replace or close the database. */
+  /** Held exclusively to replace or close the database: a call on a closed handle would crash the process. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private @Nullable RocksDB database;
@@ -58,25 +49,40 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     T run(RocksDB database) throws RocksDBException;
   }
 
-  /** The listener is notified of every failed read or write, such as a checksum mismatch. */
-  RocksKeyValueStore(Path directory, Consumer<UncheckedIOException> failureListener)
-      throws IOException {
+  /**
+   * How one owner uses its store.
+   *
+   * @param hasWriteAheadLog if false, a crash loses the writes after the last flush
+   * @param tuning sets the options that depend on the workload
+   * @param failureListener is given every failed read or write, such as a checksum mismatch
+   * @param closedError creates the exception for a call after {@link #close}
+   */
+  public record Settings(
+      boolean hasWriteAheadLog,
+      Consumer<Options> tuning,
+      Consumer<UncheckedIOException> failureListener,
+      Supplier<RuntimeException> closedError) {}
+
+  /** Opens or creates the store. It also uses the siblings of directory that end in .new and .old. */
+  public RocksKeyValueStore(Path directory, Settings settings) throws IOException {
     this.directory = directory;
-    this.failureListener = failureListener;
+    this.settings = settings;
     staged = directory.resolveSibling(directory.getFileName() + ".new");
     replaced = directory.resolveSibling(directory.getFileName() + ".old");
-    deleteTemporaryCopies();
+    writeOptions.setDisableWAL(!settings.hasWriteAheadLog());
     options
         .setCreateIfMissing(true)
-        .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-        .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMemtableWholeKeyFiltering(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(2)
-        .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
-    database = openDatabase(directory);
+        .setKeepLogFileNum(2);
+    settings.tuning().accept(options);
+    try {
+      deleteTemporaryCopies();
+      database = openDatabase(directory);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
   }
 
   @Override
@@ -86,7 +92,34 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public List<byte[]> scanKeys(byte[] from, byte[] to, boolean descending, int limit) {
-    return execute(
+    List<byte[]> keys = new ArrayList<>();
+    iterateRange(
+        from,
+        to,
+        iterator -> {
+          Runnable seek = descending ? iterator::seekToLast : iterator::seekToFirst;
+          Runnable step = descending ? iterator::prev : iterator::next;
+          for (seek.run(); keys.size() < limit && iterator.isValid(); step.run()) {
+            keys.add(iterator.key());
+          }
+        });
+    return keys;
+  }
+
+  @Override
+  public void scanEntries(byte[] from, byte[] to, BiConsumer<byte[], byte[]> consumer) {
+    iterateRange(
+        from,
+        to,
+        iterator -> {
+          for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+            consumer.accept(iterator.key(), iterator.value());
+          }
+        });
+  }
+
+  private void iterateRange(byte[] from, byte[] to, Consumer<RocksIterator> reader) {
+    execute(
         open -> {
           try (Slice lowerBound = new Slice(from);
               Slice upperBound = new Slice(to);
@@ -95,14 +128,9 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
                       .setIterateLowerBound(lowerBound)
                       .setIterateUpperBound(upperBound);
               RocksIterator iterator = open.newIterator(bounds)) {
-            Runnable seek = descending ? iterator::seekToLast : iterator::seekToFirst;
-            Runnable step = descending ? iterator::prev : iterator::next;
-            List<byte[]> keys = new ArrayList<>();
-            for (seek.run(); keys.size() < limit && iterator.isValid(); step.run()) {
-              keys.add(iterator.key());
-            }
+            reader.accept(iterator);
             iterator.status();
-            return keys;
+            return true;
           }
         });
   }
@@ -125,8 +153,18 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
         });
   }
 
+  @Override
+  public void sync() {
+    execute(
+        open -> {
+          open.syncWal();
+          return true;
+        });
+  }
+
   /** Flushes, and hard-links the files into target, which must not exist. */
-  void createCheckpoint(Path target) {
+  @Override
+  public void createCheckpoint(Path target) {
     execute(
         open -> {
           try (Checkpoint checkpoint = Checkpoint.create(open)) {
@@ -140,7 +178,7 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
    * Replaces the content with a checkpoint, after verifying its checksums. A crash leaves the old
    * content, the new one or none.
    */
-  void restoreCheckpoint(Path checkpoint) throws IOException {
+  public void restoreCheckpoint(Path checkpoint) throws IOException {
     deleteTemporaryCopies();
     Files.createDirectory(staged);
     for (Path file : MoreFiles.listFiles(checkpoint)) {
@@ -188,13 +226,13 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     lock.readLock().lock();
     try {
       if (database == null) {
-        throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the node has stopped");
+        throw settings.closedError().get();
       }
       return operation.run(database);
     } catch (RocksDBException e) {
       UncheckedIOException failure =
-          new UncheckedIOException(directory + ": " + e.getMessage(), new IOException(e));
-      failureListener.accept(failure);
+          new UncheckedIOException("I/O error in " + directory + ": " + e.getMessage(), new IOException(e));
+      settings.failureListener().accept(failure);
       throw failure;
     } finally {
       lock.readLock().unlock();
@@ -215,7 +253,6 @@ final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       closeDatabase();
       writeOptions.close();
       options.close();
-      filter.close();
     } finally {
       lock.writeLock().unlock();
     }
