@@ -1,5 +1,9 @@
 package io.docfed.mediator.fetch;
 
+import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.rewrite.Condition;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.SubqueryTrace;
@@ -38,6 +42,7 @@ public final class SubqueryRunner {
   private final QueryContext context;
   private final Snapshot snapshot;
   private final ReaderOptions options;
+  private final Supplier<Condition> rowFilter;
 
   private final TraceRecorder trace = new TraceRecorder();
 
@@ -78,6 +83,14 @@ public final class SubqueryRunner {
     this.context = context;
     this.snapshot = snapshot;
     this.options = options;
+    rowFilter =
+        Suppliers.memoize(
+            () -> new FilterNormalizer(federation, options.parameters()).normalize(options.rowFilter()));
+  }
+
+  /** Returns the row filter of the options, normalized once for all searches of the query. */
+  public Condition getRowFilter() {
+    return options.hasRowFilter() ? rowFilter.get() : Condition.All.TRUE;
   }
 
   public Federation getFederation() {

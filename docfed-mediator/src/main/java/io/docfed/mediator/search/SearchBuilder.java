@@ -37,9 +37,7 @@ final class SearchBuilder {
       return build(
           addExistenceCheck(rewriter.rewrite(condition), List.of(), checksExistence), context);
     }
-    Condition rowFilter =
-        new FilterNormalizer(context.getFederation(), options.parameters())
-            .normalize(options.rowFilter());
+    Condition rowFilter = context.getRunner().getRowFilter();
     RowFilterRewriter.Plan plan =
         new RowFilterRewriter(rewriter, condition, rowFilter).rewrite(options.rowFilter());
     List<SearchPlan> plans = new ArrayList<>(plan.leading());

@@ -63,7 +63,7 @@ public final class RowFilterRewriter {
       if (conjunct instanceof Condition.IdWithin
           || (isPushed && canShareSubquery(conjunct, ids == null))) {
         leading.add(conjunct);
-      } else if (!policyConjuncts.contains(conjunct) && !testsOnlyId(conjunct)) {
+      } else if (isUserPredicate(conjunct, policyConjuncts)) {
         guarded.add(conjunct);
       }
     }
@@ -73,6 +73,32 @@ public final class RowFilterRewriter {
     }
     return new Plan(
         leadingPlans, new SearchPlan.Barrier(rewriteConjuncts(guarded)), isPushed, ids != null);
+  }
+
+  /**
+   * Returns whether a search within one store, such as a view's slice, must evaluate rowFilter
+   * first: only if a predicate of the user has an expression. The store's own filters cannot fail,
+   * and share one call with the row filter, so an index can lead.
+   */
+  public static boolean needsBarrier(Condition condition, Condition rowFilter) {
+    List<Condition> policyConjuncts = rowFilter.getConjuncts();
+    return condition.getConjuncts().stream()
+        .anyMatch(conjunct -> hasResidual(conjunct) && isUserPredicate(conjunct, policyConjuncts));
+  }
+
+  private static boolean isUserPredicate(Condition conjunct, List<Condition> policyConjuncts) {
+    return !policyConjuncts.contains(conjunct) && !testsOnlyId(conjunct);
+  }
+
+  private static boolean hasResidual(Condition condition) {
+    return switch (condition) {
+      case Condition.Residual _ -> true;
+      case Condition.All(List<Condition> operands) ->
+          operands.stream().anyMatch(RowFilterRewriter::hasResidual);
+      case Condition.Any(List<Condition> operands) ->
+          operands.stream().anyMatch(RowFilterRewriter::hasResidual);
+      default -> false;
+    };
   }
 
   /** A search for given ids reads no collection of a hidden document. */

@@ -1,5 +1,7 @@
 package io.docfed.view.query;
 
+import io.docfed.planner.rewrite.RowFilterRewriter;
+import java.util.Objects;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -80,36 +82,20 @@ final class ConditionTranslator {
   }
 
   /**
-   * Returns the row filter that must precede the condition's other expressions in a slice, without
-   * parameters. It is TRUE if the view cannot evaluate the row filter, or if there are no such
-   * expressions: the store's own filters share the view's call with the row filter, so an index can
-   * lead.
+   * Returns the row filter that a slice must evaluate before the rest of the condition, without
+   * parameters. It is TRUE if the view cannot evaluate the row filter, or if {@link
+   * RowFilterRewriter#needsBarrier} is false.
    *
    * @param translated a result of {@link #translate}
+   * @param rowFilter the normalized row filter of the options
    */
-  Expression translateRowFilter(Condition translated) {
-    if (!options.hasRowFilter() || !holds(options.rowFilter())) {
-      return Expression.TRUE;
-    }
-    Condition rowFilter =
-        translate(
-            new FilterNormalizer(federation, options.parameters()).normalize(options.rowFilter()));
-    List<Condition> policy = rowFilter == null ? List.of() : rowFilter.getConjuncts();
-    return translated.getConjuncts().stream()
-            .anyMatch(conjunct -> hasResidual(conjunct) && !policy.contains(conjunct))
+  Expression translateRowFilter(Condition translated, Condition rowFilter) {
+    return options.hasRowFilter()
+            && holds(options.rowFilter())
+            && RowFilterRewriter.needsBarrier(
+                translated, Objects.requireNonNullElse(translate(rowFilter), Condition.All.TRUE))
         ? bindParameters(options.rowFilter())
         : Expression.TRUE;
-  }
-
-  private static boolean hasResidual(Condition condition) {
-    return switch (condition) {
-      case Condition.Residual _ -> true;
-      case Condition.All(List<Condition> operands) ->
-          operands.stream().anyMatch(ConditionTranslator::hasResidual);
-      case Condition.Any(List<Condition> operands) ->
-          operands.stream().anyMatch(ConditionTranslator::hasResidual);
-      default -> false;
-    };
   }
 
   private @Nullable Condition translateAll(

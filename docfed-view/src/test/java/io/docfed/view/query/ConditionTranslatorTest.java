@@ -53,10 +53,9 @@ class ConditionTranslatorTest {
             FEDERATION,
             FEDERATION.getMaterializedViews().getFirst(),
             new ReaderOptions(parameters, false, true, false, analyzeFilter(ROW_FILTER)));
-    Condition condition =
-        new FilterNormalizer(FEDERATION, parameters)
-            .normalize(analyzeFilter(ROW_FILTER + " AND (" + filter + ")"));
-    return translator.translateRowFilter(Objects.requireNonNull(translator.translate(condition)));
+    FilterNormalizer normalizer = new FilterNormalizer(FEDERATION, parameters);
+    Condition condition = normalizer.normalize(analyzeFilter(ROW_FILTER + " AND (" + filter + ")"));
+    return translator.translateRowFilter(Objects.requireNonNull(translator.translate(condition)), normalizer.normalize(analyzeFilter(ROW_FILTER)));
   }
 
   private static Expression analyzeFilter(String filter) {
