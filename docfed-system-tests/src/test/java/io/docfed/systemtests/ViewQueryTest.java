@@ -1,5 +1,6 @@
 package io.docfed.systemtests;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -341,6 +342,30 @@ class ViewQueryTest {
     List<JsonNode> plan = execute("EXPLAIN " + sql, true, REGION_USER).rows();
     federation.getViews().uncoveredIds = () -> IdList.EMPTY;
     assertThat(execute("EXPLAIN " + sql, true, REGION_USER).rows()).isEqualTo(plan);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL", "REMOTE"})
+  void documentOutsideTheViewsFilterCausesNoEvaluationError(ShardState shard) throws IOException {
+    start(
+        FEDERATION.substring(0, FEDERATION.indexOf("  everything:"))
+            + "  failed: {where: \"checks.result = 'FAILED'\", fields: [day, checks, lines]}",
+        0);
+    federation.getViews().setShards(shard);
+    federation.stoppedSources.addAll(List.of("r0", "r1", "r2", "r3", "shop", "lab"));
+    String search = "SELECT id FROM orders d WHERE " + FAILED + " AND ";
+    String division = "100 / (SELECT count(*) FROM d.lines) > 1";
+
+    // Order 1 has a line, and the view holds no row of it.
+    assertThat(executeAndCompare(search + "((id = 1 AND " + division + ") OR id = 10)").rows())
+        .extracting(row -> row.get("id").asInt())
+        .containsExactly(10);
+    // The divisor is zero only for order 8, which has no failed check.
+    assertThat(execute(search + "400 / (day - 8) <> 0").rows()).hasSize(ORDER_COUNT / 5);
+
+    // Order 15 is in the view, and has no line.
+    federation.stoppedSources.clear();
+    assertThatThrownBy(() -> execute(search + division)).hasMessageContaining("division by zero");
   }
 
   @Test
