@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Values by key, in unsigned byte order. Thread-safe. An I/O error is an UncheckedIOException.
- */
+/** Values by key, in unsigned byte order. Thread-safe. An I/O error is an UncheckedIOException. */
 public interface KeyValueStore extends AutoCloseable {
   /** A key with its value. In a write, a null value deletes the key. */
   record Entry(byte[] key, byte @Nullable [] value) {}

@@ -1,14 +1,14 @@
 package io.docfed.storage;
 
-import java.util.function.BiConsumer;
-import java.nio.file.Path;
 import com.google.common.collect.Iterators;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, for data that need not outlive the process. */
@@ -54,7 +54,8 @@ public class MemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public void createCheckpoint(Path target) {
-    throw new UnsupportedOperationException("a store on the heap has no files to link into " + target);
+    throw new UnsupportedOperationException(
+        "a store on the heap has no files to link into " + target);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.docfed.storage;
 
-import java.util.function.Supplier;
-import java.util.function.BiConsumer;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
@@ -40,7 +38,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
   private final Options options = new Options();
   private final WriteOptions writeOptions = new WriteOptions();
 
-  /** Held exclusively to replace or close the database: a call on a closed handle would crash the process. */
+  /**
+   * Held exclusively to replace or close the database: a call on a closed handle would crash the
+   * process.
+   */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private @Nullable RocksDB database;
@@ -63,7 +64,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
       Consumer<UncheckedIOException> failureListener,
       Supplier<RuntimeException> closedError) {}
 
-  /** Opens or creates the store. It also uses the siblings of directory that end in .new and .old. */
+  /**
+   * Opens or creates the store. It also uses the siblings of directory that end in .new and .old.
+   */
   public RocksKeyValueStore(Path directory, Settings settings) throws IOException {
     this.directory = directory;
     this.settings = settings;
@@ -231,7 +234,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
       return operation.run(database);
     } catch (RocksDBException e) {
       UncheckedIOException failure =
-          new UncheckedIOException("I/O error in " + directory + ": " + e.getMessage(), new IOException(e));
+          new UncheckedIOException(
+              "I/O error in " + directory + ": " + e.getMessage(), new IOException(e));
       settings.failureListener().accept(failure);
       throw failure;
     } finally {

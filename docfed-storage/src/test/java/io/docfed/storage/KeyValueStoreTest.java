@@ -19,11 +19,19 @@ class KeyValueStoreTest {
   @ValueSource(booleans = {false, true})
   void scansHalfOpenRangesInUnsignedOrder(boolean isOnDisk) throws IOException {
     try (KeyValueStore store = isOnDisk ? openStore("store") : new MemoryKeyValueStore()) {
-      store.write(List.of(createEntry(200), createEntry(1), createEntry(2), createEntry(3), createEntry(100), createEntry(250)));
+      store.write(
+          List.of(
+              createEntry(200),
+              createEntry(1),
+              createEntry(2),
+              createEntry(3),
+              createEntry(100),
+              createEntry(250)));
       store.write(List.of(new KeyValueStore.Entry(toBytes(3), null)));
 
       assertThat(store.get(toBytes(3))).isNull();
-      assertThat(store.scanKeys(toBytes(2), toBytes(250), true, 2)).containsExactly(toBytes(200), toBytes(100));
+      assertThat(store.scanKeys(toBytes(2), toBytes(250), true, 2))
+          .containsExactly(toBytes(200), toBytes(100));
       List<byte[]> values = new ArrayList<>();
       store.scanEntries(toBytes(2), toBytes(250), (_, value) -> values.add(value));
       assertThat(values).containsExactly(toBytes(-2), toBytes(-100), toBytes(-200));
@@ -53,7 +61,8 @@ class KeyValueStoreTest {
   private RocksKeyValueStore openStore(String name) throws IOException {
     return new RocksKeyValueStore(
         directory.resolve(name),
-        new RocksKeyValueStore.Settings(true, _ -> {}, _ -> {}, () -> new IllegalStateException(name + " is closed")));
+        new RocksKeyValueStore.Settings(
+            true, _ -> {}, _ -> {}, () -> new IllegalStateException(name + " is closed")));
   }
 
   private static KeyValueStore.Entry createEntry(int key) {

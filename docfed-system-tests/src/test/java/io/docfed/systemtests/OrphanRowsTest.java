@@ -1,8 +1,5 @@
 package io.docfed.systemtests;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,14 +13,18 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Collection rows without a header belong to no document, with and without views. The orders 1 to 4
- * exist. The adopted database bank has payments of 2 and 3, and of 0, 50 and 99, which have no header.
+ * exist. The adopted database bank has payments of 2 and 3, and of 0, 50 and 99, which have no
+ * header.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -80,8 +81,11 @@ class OrphanRowsTest {
     for (boolean usesViews : List.of(true, false)) {
       ApiResponse response =
           client.sendQuery(
-              ApiClient.createQuery("SELECT " + value + " AS value FROM " + from).put("use_views", usesViews));
-      assertThat(String.join(" ", response.getColumn("value"))).as("use_views: %s", usesViews).isEqualTo(expected);
+              ApiClient.createQuery("SELECT " + value + " AS value FROM " + from)
+                  .put("use_views", usesViews));
+      assertThat(String.join(" ", response.getColumn("value")))
+          .as("use_views: %s", usesViews)
+          .isEqualTo(expected);
     }
   }
 
@@ -90,7 +94,8 @@ class OrphanRowsTest {
     assertThat(client.sendGet("/v1/views").requireSuccess().findValuesAsText("document_count"))
         .containsExactlyInAnyOrder("4", "1");
     ApiResponse response =
-        client.sendQuery("SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.payments WHERE amount >= 300)");
+        client.sendQuery(
+            "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.payments WHERE amount >= 300)");
     assertThat(response.getColumn("id")).containsExactly("3");
     assertThat(response.getStrings("/stats/sources_contacted")).isEmpty();
     assertThat(client.getDocument("orders", 99).status()).isEqualTo(404);
@@ -102,16 +107,19 @@ class OrphanRowsTest {
     ObjectNode create = Json.createObject();
     create.putObject("create").put("region", "S").put("reference", "50");
     client.sendAmendment("orders", 50, create).requireSuccess();
-      for (String sql :
-          List.of(
-              "SELECT * FROM orders WHERE region = 'S'",
-              "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.payments WHERE amount >= 300)",
-              "SELECT id FROM orders o WHERE (SELECT sum(amount) FROM o.payments) > 250")) {
-        assertThat(client.sendQuery(sql).requireSuccess().get("rows"))
-            .as(sql)
-            .isNotEmpty()
-            .isEqualTo(
-                client.sendQuery(ApiClient.createQuery(sql).put("use_views", false)).requireSuccess().get("rows"));
-      }
+    for (String sql :
+        List.of(
+            "SELECT * FROM orders WHERE region = 'S'",
+            "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.payments WHERE amount >= 300)",
+            "SELECT id FROM orders o WHERE (SELECT sum(amount) FROM o.payments) > 250")) {
+      assertThat(client.sendQuery(sql).requireSuccess().get("rows"))
+          .as(sql)
+          .isNotEmpty()
+          .isEqualTo(
+              client
+                  .sendQuery(ApiClient.createQuery(sql).put("use_views", false))
+                  .requireSuccess()
+                  .get("rows"));
+    }
   }
 }

@@ -27,7 +27,10 @@ final class ArchiveStores {
     return new RocksKeyValueStore(
         directory,
         new RocksKeyValueStore.Settings(
-            /* hasWriteAheadLog= */ false, ArchiveStores::tuneOptions, failureListener, () -> new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the node has stopped")));
+            /* hasWriteAheadLog= */ false,
+            ArchiveStores::tuneOptions,
+            failureListener,
+            () -> new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the node has stopped")));
   }
 
   private static void tuneOptions(Options options) {

@@ -1,6 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import io.docfed.storage.RocksKeyValueStore;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -30,6 +29,7 @@ import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RocksKeyValueStore;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import io.docfed.storage.RocksKeyValueStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -16,6 +15,7 @@ import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RocksKeyValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import io.docfed.storage.RocksKeyValueStore;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -22,6 +21,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.ServerCall;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RocksKeyValueStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

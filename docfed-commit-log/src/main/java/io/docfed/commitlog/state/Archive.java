@@ -1,6 +1,5 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.storage.KeyValueStore;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
+import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.storage.KeyValueStore;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.KeyValueStore;
 import java.util.Collections;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.storage.KeyValueStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.model.io.Codecs;
+import io.docfed.storage.KeyValueStore;
 import java.util.List;
 
 /**

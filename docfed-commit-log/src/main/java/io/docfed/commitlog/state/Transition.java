@@ -1,6 +1,5 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.storage.KeyValueStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.Codecs;
+import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

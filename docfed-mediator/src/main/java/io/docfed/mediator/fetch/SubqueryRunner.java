@@ -1,9 +1,6 @@
 package io.docfed.mediator.fetch;
 
-import io.docfed.planner.rewrite.FilterNormalizer;
-import io.docfed.planner.rewrite.Condition;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.SubqueryTrace;
@@ -21,6 +18,8 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's subqueries at its snapshot, with admission, totals and tracing. */
@@ -85,7 +85,9 @@ public final class SubqueryRunner {
     this.options = options;
     rowFilter =
         Suppliers.memoize(
-            () -> new FilterNormalizer(federation, options.parameters()).normalize(options.rowFilter()));
+            () ->
+                new FilterNormalizer(federation, options.parameters())
+                    .normalize(options.rowFilter()));
   }
 
   /** Returns the row filter of the options, normalized once for all searches of the query. */

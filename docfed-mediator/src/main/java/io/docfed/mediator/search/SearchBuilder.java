@@ -9,7 +9,6 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.rewrite.Condition;
-import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ReadOnlyReads;
 import io.docfed.planner.rewrite.RowFilterRewriter;
 import io.docfed.planner.rewrite.SearchPlan;

@@ -1,20 +1,20 @@
 package io.docfed.store.embedded;
 
-import io.docfed.storage.RocksKeyValueStore;
-import io.docfed.storage.MemoryKeyValueStore;
-import io.docfed.storage.KeyValueStore;
-import io.docfed.store.embedded.segment.Utf8Key;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.KeyValueStore;
+import io.docfed.storage.MemoryKeyValueStore;
+import io.docfed.storage.RocksKeyValueStore;
 import io.docfed.store.embedded.segment.Segment;
+import io.docfed.store.embedded.segment.Utf8Key;
 import io.docfed.store.embedded.state.PagedBitSet;
 import io.docfed.store.embedded.state.SegmentView;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -233,7 +233,8 @@ final class Manifest implements AutoCloseable {
     void commit() {
       List<KeyValueStore.Entry> encoded = new ArrayList<>(entries.size());
       entries.forEach(
-          (key, value) -> encoded.add(new KeyValueStore.Entry(key.getBytes(StandardCharsets.UTF_8), value)));
+          (key, value) ->
+              encoded.add(new KeyValueStore.Entry(key.getBytes(StandardCharsets.UTF_8), value)));
       records.write(encoded);
     }
 

@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.planner.rewrite.RowFilterRewriter;
-import java.util.Objects;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -14,8 +12,10 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.LinearComparison;
+import io.docfed.planner.rewrite.RowFilterRewriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import com.google.common.base.Utf8;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.schema.DataType;
@@ -135,7 +136,7 @@ final class GroupTotals {
   }
 
   private static long estimateBytes(@Nullable Object value) {
-    return (long) Long.BYTES + (value instanceof String text ? text.length() : 0);
+    return (long) Long.BYTES + (value instanceof String text ? Utf8.encodedLength(text) : 0);
   }
 
   private static BigInteger getSum(Totals totals, int index) {

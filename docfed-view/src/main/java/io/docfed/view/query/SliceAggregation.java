@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the partial aggregates of one call, slice by slice. */
 final class SliceAggregation implements SliceVisitor.Work {
-  private static final int WINDOW_SIZE = 32_768;
+  private static final int MAX_WINDOW_SIZE = 32_768;
 
-  /** Beyond this size of the result, the remaining ranges are left to another call. */
-  private static final int MAX_RESULT_BYTES = 1 << 20;
+  /** Bounds one window of a wide grouping, in which every document may start a group. */
+  private static final int MAX_WINDOW_VALUE_COUNT = 1 << 19;
 
   /** Bounds one window of values that may be long. */
   private static final int MAX_FETCH_BYTES = 256 << 10;
 
-  private static final int FETCH_WINDOW_SIZE = 4096;
+  private static final int MAX_FETCH_WINDOW_SIZE = 4096;
 
   private final SliceSearch search;
   private final ViewGrouping grouping;
@@ -39,9 +39,8 @@ final class SliceAggregation implements SliceVisitor.Work {
   private final Deadline deadline;
   private final SliceVisitor visitor;
   private final QueryContext context;
-  private final List<Row> rows = new ArrayList<>();
-  private final List<IdRange> pendingRanges = new ArrayList<>();
-  private long resultBytes;
+  private final int windowSize;
+  private final GroupCollector collector = new GroupCollector();
 
   SliceAggregation(
       SliceFederation federation, SliceSearch search, ViewGrouping grouping, SliceVisitor visitor) {
@@ -56,33 +55,27 @@ final class SliceAggregation implements SliceVisitor.Work {
         headerFields.stream().allMatch(federation::hasShortValues)
             ? null
             : RowProjection.of(federation.getHeader(), headerFields);
+    int valuesPerGroup = Math.max(1, grouping.keyFields().size() + grouping.measures().size());
+    windowSize =
+        Math.clamp(
+            MAX_WINDOW_VALUE_COUNT / valuesPerGroup,
+            1,
+            boundedProjection == null ? MAX_WINDOW_SIZE : MAX_FETCH_WINDOW_SIZE);
   }
 
-  synchronized ViewOperation.Groups getGroups() {
-    return new ViewOperation.Groups(rows, pendingRanges);
+  ViewOperation.Groups getGroups() {
+    return collector.getGroups();
   }
 
   @Override
   public void visit(PinnedSlice slice) {
     GroupTotals totals = new GroupTotals(grouping);
     IdRange rest = slice.getRange();
-    while (rest != null && getResultBytes() + totals.estimateBytes() < MAX_RESULT_BYTES) {
+    while (rest != null && collector.hasCapacity(totals)) {
       visitor.beginPart(this);
       rest = addWindow(slice, rest, totals);
     }
-    addResult(totals, rest);
-  }
-
-  private synchronized long getResultBytes() {
-    return resultBytes;
-  }
-
-  private synchronized void addResult(GroupTotals totals, @Nullable IdRange rest) {
-    rows.addAll(totals.toRows());
-    resultBytes += totals.estimateBytes();
-    if (rest != null && !rest.isEmpty()) {
-      pendingRanges.add(rest);
-    }
+    collector.addSlice(slice.getRange(), totals, rest);
   }
 
   /** Adds the first matches of the range, and returns the rest of it, or null if there is none. */
@@ -93,7 +86,7 @@ final class SliceAggregation implements SliceVisitor.Work {
     Selection whole = search.asSelection();
     Selection selection =
         Selections.restrict(
-            whole != null ? whole : Selection.of().withIds(findIds(slice, range, WINDOW_SIZE)),
+            whole != null ? whole : Selection.of().withIds(findIds(slice, range, windowSize)),
             range);
     if (selection == null) {
       return null;
@@ -104,10 +97,10 @@ final class SliceAggregation implements SliceVisitor.Work {
     }
     FindResult result =
         slice.execute(
-            new Subquery.Find(selection, Order.IDENTITY_ASCENDING, WINDOW_SIZE, outputs), deadline);
+            new Subquery.Find(selection, Order.IDENTITY_ASCENDING, windowSize, outputs), deadline);
     totals.addDocuments(result.columns(), result.ids().size());
     context.recordProcessedIds(result.ids().size());
-    return result.ids().size() < WINDOW_SIZE
+    return result.ids().size() < windowSize
         ? null
         : range.intersect(IdRange.above(result.ids().getLast()));
   }
@@ -115,7 +108,7 @@ final class SliceAggregation implements SliceVisitor.Work {
   /** Reads the values by a fetch, whose size in bytes is bounded. */
   private @Nullable IdRange addFetchedWindow(
       PinnedSlice slice, IdRange range, RowProjection projection, GroupTotals totals) {
-    IdList ids = findIds(slice, range, FETCH_WINDOW_SIZE);
+    IdList ids = findIds(slice, range, windowSize);
     if (ids.isEmpty()) {
       return null;
     }
@@ -137,7 +130,7 @@ final class SliceAggregation implements SliceVisitor.Work {
     if (count < result.ids().size()) {
       return range.intersect(IdRange.atLeast(result.ids().get(count)));
     }
-    return ids.size() < FETCH_WINDOW_SIZE ? null : range.intersect(IdRange.above(ids.getLast()));
+    return ids.size() < windowSize ? null : range.intersect(IdRange.above(ids.getLast()));
   }
 
   private Column readColumn(PinnedSlice slice, IdList ids, List<Row> headers, Output output) {

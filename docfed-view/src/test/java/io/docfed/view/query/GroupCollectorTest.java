@@ -1,0 +1,58 @@
+package io.docfed.view.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Column;
+import io.docfed.rpc.Transport;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupCollectorTest {
+  private static final int THREAD_COUNT = 128;
+  private static final Field REMARK =
+      FederationLoader.parse(
+              """
+              document: orders
+              identity: {id: BIGINT}
+              fields: {remark: VARCHAR}
+              sources:
+                shop: {view: "SELECT id, remark FROM orders"}
+              """)
+          .schema()
+          .header()
+          .fields()
+          .getLast();
+
+  /** Every thread has read its slice before the first one reports. */
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "語"})
+  void responseFitsOneMessageAndLeavesTheOtherSlicesPending(String character) {
+    String remark = character.repeat(500_000);
+    GroupCollector collector = new GroupCollector();
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      Column column = new Column(1);
+      column.set(0, remark);
+      GroupTotals totals = new GroupTotals(new ViewGrouping(List.of(REMARK), List.of()));
+      totals.addDocuments(List.of(column), 1);
+      collector.addSlice(createRange(index), totals, null);
+    }
+
+    ViewOperation.Groups groups = collector.getGroups();
+    int groupCount = groups.rows().size();
+    assertThat(groupCount * remark.getBytes(StandardCharsets.UTF_8).length)
+        .isBetween(1, Transport.MAX_PAYLOAD_BYTES);
+    assertThat(groups.pendingRanges())
+        .hasSize(THREAD_COUNT - groupCount)
+        .startsWith(createRange(groupCount));
+  }
+
+  private static IdRange createRange(int index) {
+    return IdRange.closed(DocumentId.of(index), DocumentId.of(index));
+  }
+}
