@@ -20,6 +20,13 @@
       <artifactId>mongodb-driver-sync</artifactId>
       <version>5.15.0</version>
     </dependency>
+    <!-- The driver's nullness annotations refer to these, and javac warns without them. -->
+    <dependency>
+      <groupId>com.google.code.findbugs</groupId>
+      <artifactId>jsr305</artifactId>
+      <version>3.0.2</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
       <artifactId>docfed-source</artifactId>

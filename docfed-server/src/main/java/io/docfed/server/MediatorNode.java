@@ -2,7 +2,6 @@ package io.docfed.server;
 
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.model.catalog.Federation;
@@ -38,26 +37,9 @@ public final class MediatorNode implements AutoCloseable {
   /**
    * Starts to listen. The node becomes ready once it reaches the commit log, and its stored views
    * have caught up.
+   *
+   * @param logFactory returns the log that the node uses and finally closes
    */
-  public static MediatorNode start(
-      Federation federation,
-      Topology topology,
-      String nodeName,
-      Credentials credentials,
-      Path directory,
-      MediatorSettings settings)
-      throws IOException {
-    return start(
-        federation,
-        topology,
-        nodeName,
-        credentials,
-        directory,
-        settings,
-        transport -> CommitLogs.connect(federation, topology, transport));
-  }
-
-  /** Starts a node that uses, and finally closes, the log that {@code logFactory} returns. */
   public static MediatorNode start(
       Federation federation,
       Topology topology,

@@ -3,6 +3,8 @@ package io.docfed.cli.node;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.rpc.Credentials;
 import io.docfed.server.MediatorNode;
@@ -16,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +41,20 @@ public final class RunningNode implements AutoCloseable {
    * Returns once the node listens. It becomes ready later, when it has caught up with its peers.
    */
   public static RunningNode start(ClusterConfig config, String name, Path path) throws IOException {
+    return start(config, name, path, UnaryOperator.identity());
+  }
+
+  /**
+   * Starts a node which, if it is a mediator, calls the log that logDecorator returns for its own.
+   */
+  public static RunningNode start(
+      ClusterConfig config, String name, Path path, UnaryOperator<CommitLog> logDecorator)
+      throws IOException {
     NodeConfig node = config.getNode(name);
     NodeDirectory directory = NodeDirectory.open(path, config, node);
     try {
-      return new RunningNode(directory, startService(config, node, directory.getDataDirectory()));
+      return new RunningNode(
+          directory, startService(config, node, directory.getDataDirectory(), logDecorator));
     } catch (IOException | RuntimeException e) {
       directory.close();
       throw e;
@@ -70,7 +83,8 @@ public final class RunningNode implements AutoCloseable {
     }
   }
 
-  private static Service startService(ClusterConfig config, NodeConfig node, Path path)
+  private static Service startService(
+      ClusterConfig config, NodeConfig node, Path path, UnaryOperator<CommitLog> logDecorator)
       throws IOException {
     Credentials credentials = config.readCredentials();
     return switch (node.getRole()) {
@@ -104,7 +118,10 @@ public final class RunningNode implements AutoCloseable {
                 node.getName(),
                 credentials,
                 path,
-                createMediatorSettings(config, node));
+                createMediatorSettings(config, node),
+                transport ->
+                    logDecorator.apply(
+                        CommitLogs.connect(config.federation(), config.getTopology(), transport)));
         yield new Service(mediator, mediator::isReady, new CompletableFuture<>());
       }
     };

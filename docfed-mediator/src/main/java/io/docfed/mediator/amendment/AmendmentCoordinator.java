@@ -30,7 +30,6 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,17 +81,6 @@ public final class AmendmentCoordinator implements AmendmentService {
       CommitLog log,
       Peers peers,
       LocationHint hint) {
-    this(federation, sources, shards, log, peers, hint, loadObservers());
-  }
-
-  AmendmentCoordinator(
-      Federation federation,
-      SourceClient sources,
-      ShardWriter shards,
-      CommitLog log,
-      Peers peers,
-      LocationHint hint,
-      AmendmentObserver observer) {
     schema = federation.schema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
@@ -105,17 +93,10 @@ public final class AmendmentCoordinator implements AmendmentService {
             new PageFetcher(federation, sources),
             new HeaderLocator(router.getHeaderGroups(), hint),
             new UnusedIds(federation, sources),
-            new LargeWritePermits(),
-            observer);
+            new LargeWritePermits());
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     queues = new DocumentQueues(context, forwarder::recordConflict);
-  }
-
-  private static AmendmentObserver loadObservers() {
-    List<AmendmentObserver> observers =
-        ServiceLoader.load(AmendmentObserver.class).stream().map(Supplier::get).toList();
-    return (step, id) -> observers.forEach(observer -> observer.onStep(step, id));
   }
 
   /** Serves the amendments that other mediators forward. */

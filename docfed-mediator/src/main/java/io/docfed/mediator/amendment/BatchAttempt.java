@@ -45,7 +45,6 @@ final class BatchAttempt {
       waiting.forEach(amendment -> refuseUnlessExpired(amendment, e));
       return false;
     }
-    context.observer().onStep(AmendmentObserver.Step.READ, id);
     List<PendingAmendment> selected = selectAmendments(waiting, draft);
     List<PendingAmendment> members = new ArrayList<>();
     AmendmentBatch batch;
@@ -85,7 +84,6 @@ final class BatchAttempt {
       return;
     }
     DocumentDraft draft = context.createDraft(context.createReader(id, snapshot), null);
-    context.observer().onStep(AmendmentObserver.Step.READ, id);
     AmendmentBatch batch;
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot);
@@ -184,7 +182,6 @@ final class BatchAttempt {
     }
     switch (decision) {
       case Decision.Accepted(long firstNumber) -> {
-        context.observer().onStep(AmendmentObserver.Step.COMMITTED, id);
         for (int i = 0; i < members.size(); i++) {
           members.get(i).result.complete(new PendingAmendment.Accepted(firstNumber + i));
         }

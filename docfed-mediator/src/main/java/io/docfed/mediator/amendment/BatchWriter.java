@@ -47,7 +47,6 @@ final class BatchWriter {
   private final Federation federation;
   private final ShardWriter shards;
   private final CommitLog log;
-  private final AmendmentObserver observer;
   private final LargeWritePermits uploadPermits;
   private final DocumentId id;
   private final Snapshot snapshot;
@@ -61,7 +60,6 @@ final class BatchWriter {
     federation = context.federation();
     shards = context.shards();
     log = context.log();
-    observer = context.observer();
     uploadPermits = context.uploadPermits();
     this.id = id;
     this.snapshot = snapshot;
@@ -94,7 +92,6 @@ final class BatchWriter {
           Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
           calls.add(
               source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
-          observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
         });
     uploaded.forEach(
         (source, parts) -> {
@@ -105,10 +102,8 @@ final class BatchWriter {
               source,
               shards.prepareUploaded(
                   federation.getShard(source, id), id, parts, snapshot, deadline));
-          observer.onStep(AmendmentObserver.Step.PREPARE_SENT, id);
         });
     calls.awaitAll();
-    observer.onStep(AmendmentObserver.Step.PREPARED, id);
     return members;
   }
 
@@ -167,7 +162,6 @@ final class BatchWriter {
       own.chunks.add(
           log.uploadChunk(
               snapshot.number(), createChange(source, own.itemRows), Deadline.unlimited()));
-      observer.onStep(AmendmentObserver.Step.CHUNK_UPLOADED, id);
       own.itemRows.clear();
       itemByteCount -= own.itemByteCount;
       own.itemByteCount = 0;

@@ -17,8 +17,7 @@ record CoordinatorContext(
     PageFetcher fetcher,
     HeaderLocator locator,
     UnusedIds unusedIds,
-    LargeWritePermits uploadPermits,
-    AmendmentObserver observer) {
+    LargeWritePermits uploadPermits) {
   /** Returns a reader that prefetches nothing. */
   SourceReader createReader(DocumentId id, Snapshot snapshot) {
     return new SourceReader(this, id, snapshot, List.of());

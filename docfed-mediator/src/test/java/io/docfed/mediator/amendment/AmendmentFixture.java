@@ -3,8 +3,10 @@ package io.docfed.mediator.amendment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.access.Principal;
 import io.docfed.model.Deadline;
@@ -16,16 +18,18 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
+import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A coordinator over an in-memory log, for a federation with every kind of view. */
@@ -57,13 +61,27 @@ abstract class AmendmentFixture {
       "'create': {'region': 'N', 'total': 10, 'tags': [{'tag': 'b'}, {'tag': 'a'}],"
           + " 'items': [{'number': 1, 'shipped': '2019-01-01', 'price': 4}]}";
 
+  /** The steps of one attempt, as the sources and the log see them. */
+  enum Step {
+    /** The document was read, and a shard is about to be sent its prepare. */
+    READ,
+    /** One more shard was sent its prepare. */
+    PREPARE_SENT,
+    /** Every affected shard holds its intent. The commit has not been sent. */
+    PREPARED,
+    /** The log has committed. The client has not been answered. */
+    COMMITTED
+  }
+
   final Federation federation;
   final CommitLog log;
   final ReplayingSources sources;
   final SourceClient reader;
   final AtomicInteger commitCallCount = new AtomicInteger();
   volatile Row hintedLocation;
-  volatile AmendmentObserver observer = (_, _) -> {};
+
+  /** Runs on the coordinating thread at each step. */
+  volatile Consumer<Step> stepListener = _ -> {};
 
   /** The methods of the coordinator's log that fail before, and that fail after taking effect. */
   volatile Predicate<String> losesRequest = _ -> false;
@@ -86,36 +104,54 @@ abstract class AmendmentFixture {
   }
 
   final AmendmentCoordinator createCoordinator(AmendmentCoordinator.Peers peers) {
-    Object faultyLog =
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {CommitLog.class},
-            (_, method, arguments) -> {
-              DocfedException failure =
-                  new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "down");
-              // The getKnown methods send no request.
-              if (!method.getName().startsWith("getKnown") && losesRequest.test(method.getName())) {
-                throw failure;
-              }
-              commitCallCount.addAndGet(method.getName().equals("commitAmendments") ? 1 : 0);
-              try {
-                Object result = method.invoke(log, arguments);
-                if (losesResponse.test(method.getName())) {
-                  throw failure;
-                }
-                return result;
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            });
     return new AmendmentCoordinator(
         federation,
         reader,
-        sources,
-        (CommitLog) faultyLog,
+        Reflection.newProxy(
+            ShardWriter.class, (_, method, arguments) -> callShardWriter(method, arguments)),
+        Reflection.newProxy(CommitLog.class, (_, method, arguments) -> callLog(method, arguments)),
         peers,
-        (_, _) -> hintedLocation,
-        (step, id) -> observer.onStep(step, id));
+        (_, _) -> hintedLocation);
+  }
+
+  private Object callShardWriter(Method method, Object[] arguments) throws Throwable {
+    if (!method.getName().startsWith("prepare")) {
+      return invokeMethod(sources, method, arguments);
+    }
+    stepListener.accept(Step.READ);
+    Object result = invokeMethod(sources, method, arguments);
+    stepListener.accept(Step.PREPARE_SENT);
+    return result;
+  }
+
+  private Object callLog(Method method, Object[] arguments) throws Throwable {
+    boolean isCommit = method.getName().equals("commitAmendments");
+    if (isCommit) {
+      stepListener.accept(Step.PREPARED);
+    }
+    DocfedException failure = new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "down");
+    // The getKnown methods send no request.
+    if (!method.getName().startsWith("getKnown") && losesRequest.test(method.getName())) {
+      throw failure;
+    }
+    commitCallCount.addAndGet(isCommit ? 1 : 0);
+    Object result = invokeMethod(log, method, arguments);
+    if (losesResponse.test(method.getName())) {
+      throw failure;
+    }
+    if (isCommit && result instanceof Decision.Accepted) {
+      stepListener.accept(Step.COMMITTED);
+    }
+    return result;
+  }
+
+  private static Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
   }
 
   /** Returns a request for order 1. Single quotes represent double ones. */

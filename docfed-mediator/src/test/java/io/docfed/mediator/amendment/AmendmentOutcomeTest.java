@@ -204,7 +204,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     AmendmentCoordinator other = createCoordinator(AmendmentCoordinator.Peers.NONE);
     List<AmendmentOutcome> statuses = new CopyOnWriteArrayList<>();
     runOnceAt(
-        AmendmentObserver.Step.PREPARED,
+        Step.PREPARED,
         () -> {
           statuses.add(other.getStatus("id"));
           send(other, createBody("rival", "'set': {'note': 'x'}"), Principal.ADMINISTRATOR);
@@ -217,8 +217,8 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"READ", "PREPARE_SENT", "PREPARED", "COMMITTED"})
-  void crashAtAnyStepLeavesTheMoveWholeOrAbsent(AmendmentObserver.Step step) {
+  @EnumSource
+  void crashAtAnyStepLeavesTheMoveWholeOrAbsent(Step step) {
     runOnceAt(
         step,
         () -> {
@@ -228,7 +228,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     AmendmentOutcome outcome = amend("id", "'set': {'region': 'S'}");
     losesRequest = _ -> false;
 
-    boolean committed = step == AmendmentObserver.Step.COMMITTED;
+    boolean committed = step == Step.COMMITTED;
     assertThat(outcome).isEqualTo(new AmendmentOutcome.Pending());
     assertThat(coordinator.getStatus("id"))
         .isEqualTo(committed ? new AmendmentOutcome.Committed(2) : UNKNOWN_ID);
@@ -240,13 +240,13 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   void conflictIsRetriedOnTheNewStateUnlessTheExpectedVersionIsSuperseded() {
     AmendmentCoordinator other = createCoordinator(AmendmentCoordinator.Peers.NONE);
     runOnceAt(
-        AmendmentObserver.Step.PREPARED,
+        Step.PREPARED,
         () -> send(other, createBody("move", "'set': {'region': 'S'}"), Principal.ADMINISTRATOR));
     assertThat(commit("'set': {'total': 3}")).isEqualTo(3);
     assertThat(listRows("south")).first().isEqualTo("[3, S, 300, null, null]");
 
     runOnceAt(
-        AmendmentObserver.Step.PREPARED,
+        Step.PREPARED,
         () -> send(other, createBody("note", "'set': {'note': 'x'}"), Principal.ADMINISTRATOR));
     assertThat(describeRefusal(amend("'set': {'total': 4}, 'expected_version': 3")))
         .startsWith("VERSION_CONFLICT");
@@ -314,15 +314,14 @@ class AmendmentOutcomeTest extends AmendmentFixture {
               };
       // Each mediator loses one race, against a mediator that has no peers.
       for (AmendmentCoordinator mediator : mediators) {
-        runOnceAt(AmendmentObserver.Step.PREPARED, () -> commit("'set': {'total': 1}"));
+        runOnceAt(Step.PREPARED, () -> commit("'set': {'total': 1}"));
         addTag.apply(mediator).call();
       }
       List<Callable<AmendmentOutcome>> tasks =
           IntStream.range(0, 150).mapToObj(i -> addTag.apply(mediators.get(i % 3))).toList();
       commitCallCount.set(0);
       AtomicInteger acceptedCount = new AtomicInteger();
-      observer =
-          (step, _) -> acceptedCount.addAndGet(step == AmendmentObserver.Step.COMMITTED ? 1 : 0);
+      stepListener = step -> acceptedCount.addAndGet(step == Step.COMMITTED ? 1 : 0);
 
       assertThat(threads.invokeAll(tasks))
           .map(Future::resultNow)
@@ -355,10 +354,10 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     }
   }
 
-  private void runOnceAt(AmendmentObserver.Step target, Runnable action) {
+  private void runOnceAt(Step target, Runnable action) {
     AtomicBoolean ran = new AtomicBoolean();
-    observer =
-        (step, _) -> {
+    stepListener =
+        step -> {
           if (step == target && !ran.getAndSet(true)) {
             action.run();
           }
@@ -369,7 +368,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   private List<AmendmentOutcome> amendTogether(List<String> requests) {
     List<CompletableFuture<AmendmentOutcome>> outcomes = new ArrayList<>();
     runOnceAt(
-        AmendmentObserver.Step.READ,
+        Step.READ,
         () -> {
           for (String fields : requests.subList(1, requests.size())) {
             CompletableFuture<AmendmentOutcome> outcome = new CompletableFuture<>();
