@@ -109,7 +109,7 @@ take_part_in_run() {
     if [[ ${drivers[index]} == "$1" ]]; then
       local status=0
       run_step "$1" drive "$name" "$index" "$run_rate" "$run_seconds" "${bench_options[@]}" || status=$?
-      run_remotely "$1" "tar -c -C results $name.$index.*" | tar -x -C "$output_directory/$name"
+      run_remotely "$1" "cd results && tar -c $name.$index.*" | tar -x -C "$output_directory/$name"
       return $status
     fi
   done
