@@ -40,6 +40,7 @@ class ViewClusterTest {
   @BeforeAll
   static void startCluster() throws Exception {
     federation = new CustomsConfig(3).toTree();
+    federation.withObject("/materialized_views/failed_inspection").remove("placement");
     cluster = new ProcessCluster(federation);
     Path file =
         Files.write(

@@ -74,6 +74,9 @@ final class ImportStaging {
     final AtomicLong documentCount = new AtomicLong();
     final LongAdder checksum = new LongAdder();
     volatile long activityNanos = System.nanoTime();
+
+    /** Set once a generator has staged all documents. */
+    volatile @Nullable ImportDigest generatedDigest;
   }
 
   private final Schema schema;
@@ -152,15 +155,16 @@ final class ImportStaging {
   }
 
   /**
-   * Stages a generated import on several threads, and returns its digest. A finished attempt is
-   * kept, and an unfinished one is replaced.
+   * Stages a generated import on several threads, and returns its digest. A complete attempt is
+   * kept, so that concurrent requests do not discard each other's work. Any other is replaced.
    *
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
   ImportDigest generate(String importId, GeneratedImport generatedImport, LongConsumer progress) {
     synchronized (generationLock) {
-      ImportDigest digest = finished.get(importId);
+      Unfinished staged = unfinished.get(importId);
+      ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
       if (digest != null && digest.checksum() != 0) {
         return digest;
       }
@@ -220,7 +224,9 @@ final class ImportStaging {
       // which the page cache needs. See journal/scaling.md.
       System.gc();
     }
-    return new ImportDigest(staged.documentCount.get(), staged.checksum.sum());
+    ImportDigest digest = new ImportDigest(staged.documentCount.get(), staged.checksum.sum());
+    staged.generatedDigest = digest;
+    return digest;
   }
 
   private static void awaitPart(Future<Boolean> part) {

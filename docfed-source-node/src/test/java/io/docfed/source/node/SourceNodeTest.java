@@ -169,6 +169,21 @@ class SourceNodeTest {
   }
 
   @Test
+  void concurrentRequestsGenerateAnImportOnce() throws Exception {
+    cluster = new ShardCluster(directory, 1);
+    ShardImport first = stageGeneratedImport("shared");
+    ShardImport second;
+    // A second run of the generator would now give another checksum.
+    OrderGenerator.SEED_OFFSET.set(1);
+    try {
+      second = stageGeneratedImport("shared");
+    } finally {
+      OrderGenerator.SEED_OFFSET.set(0);
+    }
+    assertThat(second.finish()).isEqualTo(first.finish());
+  }
+
+  @Test
   void oneOfTwoReplicasRegeneratesAnImportThatItMissed() throws Exception {
     cluster = new ShardCluster(directory, 2);
     cluster.nodes[0].close();
