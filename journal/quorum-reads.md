@@ -10,7 +10,7 @@ Apache Ratis was ruled out earlier, because its linearizable reads were stale in
 
 1. **Leader leases.** No round trip to followers, but they trust clocks. Not built.
 2. **Raft's ReadIndex**, over docfed-rpc instead of Bolt. Client to leader to both followers: two round trips in series,
-   three calls, and JRaft's queues in between. `experiments/raft-read-index.patch` has it.
+   three calls, and JRaft's queues in between. `experiments/raft-read-index.patch` has it, against commit 376e76e.
 3. **A quorum read by the client.** It asks the leader and one follower in parallel, and accepts the leader's answer if neither has
    seen a later term. Two calls, both answered on the event loop from volatile fields.
 4. **Option 3, paced.** A read that had to queue starts at least 1 ms after the previous one.

@@ -92,3 +92,9 @@ Row filters and hidden fields apply as they do to sources.
 On view nodes, a search in identity order asks the first shard and then the rest, or all at once for a shape of filter that the first seldom satisfies. A range of a header field skips each shard whose values lie outside it, unless an amendment has just changed that shard. A call that runs for over 3 ms spreads its slices over the idle cores.
 
 `EXPLAIN` names the view, and gives the plan for each id range that it does not cover. `EXPLAIN ANALYZE` lists every call to a view.
+
+## The size of a grouped response
+
+A call stops at 1 MiB of groups, but each thread compared only its own totals and the finished ones with that limit, and counted characters. With 400 keys of 240 KB in three-byte characters, on 20 shared cores, one response had 19.2 MB. That grows with the cores, and a message may have 32 MiB.
+
+A counter shared by all threads would stop each after its first window, and a grouping with some thousand groups would then need many more calls. Instead `GroupCollector` counts UTF-8 bytes, and leaves a slice whose totals would pass 16 MiB to the next call. Smaller results cost nothing more. The largest response of the same query was then 7.7 MB, in one run.
