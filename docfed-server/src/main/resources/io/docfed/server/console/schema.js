@@ -48,7 +48,9 @@ export function findViews(fragment, header, item = {}) {
   /** @param {SourceView["header_values"]} selection @param {ResultRow} row */
   const matchesSelection = (selection, row) =>
     Object.entries(selection).every(([name, values]) => row[name] == null || values.includes(String(row[name])));
-  return fragment.views.filter((view) => matchesSelection(view.header_values, header) && matchesSelection(view.item_values, item));
+  return fragment.views.filter(
+    (view) => matchesSelection(view.header_values, header) && matchesSelection(view.item_values, item),
+  );
 }
 
 /** Returns the values of a field by which the fragment is partitioned, or null. @param {Fragment} fragment @param {Field} field */

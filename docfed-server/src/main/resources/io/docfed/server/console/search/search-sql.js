@@ -42,7 +42,8 @@ function formatPeriodComparison(column, operator, text, addValue) {
   const start = Date.parse(hasTime ? `${text}Z` : text);
   const end = start + (hasTime ? MINUTE_MILLIS : DAY_MILLIS);
   /** @param {">=" | "<"} sign @param {number} millis */
-  const formatBound = (sign, millis) => `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
+  const formatBound = (sign, millis) =>
+    `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
   switch (operator) {
     case "=":
       return `${formatBound(">=", start)} AND ${formatBound("<", end)}`;
