@@ -42,7 +42,7 @@ testInBrowser("Edit as SQL refuses a half-typed date and a missing value", async
 });
 
 testInBrowser("Show a partial answer runs the form as it is now", async (page) => {
-  await stopSource("lab");
+  await stopSource("tariff");
   await openConsole(page, "#/search");
   const input = await fillComparison(page, "dossier_id", "is", "5");
   await clickButton(page, "Search");
@@ -50,11 +50,11 @@ testInBrowser("Show a partial answer runs the form as it is now", async (page) =
   await input.fill("6");
   await clickButton(page, "Show a partial answer");
   assert.deepEqual(await getResultIds(page), ["6"]);
-  await waitForText(page, /could not be reached: lab/);
+  await waitForText(page, /could not be reached: tariff/);
 });
 
 testInBrowser("Show a partial answer runs the SQL as it is now", async (page) => {
-  await stopSource("lab");
+  await stopSource("tariff");
   await openConsole(page, "#/sql");
   await getSqlEditor(page).fill("SELECT * FROM dossiers WHERE dossier_id = 5");
   await clickButton(page, "Run");
