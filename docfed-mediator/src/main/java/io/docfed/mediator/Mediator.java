@@ -29,6 +29,7 @@ public final class Mediator implements AutoCloseable {
   private final Federation federation;
   private final CommitLog commitLog;
   private final Sources sources;
+  private final SourceClient reader;
   private final Path temporaryDirectory;
   private final FederatedReaderFactory readers;
   private final QueryService engine;
@@ -60,7 +61,7 @@ public final class Mediator implements AutoCloseable {
     commitLog.setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-    SourceClient reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
+    reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
     readers = new FederatedReaderFactory(federation, reader, sources.views());
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
@@ -91,6 +92,12 @@ public final class Mediator implements AutoCloseable {
 
   public AmendmentService getAmendments() {
     return amendments;
+  }
+
+  /** See {@link AmendmentCoordinator#createDryRun}. */
+  public AmendmentService createDryRunAmendments() {
+    return AmendmentCoordinator.createDryRun(
+        federation, reader, commitLog, sources.views()::predictLocation);
   }
 
   /** Returns an importer for one import. */

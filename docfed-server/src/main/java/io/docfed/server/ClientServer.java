@@ -123,7 +123,7 @@ public final class ClientServer implements AutoCloseable {
                 new ImportEndpoint(mediator).listRoutes(),
                 monitoring.listRoutes(),
                 viewEndpoint.listRoutes(),
-                new WarmUpEndpoint(warmUp::runSearches).listRoutes(),
+                new WarmUpEndpoint(warmUp::runSamples).listRoutes(),
                 new StaticFiles(options.oidc()).listRoutes())
             .flatMap(List::stream)
             .toList();
@@ -147,16 +147,22 @@ public final class ClientServer implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .name("warm-up")
-        .start(() -> monitoring.warmUpWhenReady(warmUp::runSearches));
+        .start(() -> monitoring.warmUpWhenReady(warmUp::runSamples));
   }
 
   /**
-   * Serves only queries, and keeps them out of the metrics, the audit log and the admission state.
+   * Serves queries and dry-run amendments, and keeps them out of the metrics, the audit log and the
+   * admission state.
    */
   private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
     AdmissionController admission = new AdmissionController(options.limits());
+    Schema schema = mediator.getFederation().schema();
     return new HttpProtocol(
-        new QueryEndpoints(mediator.getFederation().schema(), mediator.getQueries()).listRoutes(),
+        Stream.concat(
+                new QueryEndpoints(schema, mediator.getQueries()).listRoutes().stream(),
+                new AmendmentEndpoints(schema, mediator.createDryRunAmendments())
+                    .listRoutes().stream())
+            .toList(),
         authenticator,
         new RequestTracker(
             admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),

@@ -99,7 +99,7 @@ final class TestCluster implements AutoCloseable {
   final ApiClient admin;
   private final Path directory;
   private final Closer resources = Closer.create();
-  private final CommitLog log = InMemoryCommitLogs.create(federation);
+  final CommitLog log = InMemoryCommitLogs.create(federation);
   private final RemoteSources sources;
   private final List<Peer> sourcePeers;
   private int mediatorCount;

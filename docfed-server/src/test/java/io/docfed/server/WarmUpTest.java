@@ -3,6 +3,8 @@ package io.docfed.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.docfed.commitlog.LogHead;
+import io.docfed.model.Deadline;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -30,6 +32,7 @@ class WarmUpTest {
                       .collect(Collectors.joining("\n")))
               .getOk();
 
+      LogHead head = cluster.log.readHead(Deadline.unlimited());
       ClientServer server = cluster.startServer("{warm_up_ms: 3000}");
       ApiClient client = new ApiClient(server, TestCluster.ADMIN_TOKEN);
 
@@ -37,6 +40,10 @@ class WarmUpTest {
       await().until(server::isHealthy);
       assertThat(client.post("/v1/warm-up", "{}").getOk().path("statement_count").asInt())
           .isPositive();
+      assertThat(cluster.log.readHead(Deadline.unlimited()))
+          .as("the log after the warm-up's amendments")
+          .extracting(LogHead::position, LogHead::epoch)
+          .containsExactly(head.position(), head.epoch());
     }
   }
 }

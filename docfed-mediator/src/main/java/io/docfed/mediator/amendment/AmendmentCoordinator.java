@@ -81,13 +81,30 @@ public final class AmendmentCoordinator implements AmendmentService {
       CommitLog log,
       Peers peers,
       LocationHint hint) {
+    this(federation, sources, new AmendmentWriter.Durable(shards, log), log, peers, hint);
+  }
+
+  /** Returns a service that reads and validates as usual, but only pretends to write. */
+  public static AmendmentService createDryRun(
+      Federation federation, SourceClient sources, CommitLog log, LocationHint hint) {
+    return new AmendmentCoordinator(
+        federation, sources, new AmendmentWriter.DryRun(), log, Peers.NONE, hint);
+  }
+
+  private AmendmentCoordinator(
+      Federation federation,
+      SourceClient sources,
+      AmendmentWriter writer,
+      CommitLog log,
+      Peers peers,
+      LocationHint hint) {
     schema = federation.schema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
     context =
         new CoordinatorContext(
             federation,
-            shards,
+            writer,
             log,
             router,
             new PageFetcher(federation, sources),
@@ -264,8 +281,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       return new AmendmentOutcome.Pending();
     }
     String amendmentId = request.info().amendmentId();
-    return resolveOutcome(
-        request, () -> log.abortUnlessCommitted(amendmentId, Deadline.unlimited()), error);
+    return resolveOutcome(request, () -> context.writer().abortUnlessCommitted(amendmentId), error);
   }
 
   private static AmendmentOutcome resolveOutcome(
@@ -311,7 +327,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   public AmendmentOutcome getStatus(String amendmentId) {
     RequestParser.checkAmendmentId(amendmentId);
     try {
-      Commit.Amendment commit = log.abortUnlessCommitted(amendmentId, Deadline.unlimited());
+      Commit.Amendment commit = context.writer().abortUnlessCommitted(amendmentId);
       return commit == null
           ? new AmendmentOutcome.Aborted(null)
           : new AmendmentOutcome.Committed(commit.number());

@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,7 +19,7 @@ final class BackgroundCall {
       try {
         return result.join();
       } catch (CompletionException e) {
-        Throwables.throwIfUnchecked(e.getCause());
+        Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
         throw e;
       }
     };

@@ -3,7 +3,6 @@ package io.docfed.mediator.amendment;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.Decision;
-import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
@@ -170,7 +169,7 @@ final class BatchAttempt {
       AmendmentBatch batch, List<PendingAmendment> members, DocumentDraft draft) {
     Decision decision;
     try {
-      decision = context.log().commitAmendments(batch, Deadline.unlimited());
+      decision = context.writer().commitAmendments(batch);
     } catch (DocfedException e) {
       for (PendingAmendment member : members) {
         member.result.complete(

@@ -21,7 +21,6 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.client.RangeRegistry;
-import io.docfed.source.client.ShardWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +44,7 @@ final class BatchWriter {
   private static final Duration TIMEOUT_PER_CHUNK = Duration.ofSeconds(1);
 
   private final Federation federation;
-  private final ShardWriter shards;
+  private final AmendmentWriter writer;
   private final CommitLog log;
   private final LargeWritePermits uploadPermits;
   private final DocumentId id;
@@ -58,7 +57,7 @@ final class BatchWriter {
 
   BatchWriter(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
     federation = context.federation();
-    shards = context.shards();
+    writer = context.writer();
     log = context.log();
     uploadPermits = context.uploadPermits();
     this.id = id;
@@ -91,7 +90,7 @@ final class BatchWriter {
         (source, changes) -> {
           Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
           calls.add(
-              source, shards.prepare(federation.getShard(source, id), changes, snapshot, deadline));
+              source, writer.prepare(federation.getShard(source, id), changes, snapshot, deadline));
         });
     uploaded.forEach(
         (source, parts) -> {
@@ -100,7 +99,7 @@ final class BatchWriter {
                   PageFetcher.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
           calls.add(
               source,
-              shards.prepareUploaded(
+              writer.prepareUploaded(
                   federation.getShard(source, id), id, parts, snapshot, deadline));
         });
     calls.awaitAll();
@@ -159,9 +158,7 @@ final class BatchWriter {
         holdsPermit = true;
       }
       SourceChanges own = requireNonNull(changesBySource.get(source));
-      own.chunks.add(
-          log.uploadChunk(
-              snapshot.number(), createChange(source, own.itemRows), Deadline.unlimited()));
+      own.chunks.add(writer.uploadChunk(snapshot.number(), createChange(source, own.itemRows)));
       own.itemRows.clear();
       itemByteCount -= own.itemByteCount;
       own.itemByteCount = 0;

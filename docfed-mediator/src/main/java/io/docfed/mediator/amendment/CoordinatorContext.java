@@ -4,14 +4,13 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
-import io.docfed.source.client.ShardWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The collaborators that all attempts of one coordinator share. */
 record CoordinatorContext(
     Federation federation,
-    ShardWriter shards,
+    AmendmentWriter writer,
     CommitLog log,
     ChangeRouter router,
     PageFetcher fetcher,

@@ -114,6 +114,20 @@ class AmendmentOutcomeTest extends AmendmentFixture {
   }
 
   @Test
+  void dryRunValidatesButNeitherCommitsNorAborts() {
+    AmendmentService dryRun =
+        AmendmentCoordinator.createDryRun(federation, reader, log, (_, _) -> null);
+
+    assertThat(send(dryRun, createBody("id", UPDATE), Principal.ADMINISTRATOR))
+        .isInstanceOf(AmendmentOutcome.Committed.class);
+    assertThat(describeRefusal(send(dryRun, createBody("id", ORDER), Principal.ADMINISTRATOR)))
+        .startsWith("ALREADY_EXISTS");
+
+    assertThat(log.readHead(Deadline.unlimited()).epoch()).isZero();
+    assertThat(amend("id", UPDATE)).isEqualTo(new AmendmentOutcome.Committed(2));
+  }
+
+  @Test
   void onlyOneOfTwoInsertsOfAKeyCommits() {
     String insert = "'insert': {'items': [{'number': 3, 'shipped': '2020-01-01', 'price': %d}]}";
     List<AmendmentOutcome> outcomes =

@@ -6,7 +6,6 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.schema.Schema;
 import io.docfed.server.http.HttpProtocol;
-import io.docfed.server.json.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs sample searches for a few seconds, so that the mediator and the nodes behind it have loaded
- * and compiled their query code before clients arrive. See journal/materialized-views.md.
+ * Runs sample searches and dry-run amendments for a few seconds, so that the mediator and the nodes
+ * behind it have loaded and compiled their code before clients arrive. See
+ * journal/cold-restarts.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -34,11 +34,24 @@ public final class WarmUp {
   /** Bounds the load on nodes that are serving other mediators. */
   private static final int CONCURRENCY = 4;
 
+  /** Enough for the first compiler tier. */
+  private static final int AMENDMENT_COUNT = 400;
+
+  /**
+   * Half of the searches read a snapshot up to this many commits old, so that the nodes compile the
+   * code for documents that have changed since a snapshot. Otherwise the first amendments would
+   * invalidate the compiled code of every search.
+   */
+  private static final int MAX_SNAPSHOT_LAG = 16;
+
   private final Federation federation;
   private final Duration duration;
   private final Function<String, HttpProtocol> protocolFactory;
 
-  /** {@code protocolFactory} takes the hash of an administrator's token, and serves queries. */
+  /** The newest documents at a snapshot, and the id that bounds costly searches. */
+  private record Sample(List<JsonNode> documents, JsonNode firstId, long snapshot) {}
+
+  /** {@code protocolFactory} takes the hash of an administrator's token, and must not write. */
   public WarmUp(
       Federation federation, Duration duration, Function<String, HttpProtocol> protocolFactory) {
     this.federation = federation;
@@ -47,7 +60,7 @@ public final class WarmUp {
   }
 
   /** Returns how many searches succeeded. A failure only ends the warm-up. */
-  public long runSearches() {
+  public long runSamples() {
     if (duration.isZero()) {
       return 0;
     }
@@ -55,9 +68,18 @@ public final class WarmUp {
     AtomicLong successCount = new AtomicLong();
     try (LoopbackClient client = new LoopbackClient(protocolFactory);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      SampleQueries queries = fetchSample(client);
-      for (int i = 0; queries != null && i < CONCURRENCY; i++) {
-        executor.execute(() -> successCount.addAndGet(sendQueries(client, queries, deadline)));
+      Sample sample = fetchSample(client);
+      if (sample != null) {
+        SampleQueries queries = new SampleQueries(federation, sample.documents(), sample.firstId());
+        for (int i = 0; i < CONCURRENCY; i++) {
+          executor.execute(
+              () ->
+                  successCount.addAndGet(
+                      sendQueries(client, queries, sample.snapshot(), deadline)));
+        }
+        int amendmentCount =
+            sendAmendments(client, new SampleAmendments(federation, sample.documents()), deadline);
+        LOG.info("Warmed up with {} dry-run amendments", amendmentCount);
       }
     } catch (IOException e) {
       LOG.info("No warm-up, because its first queries failed: {}", e.toString());
@@ -67,37 +89,56 @@ public final class WarmUp {
   }
 
   /** Returns null if the federation is small. */
-  private @Nullable SampleQueries fetchSample(LoopbackClient client) throws IOException {
+  private @Nullable Sample fetchSample(LoopbackClient client) throws IOException {
     Schema schema = federation.schema();
     ObjectNode boundQuery =
         SampleQueries.createNewestQuery(
             schema, SampleQueries.quote(schema.identityName()), 1, MIN_DOCUMENT_COUNT - 1);
     JsonNode firstId =
-        Json.parse(client.sendQuery(boundQuery, duration))
-            .path("rows")
-            .path(0)
-            .path(schema.identityName());
+        client.fetchAnswer(boundQuery, duration).path("rows").path(0).path(schema.identityName());
     if (firstId.isMissingNode()) {
       return null;
     }
-    List<JsonNode> documents =
-        Json.parse(
-                client.sendQuery(
-                    SampleQueries.createNewestQuery(schema, "*", SAMPLE_SIZE, 0), duration))
-            .path("rows")
-            .valueStream()
-            .toList();
-    return documents.isEmpty() ? null : new SampleQueries(federation, documents, firstId);
+    JsonNode answer =
+        client.fetchAnswer(SampleQueries.createNewestQuery(schema, "*", SAMPLE_SIZE, 0), duration);
+    List<JsonNode> documents = answer.path("rows").valueStream().toList();
+    return documents.isEmpty()
+        ? null
+        : new Sample(documents, firstId, answer.path("snapshot").asLong());
   }
 
-  private static long sendQueries(LoopbackClient client, SampleQueries queries, Deadline deadline) {
+  private static long sendQueries(
+      LoopbackClient client, SampleQueries queries, long snapshot, Deadline deadline) {
     long successCount = 0;
-    while (!deadline.isExpired()) {
+    boolean readsOlderSnapshots = snapshot > MAX_SNAPSHOT_LAG;
+    for (int index = 0; !deadline.isExpired(); index++) {
+      ObjectNode query = queries.drawQuery();
+      if (readsOlderSnapshots && index % 2 == 1) {
+        query.put("snapshot", snapshot - index % MAX_SNAPSHOT_LAG);
+      }
       try {
-        client.sendQuery(queries.drawQuery(), QUERY_TIMEOUT);
+        client.sendQuery(query, QUERY_TIMEOUT, index % 3 == 0 ? "identity" : "zstd");
         successCount++;
       } catch (IOException e) {
+        // An older snapshot may have expired, or may precede the views.
+        readsOlderSnapshots &= !query.has("snapshot");
         LOG.debug("A search of the warm-up failed", e);
+      }
+    }
+    return successCount;
+  }
+
+  private static int sendAmendments(
+      LoopbackClient client, SampleAmendments amendments, Deadline deadline) {
+    int successCount = 0;
+    for (int index = 0;
+        index < AMENDMENT_COUNT && !amendments.isEmpty() && !deadline.isExpired();
+        index++) {
+      try {
+        client.sendAmendment(amendments.createAmendment(index), QUERY_TIMEOUT);
+        successCount++;
+      } catch (IOException e) {
+        LOG.debug("An amendment of the warm-up failed", e);
       }
     }
     return successCount;

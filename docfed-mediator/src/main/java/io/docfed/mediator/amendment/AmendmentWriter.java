@@ -1,0 +1,92 @@
+package io.docfed.mediator.amendment;
+
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.source.client.ShardWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Every write of a coordinator. {@link ShardWriter} and {@link CommitLog} describe the methods. */
+sealed interface AmendmentWriter {
+  CompletableFuture<Void> prepare(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
+
+  CompletableFuture<Void> prepareUploaded(
+      Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline);
+
+  ChangePart uploadChunk(long readSnapshot, ShardChange change);
+
+  Decision commitAmendments(AmendmentBatch batch);
+
+  Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId);
+
+  /** Writes to the sources and the log. */
+  record Durable(ShardWriter shards, CommitLog log) implements AmendmentWriter {
+    @Override
+    public CompletableFuture<Void> prepare(
+        Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+      return shards.prepare(shard, changes, snapshot, deadline);
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareUploaded(
+        Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+      return shards.prepareUploaded(shard, id, parts, snapshot, deadline);
+    }
+
+    @Override
+    public ChangePart uploadChunk(long readSnapshot, ShardChange change) {
+      return log.uploadChunk(readSnapshot, change, Deadline.unlimited());
+    }
+
+    @Override
+    public Decision commitAmendments(AmendmentBatch batch) {
+      return log.commitAmendments(batch, Deadline.unlimited());
+    }
+
+    @Override
+    public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId) {
+      return log.abortUnlessCommitted(amendmentId, Deadline.unlimited());
+    }
+  }
+
+  /** Reports success for every write, and sends none. For the warm-up. */
+  record DryRun() implements AmendmentWriter {
+    @Override
+    public CompletableFuture<Void> prepare(
+        Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareUploaded(
+        Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public ChangePart uploadChunk(long readSnapshot, ShardChange change) {
+      return new ChangePart.Chunk(change.shardName(), readSnapshot, 0);
+    }
+
+    @Override
+    public Decision commitAmendments(AmendmentBatch batch) {
+      return new Decision.Accepted(batch.readSnapshot());
+    }
+
+    @Override
+    public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId) {
+      return null;
+    }
+  }
+}
