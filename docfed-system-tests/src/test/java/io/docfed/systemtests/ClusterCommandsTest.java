@@ -166,8 +166,8 @@ class ClusterCommandsTest {
     ApiResponse refusal = client.sendQuery(query);
     ApiResponse partial = client.sendQuery(query.deepCopy().put("allow_partial", true));
     cluster.startNode(source);
-    // A view holds the ports' rows, and only a part of the other sources'.
-    if (source.startsWith("port-")) {
+    // A view holds the rows of every source except the tariff office.
+    if (!source.equals("tariff")) {
       assertThat(withViews.requireSuccess().get("rows")).isEqualTo(expected);
     } else {
       withViews.requireError(503, "SOURCE_UNREACHABLE");

@@ -78,8 +78,7 @@ class ViewOutageTest {
     assertThat(response.getColumn("port"))
         .containsExactly("P01", "P03", "P02", "P02", "P03", "P02");
     assertThat(response.body().get("complete").asBoolean()).isTrue();
-    assertThat(response.getStrings("/stats/sources_contacted"))
-        .containsExactly("lab", "tariff", "treasury");
+    assertThat(response.getStrings("/stats/sources_contacted")).containsExactly("tariff");
   }
 
   @Test
