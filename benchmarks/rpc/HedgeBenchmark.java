@@ -30,12 +30,12 @@ final class HedgeBenchmark {
     for (int i = 0; i < 300 * 35; i++) {
       LockSupport.parkNanos(1_000_000_000 / 300);
       if (i % 300 == 0) {
-        peers.get(i / 300 % 2).send(Lane.INTERACTIVE, STALL, new byte[0], Deadline.unlimited(), ResponseListener.createCompleting(new CompletableFuture<>()));
+        peers.get(i / 300 % 2).send(Lane.INTERACTIVE, STALL, new byte[0], Deadline.createUnlimited(), ResponseListener.createCompleting(new CompletableFuture<>()));
       }
       byte millis = (byte) (random.nextInt(100) < 88 ? 3 : 80);
       boolean isMeasured = millis == 3 && i >= 300 * 15;
       long start = System.nanoTime();
-      group.send(WORK, new byte[] {millis}, false, Deadline.unlimited(), 0)
+      group.send(WORK, new byte[] {millis}, false, Deadline.createUnlimited(), 0)
           .thenRun(() -> { if (isMeasured) { latencies.add(System.nanoTime() - start); } });
     }
     double[] sorted = latencies.stream().mapToDouble(nanos -> nanos / 1e6).sorted().toArray();

@@ -13,7 +13,7 @@ import java.util.stream.*;
 
 /** Usage: DIRECTORY DOSSIER_COUNT CHANGE_COUNT SOURCE.... Applies changes to loaded stores, then times subqueries on one thread. */
 final class ReadBenchmark {
-  private static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.unlimited());
+  private static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.createUnlimited());
   private static final int SUBQUERY_COUNT = Integer.getInteger("subqueryCount", 3000);
   private static final int WARM_UP_ROUNDS = Integer.getInteger("warmUpRounds", 3);
   private static final String SHAPE_PATTERN = System.getProperty("shapes", ".*");

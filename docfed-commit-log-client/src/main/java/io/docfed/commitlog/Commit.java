@@ -12,7 +12,7 @@ public sealed interface Commit {
   /** Returns the wall-clock time at the log's leader. It is for display, and orders nothing. */
   Instant time();
 
-  default long number() {
+  default long getNumber() {
     return position().number();
   }
 

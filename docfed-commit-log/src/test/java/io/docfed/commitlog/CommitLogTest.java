@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitLogTest {
-  private static final Deadline NO_DEADLINE = Deadline.unlimited();
+  private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
 
   private final AtomicLong clockMillis = new AtomicLong();
   private final CommitLog log =
@@ -66,7 +66,7 @@ class CommitLogTest {
     for (LogPosition position = LogPosition.createUnverified(afterNumber);
         position.number() < 5000; ) {
       CommitPage page = log.readCommits("east", position, NO_DEADLINE);
-      page.commits().forEach(commit -> numbers.add(commit.number()));
+      page.commits().forEach(commit -> numbers.add(commit.getNumber()));
       position = page.position();
     }
     assertThat(numbers).isEqualTo(expected);
@@ -90,7 +90,7 @@ class CommitLogTest {
     List<Long> numbers = new ArrayList<>();
     for (LogPosition position = LogPosition.START; position.number() < 5002; ) {
       CommitPage page = log.readRangeCommits(range, position, NO_DEADLINE);
-      page.commits().forEach(commit -> numbers.add(commit.number()));
+      page.commits().forEach(commit -> numbers.add(commit.getNumber()));
       position = page.position();
     }
     assertThat(numbers).isEqualTo(expected);
@@ -153,7 +153,7 @@ class CommitLogTest {
     assertThat(commit(early)).as("after the abort has expired").isEqualTo(new Decision.Aborted(0));
     assertThat(commitUpdate(log, "id", 1, "east")).isEqualTo(1);
     advanceClock(Duration.ofDays(8));
-    assertThat(log.abortUnlessCommitted("id", NO_DEADLINE).number()).isEqualTo(1);
+    assertThat(log.abortUnlessCommitted("id", NO_DEADLINE).getNumber()).isEqualTo(1);
   }
 
   @Test
@@ -191,7 +191,7 @@ class CommitLogTest {
     LogPosition position = LogPosition.START;
     while (position.number() < 5000) {
       CommitPage page = log.readCommits("east", position, NO_DEADLINE);
-      page.commits().forEach(commit -> numbers.add(commit.number()));
+      page.commits().forEach(commit -> numbers.add(commit.getNumber()));
       position = page.position();
     }
     assertThat(numbers).isEqualTo(expected);

@@ -32,7 +32,7 @@ public final class Deadline {
   }
 
   /** Returns a deadline that only cancellation ends. */
-  public static Deadline unlimited() {
+  public static Deadline createUnlimited() {
     return new Deadline(MAX_TIMEOUT_NANOS);
   }
 

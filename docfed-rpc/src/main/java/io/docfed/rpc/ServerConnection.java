@@ -114,7 +114,7 @@ final class ServerConnection extends FramedConnection {
     long queryId = body.readLong();
     Deadline deadline =
         timeoutMillis == Frames.NO_TIMEOUT
-            ? Deadline.unlimited()
+            ? Deadline.createUnlimited()
             : Deadline.afterMillis(timeoutMillis);
     byte[] payload = Frames.readBytes(body, body.readableBytes());
     ServerCall call = new ServerCall(this, callId, payload, deadline, queryId);

@@ -73,7 +73,7 @@ class FrameFuzzTest {
         Random random = new Random(seed);
         try (Peer peer = transport.connect(node);
             ResponseStream stream =
-                peer.openStream(Lane.INTERACTIVE, 1, Frames.EMPTY, Deadline.unlimited())) {
+                peer.openStream(Lane.INTERACTIVE, 1, Frames.EMPTY, Deadline.createUnlimited())) {
           try (Socket socket = listener.accept()) {
             byte[] hello =
                 socket.getInputStream().readNBytes(Frames.HEADER_BYTES + 1 + Frames.NONCE_BYTES);

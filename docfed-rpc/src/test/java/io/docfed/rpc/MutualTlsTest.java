@@ -43,7 +43,9 @@ class MutualTlsTest {
             call.respond(call.getPayload());
           };
       serverTransport.listen(node, new Routes().addInline(1, echo));
-      return clientTransport.connect(node).call(Lane.INTERACTIVE, 1, MESSAGE, Deadline.unlimited());
+      return clientTransport
+          .connect(node)
+          .call(Lane.INTERACTIVE, 1, MESSAGE, Deadline.createUnlimited());
     }
   }
 

@@ -99,7 +99,7 @@ class TransportTest {
   }
 
   private byte[] call(int method) {
-    return peer.call(Lane.INTERACTIVE, method, MESSAGE, Deadline.unlimited());
+    return peer.call(Lane.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited());
   }
 
   private static void assertFails(Runnable action, ErrorCode expected) {
@@ -121,7 +121,7 @@ class TransportTest {
                     byte[] payload = new byte[random.nextInt(1 << random.nextInt(20))];
                     random.nextBytes(payload);
                     Lane lane = Lane.values()[i % 2];
-                    assertThat(peer.call(lane, ECHO, payload, Deadline.unlimited()))
+                    assertThat(peer.call(lane, ECHO, payload, Deadline.createUnlimited()))
                         .isEqualTo(payload);
                   }
                 }));
@@ -144,11 +144,11 @@ class TransportTest {
         for (int index = 0; index < payload.length; index++) {
           payload[index] = (byte) random.nextInt(valueCount);
         }
-        assertThat(client.call(Lane.INTERACTIVE, ECHO, payload, Deadline.unlimited()))
+        assertThat(client.call(Lane.INTERACTIVE, ECHO, payload, Deadline.createUnlimited()))
             .isEqualTo(payload);
       }
       try (ResponseStream stream =
-          client.openStream(Lane.BULK, STREAM, Ints.toByteArray(100), Deadline.unlimited())) {
+          client.openStream(Lane.BULK, STREAM, Ints.toByteArray(100), Deadline.createUnlimited())) {
         for (int i = 0; i < 100; i++) {
           assertThat(stream.readItem()).hasSize(ITEM_BYTES).startsWith(i);
         }
@@ -193,7 +193,7 @@ class TransportTest {
           }
         };
     for (int i = 0; i < callCount; i++) {
-      target.send(Lane.INTERACTIVE, method, MESSAGE, Deadline.unlimited(), listener);
+      target.send(Lane.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited(), listener);
     }
     outcomes.await();
     return failures;
@@ -205,7 +205,7 @@ class TransportTest {
     assertFails(() -> call(99), ErrorCode.INVALID_REQUEST);
     byte[] oversized = new byte[Transport.MAX_PAYLOAD_BYTES + 1];
     assertFails(
-        () -> peer.call(Lane.BULK, ECHO, oversized, Deadline.unlimited()),
+        () -> peer.call(Lane.BULK, ECHO, oversized, Deadline.createUnlimited()),
         ErrorCode.LIMIT_EXCEEDED);
     assertThat(call(ECHO)).isEqualTo(MESSAGE);
   }
@@ -229,7 +229,8 @@ class TransportTest {
 
   @Test
   void disconnectCancelsTheCallAtTheServer() throws InterruptedException {
-    ResponseStream stream = peer.openStream(Lane.INTERACTIVE, HANG, MESSAGE, Deadline.unlimited());
+    ResponseStream stream =
+        peer.openStream(Lane.INTERACTIVE, HANG, MESSAGE, Deadline.createUnlimited());
     started.await();
     peer.close();
     cancelled.await();
@@ -241,7 +242,8 @@ class TransportTest {
     int itemCount = 300;
     int windowItemCount = Frames.STREAM_WINDOW_BYTES / ITEM_BYTES + 1;
     try (ResponseStream stream =
-        peer.openStream(Lane.BULK, STREAM, Ints.toByteArray(itemCount), Deadline.unlimited())) {
+        peer.openStream(
+            Lane.BULK, STREAM, Ints.toByteArray(itemCount), Deadline.createUnlimited())) {
       for (int i = 0; i < itemCount; i++) {
         assertThat(stream.readItem()[0]).isEqualTo((byte) i);
         assertThat(call(ECHO)).isEqualTo(MESSAGE);
@@ -258,7 +260,7 @@ class TransportTest {
     int windowItemCount = ResponseStream.FILE_COPY_WINDOW_BYTES / ITEM_BYTES + 1;
     try (ResponseStream stream =
         peer.openStream(
-            Lane.FILE_COPY, STREAM, Ints.toByteArray(itemCount), Deadline.unlimited())) {
+            Lane.FILE_COPY, STREAM, Ints.toByteArray(itemCount), Deadline.createUnlimited())) {
       for (int i = 0; i < itemCount; i++) {
         assertThat(stream.readItem()[0]).isEqualTo((byte) i);
         assertThat(call(ECHO)).isEqualTo(MESSAGE);
@@ -273,7 +275,7 @@ class TransportTest {
   void closingAStreamStopsItsProducer() throws InterruptedException {
     byte[] infiniteStream = Ints.toByteArray(Integer.MAX_VALUE);
     try (ResponseStream stream =
-        peer.openStream(Lane.BULK, STREAM, infiniteStream, Deadline.unlimited())) {
+        peer.openStream(Lane.BULK, STREAM, infiniteStream, Deadline.createUnlimited())) {
       assertThat(stream.readItem()).hasSize(ITEM_BYTES);
     }
     cancelled.await();

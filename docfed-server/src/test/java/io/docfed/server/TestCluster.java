@@ -176,7 +176,7 @@ final class TestCluster implements AutoCloseable {
   void registerUnknownSource() {
     Source source =
         FederationLoader.parse(FEDERATION.replace(" quality:", " added:")).findSource("added");
-    ViewRegistry.registerViews(log, SourceViews.of(source), Deadline.unlimited());
+    ViewRegistry.registerViews(log, SourceViews.of(source), Deadline.createUnlimited());
   }
 
   Path getNextMediatorDirectory() {

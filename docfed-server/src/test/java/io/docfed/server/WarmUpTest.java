@@ -32,7 +32,7 @@ class WarmUpTest {
                       .collect(Collectors.joining("\n")))
               .getOk();
 
-      LogHead head = cluster.log.readHead(Deadline.unlimited());
+      LogHead head = cluster.log.readHead(Deadline.createUnlimited());
       ClientServer server = cluster.startServer("{warm_up_ms: 3000}");
       ApiClient client = new ApiClient(server, TestCluster.ADMIN_TOKEN);
 
@@ -40,7 +40,7 @@ class WarmUpTest {
       await().until(server::isHealthy);
       assertThat(client.post("/v1/warm-up", "{}").getOk().path("statement_count").asInt())
           .isPositive();
-      assertThat(cluster.log.readHead(Deadline.unlimited()))
+      assertThat(cluster.log.readHead(Deadline.createUnlimited()))
           .as("the log after the warm-up's amendments")
           .extracting(LogHead::position, LogHead::epoch)
           .containsExactly(head.position(), head.epoch());

@@ -131,7 +131,7 @@ class FederationEditTest {
         CommitLog log =
             CommitLogs.connect(
                 config.federation(), config.getTopology(), connection.getTransport())) {
-      long checkedSnapshot = log.readSnapshot(Deadline.unlimited()).number();
+      long checkedSnapshot = log.readSnapshot(Deadline.createUnlimited()).number();
       restartNodes(SOUTH_NODE, "mediator-1", "mediator-2");
       waitUntilAttached();
       assertThatThrownBy(
@@ -141,7 +141,7 @@ class FederationEditTest {
                       checkedSnapshot,
                       Map.of("north", new byte[0]),
                       _ -> true,
-                      Deadline.unlimited()))
+                      Deadline.createUnlimited()))
           .isInstanceOfSatisfying(
               DocfedException.class,
               e -> assertThat(e.code()).isEqualTo(ErrorCode.VERSION_CONFLICT));

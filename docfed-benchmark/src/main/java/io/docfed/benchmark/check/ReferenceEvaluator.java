@@ -71,7 +71,7 @@ public final class ReferenceEvaluator {
 
   /** Returns the expected rows. Only dossiers that have been amended have {@code _version}. */
   public ArrayNode evaluateSearch(Query search, long snapshot) {
-    return evaluateSearch(search, snapshot, Deadline.unlimited());
+    return evaluateSearch(search, snapshot, Deadline.createUnlimited());
   }
 
   /** Throws TIMEOUT soon after {@code deadline}, since a scan of billions of ids takes minutes. */

@@ -19,7 +19,7 @@ record BackupDirectory(Path path) {
   private static final String UNMAPPED_PREFIX = "unmapped.";
 
   Path getShardFile(Shard shard) {
-    return path.resolve(shard.name() + ".shard.gz");
+    return path.resolve(shard.getName() + ".shard.gz");
   }
 
   Path getLogFile() {
@@ -37,7 +37,7 @@ record BackupDirectory(Path path) {
   void writeManifest(long snapshot, Map<Shard, String> unmappedNamesByShard) throws IOException {
     Properties unmapped = new Properties();
     unmappedNamesByShard.forEach(
-        (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.name(), names));
+        (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.getName(), names));
     StringWriter text = new StringWriter();
     text.write(
         "format=" + FORMAT_VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
@@ -52,7 +52,7 @@ record BackupDirectory(Path path) {
 
   /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */
   @Nullable String readUnmappedNames(Shard shard) throws IOException {
-    return readManifest().getProperty(UNMAPPED_PREFIX + shard.name());
+    return readManifest().getProperty(UNMAPPED_PREFIX + shard.getName());
   }
 
   private Properties readManifest() throws IOException {

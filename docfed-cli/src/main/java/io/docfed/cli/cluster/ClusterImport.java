@@ -85,7 +85,7 @@ public record ClusterImport(LocalCluster cluster) {
                   sources,
                   log,
                   cluster.getDirectory().getRunDirectory(),
-                  Deadline.unlimited(),
+                  Deadline.createUnlimited(),
                   progress::update));
       for (Shard shard : result.shards()) {
         for (Topology.Node replica :

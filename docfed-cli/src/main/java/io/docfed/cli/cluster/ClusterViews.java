@@ -109,7 +109,7 @@ public record ClusterViews(LocalCluster cluster) {
     try (CommitLog log =
         CommitLogs.connectAsFollower(
             config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
-      snapshot = log.readSnapshot(Deadline.unlimited()).number();
+      snapshot = log.readSnapshot(Deadline.createUnlimited()).number();
     }
     Progress progress = new Progress("Building views");
     Deadline downDeadline = Deadline.after(DOWN_TIMEOUT);

@@ -114,7 +114,7 @@ public record LocalLayout(
       throw new CommandException(
           "one machine runs at most " + (PORT_COUNT - SOURCE_OFFSET) + " source nodes");
     }
-    String name = replicaIndex == 0 ? shard.name() : shard.name() + ".r" + replicaIndex;
+    String name = replicaIndex == 0 ? shard.getName() : shard.getName() + ".r" + replicaIndex;
     return new NodeConfig(
         new Topology.Node(
             name,

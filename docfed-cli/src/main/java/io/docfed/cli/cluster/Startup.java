@@ -113,7 +113,7 @@ public final class Startup implements AutoCloseable {
     try (CommitLog log =
         CommitLogs.connectAsFollower(
             config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
-      return log.readSnapshot(Deadline.unlimited()).number() == 0;
+      return log.readSnapshot(Deadline.createUnlimited()).number() == 0;
     } catch (DocfedException _) {
       // The log is unavailable. That is expected only if the start itself failed.
       return !wasReady;

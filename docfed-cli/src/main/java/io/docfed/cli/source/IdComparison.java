@@ -94,7 +94,7 @@ final class IdComparison implements AutoCloseable {
                         Order.IDENTITY_ASCENDING,
                         PAGE_SIZE,
                         List.of()),
-                    ReadOptions.createLatest(Deadline.unlimited()))
+                    ReadOptions.createLatest(Deadline.createUnlimited()))
                 .ids();
     Iterator<IdList> pages =
         Stream.iterate(
@@ -135,7 +135,7 @@ final class IdComparison implements AutoCloseable {
             && federation.listOtherPartitions(holding.shard().source()).contains(other.shard())) {
           involved.add(
               Stream.of(holding.shard(), other.shard())
-                  .sorted(Comparator.comparing(Shard::name))
+                  .sorted(Comparator.comparing(Shard::getName))
                   .toList());
         }
       }

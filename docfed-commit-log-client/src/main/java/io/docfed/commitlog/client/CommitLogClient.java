@@ -192,7 +192,7 @@ final class CommitLogClient implements CommitLog {
         page = readCommits(null, checked, deadline);
         for (Commit commit : page.commits()) {
           if (commit instanceof Commit.Import other && other.importId().equals(importId)) {
-            return other.number();
+            return other.getNumber();
           }
           checkCompatibleWithImport(commit, isImported);
         }
@@ -206,7 +206,7 @@ final class CommitLogClient implements CommitLog {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
           "another import committed during this one, or a source was attached, as snapshot "
-              + commit.number());
+              + commit.getNumber());
     }
     if (amendment.info().kind() == AmendmentInfo.Kind.CREATE
         && isImported.test(amendment.documentId())) {
@@ -336,7 +336,7 @@ final class CommitLogClient implements CommitLog {
   }
 
   private ShardChange loadChange(ChangePart part, long number) {
-    DocumentChange change = readChange(part, number, Deadline.unlimited());
+    DocumentChange change = readChange(part, number, Deadline.createUnlimited());
     List<RowChange> rows = new ArrayList<>(change.rows());
     rows.replaceAll(
         row ->

@@ -26,7 +26,7 @@ final class HeadTracker {
   HeadTracker(Federation federation, boolean requiresAllShards) {
     this.requiresAllShards = requiresAllShards;
     shardIndexes =
-        federation.getShards().stream().collect(Collectors.toMap(Shard::name, Shard::index));
+        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::index));
     head = new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0);
   }
 

@@ -60,7 +60,7 @@ public final class CommitLogBackup {
       throws IOException {
     LogHead head;
     try (CommitLog log = CommitLogs.connectAsFollower(federation, topology, transport)) {
-      head = log.readHead(Deadline.unlimited());
+      head = log.readHead(Deadline.createUnlimited());
     }
     ByteWriter request = new ByteWriter();
     request.writeVarLong(head.position().number());
@@ -70,7 +70,7 @@ public final class CommitLogBackup {
       try (Peer peer = transport.connect(member);
           ResponseStream stream =
               peer.openStream(
-                  Lane.BULK, Methods.BACKUP, request.toByteArray(), Deadline.unlimited());
+                  Lane.BULK, Methods.BACKUP, request.toByteArray(), Deadline.createUnlimited());
           OutputStream output = Files.newOutputStream(file)) {
         for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
           output.write(item);

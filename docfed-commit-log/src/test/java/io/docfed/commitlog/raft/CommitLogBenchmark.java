@@ -55,7 +55,7 @@ final class CommitLogBenchmark {
     switch (name) {
       case "reads" -> {
         for (int rate : List.of(10_000, 10_000, 1500, 10_000, 1)) {
-          runLoad("reads", rate, () -> log.readHead(Deadline.unlimited()));
+          runLoad("reads", rate, () -> log.readHead(Deadline.createUnlimited()));
         }
       }
       case "writes" -> {

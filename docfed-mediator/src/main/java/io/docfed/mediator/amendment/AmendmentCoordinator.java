@@ -176,7 +176,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       Principal principal,
       StartListener listener) {
     LogHead knownHead = log.getKnownHead();
-    Supplier<LogHead> head = BackgroundCall.start(() -> log.readHead(Deadline.unlimited()));
+    Supplier<LogHead> head = BackgroundCall.start(() -> log.readHead(Deadline.createUnlimited()));
     Peer owner = smallBody == null ? null : forwarder.findOwner(request.id());
     boolean needsCheck = principal.policy().rowFilter() != null || hasFailingShard(request);
     SourceReader reader =
@@ -265,7 +265,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       case PendingAmendment.Duplicate _, PendingAmendment.Fenced _ ->
           resolveOutcome(
               request,
-              () -> log.findAmendment(amendmentId, Deadline.unlimited()),
+              () -> log.findAmendment(amendmentId, Deadline.createUnlimited()),
               new DocfedException(
                   ErrorCode.COMMIT_LOG_UNAVAILABLE,
                   "a status query or a refused copy aborted this attempt: send it again"));
@@ -298,7 +298,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       return new AmendmentOutcome.Aborted(errorIfAbsent);
     }
     return commit.info().bodyHash().equals(request.info().bodyHash())
-        ? new AmendmentOutcome.Committed(commit.number())
+        ? new AmendmentOutcome.Committed(commit.getNumber())
         : refuseReusedId(request.info().amendmentId());
   }
 
@@ -330,7 +330,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       Commit.Amendment commit = context.writer().abortUnlessCommitted(amendmentId);
       return commit == null
           ? new AmendmentOutcome.Aborted(null)
-          : new AmendmentOutcome.Committed(commit.number());
+          : new AmendmentOutcome.Committed(commit.getNumber());
     } catch (DocfedException _) {
       return new AmendmentOutcome.Pending();
     }

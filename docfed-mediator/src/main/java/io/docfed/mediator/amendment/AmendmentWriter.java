@@ -46,17 +46,17 @@ sealed interface AmendmentWriter {
 
     @Override
     public ChangePart uploadChunk(long readSnapshot, ShardChange change) {
-      return log.uploadChunk(readSnapshot, change, Deadline.unlimited());
+      return log.uploadChunk(readSnapshot, change, Deadline.createUnlimited());
     }
 
     @Override
     public Decision commitAmendments(AmendmentBatch batch) {
-      return log.commitAmendments(batch, Deadline.unlimited());
+      return log.commitAmendments(batch, Deadline.createUnlimited());
     }
 
     @Override
     public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId) {
-      return log.abortUnlessCommitted(amendmentId, Deadline.unlimited());
+      return log.abortUnlessCommitted(amendmentId, Deadline.createUnlimited());
     }
   }
 

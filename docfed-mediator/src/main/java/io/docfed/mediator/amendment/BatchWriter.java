@@ -109,7 +109,7 @@ final class BatchWriter {
   private ShardChange createChange(Source source, List<RowChange> rows) {
     Shard shard = federation.getShard(source, id);
     RangeRegistry.checkWritable(shard, IdRange.closed(id, id), log.getKnownMetadata());
-    return new ShardChange(shard.name(), new DocumentChange(id, rows));
+    return new ShardChange(shard.getName(), new DocumentChange(id, rows));
   }
 
   /** The changes of one amendment at one source. Its header row is never uploaded. */

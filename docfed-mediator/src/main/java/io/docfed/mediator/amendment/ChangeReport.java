@@ -58,13 +58,13 @@ final class ChangeReport {
     this.format = format;
     sourcesByShardName =
         context.federation().getShards().stream()
-            .collect(Collectors.toMap(Shard::name, Shard::source));
+            .collect(Collectors.toMap(Shard::getName, Shard::source));
   }
 
   /** Validates the whole request before it writes a byte, so it keeps at most one window. */
   void writePreview(AmendmentRequest request, OutputStream output) throws IOException {
     guard.checkOperation(request.operation());
-    Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
+    Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
     DocumentDraft draft = context.readDraft(context.createReader(request.id(), snapshot), guard);
     draft.checkPreconditions(request, guard);
     Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
@@ -96,16 +96,19 @@ final class ChangeReport {
     PageReader reader =
         guard.hasRowFilter()
             ? new VisibleHistory(id)
-            : (before, count) -> context.log().readHistory(id, before, count, Deadline.unlimited());
+            : (before, count) ->
+                context.log().readHistory(id, before, count, Deadline.createUnlimited());
     List<Commit.Amendment> page = reader.readPage(beforeVersion, limit);
     // The log alone answers an unrestricted user, so history stays readable when a source is down.
     if (page.isEmpty()
         && beforeVersion == Long.MAX_VALUE
-        && context.createReader(id, context.log().readSnapshot(Deadline.unlimited())).readHeader()
+        && context
+                .createReader(id, context.log().readSnapshot(Deadline.createUnlimited()))
+                .readHeader()
             == null) {
       throw Refusals.createNotFound(schema, id);
     }
-    long oldestVersion = page.isEmpty() ? 0 : page.getLast().number();
+    long oldestVersion = page.isEmpty() ? 0 : page.getLast().getNumber();
     boolean hasMore = !page.isEmpty() && !reader.readPage(oldestVersion, 1).isEmpty();
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
@@ -138,7 +141,7 @@ final class ChangeReport {
 
     VisibleHistory(DocumentId id) {
       this.id = id;
-      Snapshot snapshot = context.log().readSnapshot(Deadline.unlimited());
+      Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
       DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
       if (!draft.isVisible(guard)) {
         throw Refusals.createNotFound(schema, id);
@@ -160,9 +163,12 @@ final class ChangeReport {
             context
                 .log()
                 .readHistory(
-                    id, undoneVersion, Math.max(limit, MIN_SCANNED_COMMITS), Deadline.unlimited());
+                    id,
+                    undoneVersion,
+                    Math.max(limit, MIN_SCANNED_COMMITS),
+                    Deadline.createUnlimited());
         for (Commit.Amendment commit : commits) {
-          if (page.size() < limit && undoCommit(commit) && commit.number() < beforeVersion) {
+          if (page.size() < limit && undoCommit(commit) && commit.getNumber() < beforeVersion) {
             page.add(commit);
           }
         }
@@ -174,7 +180,7 @@ final class ChangeReport {
     private boolean undoCommit(Commit.Amendment commit) {
       ChangeList changes = new ChangeList(schema);
       fillWindow(changes, Iterators.peekingIterator(commit.changes().iterator()));
-      undoneVersion = commit.number();
+      undoneVersion = commit.getNumber();
       ChangeList.Entry change = changes.findHeader();
       if (change == null) {
         return guard.permits(id, header);
@@ -200,7 +206,7 @@ final class ChangeReport {
     fillWindow(changes, parts);
     AmendmentInfo info = commit.info();
     json.writeStartObject();
-    json.writeNumberField("version", commit.number());
+    json.writeNumberField("version", commit.getNumber());
     json.writeStringField("amendment_id", info.amendmentId());
     json.writeStringField("user", info.user());
     json.writeStringField("time", commit.time().toString());

@@ -106,7 +106,9 @@ final class DocumentQueues {
       DocumentId id, List<PendingAmendment> candidates, @Nullable Snapshot knownSnapshot) {
     try {
       Snapshot snapshot =
-          knownSnapshot == null ? context.log().readSnapshot(Deadline.unlimited()) : knownSnapshot;
+          knownSnapshot == null
+              ? context.log().readSnapshot(Deadline.createUnlimited())
+              : knownSnapshot;
       BatchAttempt attempt = new BatchAttempt(context, id, snapshot);
       if (knownSnapshot != null) {
         attempt.tryCreateWithoutReading(candidates.getFirst());

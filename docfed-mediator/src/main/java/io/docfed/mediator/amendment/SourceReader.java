@@ -119,7 +119,7 @@ final class SourceReader {
         sourcesWithoutRow.addAll(group.sources());
       }
     }
-    sourcesWithoutRow.removeAll(federation.rootGroup().sources());
+    sourcesWithoutRow.removeAll(federation.getRootGroup().sources());
     return new StoredHeader(header, sourcesWithoutRow);
   }
 

@@ -45,7 +45,7 @@ final class UnusedIds {
 
   UnusedIds(Federation federation, SourceClient client) {
     this.client = client;
-    List<Source> roots = federation.rootGroup().sources();
+    List<Source> roots = federation.getRootGroup().sources();
     rootShards = roots.stream().flatMap(root -> federation.getShards(root).stream()).toList();
     // The owner of a read-only source adds ids without a commit.
     isEnabled = roots.size() > 1 && roots.stream().noneMatch(Source::readOnly);

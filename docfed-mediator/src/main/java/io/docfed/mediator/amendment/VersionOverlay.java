@@ -44,7 +44,7 @@ public final class VersionOverlay implements SourceClient {
     List<Shard> writableShards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     return writableShards.isEmpty()
-            || federation.rootGroup().sources().stream().noneMatch(Source::readOnly)
+            || federation.getRootGroup().sources().stream().noneMatch(Source::readOnly)
         ? sources
         : new VersionOverlay(sources, log, writableShards);
   }

@@ -63,7 +63,7 @@ final class StagedImport {
       }
       Document part = source.select(document);
       if (source.readOnly()
-          && (federation.rootGroup().sources().contains(source) || hasValues(part))) {
+          && (federation.getRootGroup().sources().contains(source) || hasValues(part))) {
         throw location.createError(
             "the document has values that belong to the read-only source " + source);
       }
@@ -92,7 +92,7 @@ final class StagedImport {
     if (load != null) {
       load.target().finish();
     }
-    manifests.put(shard.name(), getPart(shard).finish());
+    manifests.put(shard.getName(), getPart(shard).finish());
   }
 
   /**

@@ -43,7 +43,7 @@ record StoredIds(Federation federation, SourceClient sources, CommitLog log, Dea
     SourceClient.CallOptions options =
         new SourceClient.CallOptions(log.readSnapshot(deadline), deadline, true, 0);
     Map<Shard, Iterator<Selection>> pending = new HashMap<>();
-    for (Source source : federation.rootGroup().sources()) {
+    for (Source source : federation.getRootGroup().sources()) {
       federation
           .getShards(source)
           .forEach(shard -> pending.put(shard, selections.apply(shard).iterator()));

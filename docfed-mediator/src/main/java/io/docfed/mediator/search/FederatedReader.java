@@ -185,7 +185,7 @@ final class FederatedReader implements DocumentReader {
   @Override
   public void recordUnversionedSources(Projection projection) {
     Federation federation = runner.getFederation();
-    List<ViewGroup> groups = new ArrayList<>(List.of(federation.rootGroup()));
+    List<ViewGroup> groups = new ArrayList<>(List.of(federation.getRootGroup()));
     projection.headerFields().forEach(field -> groups.add(federation.getGroup(field)));
     projection.collections().forEach(items -> groups.add(federation.getGroup(items.collection())));
     groups.forEach(group -> group.sources().forEach(runner.getContext()::recordIfUnversioned));

@@ -48,7 +48,7 @@ final class HeaderAggregator {
     this.fields = request.listFields();
     this.sink = sink;
     this.context = context;
-    this.root = context.views().getFederation().rootGroup();
+    this.root = context.views().getFederation().getRootGroup();
   }
 
   void aggregate(Condition condition) {

@@ -36,7 +36,7 @@ class FairLaneTest {
       offer("heavy", arrivals);
       for (int remaining = completions; remaining > 0 && !admitted.isEmpty(); ) {
         FairLane.Claim claim = admitted.remove();
-        if (claim.awaitSlot(Deadline.unlimited(), 0)) {
+        if (claim.awaitSlot(Deadline.createUnlimited(), 0)) {
           completedCount++;
           remaining--;
         } else {
@@ -119,7 +119,7 @@ class FairLaneTest {
   @Test
   void cancellationRemovesAWaitingRequestFromTheQueue() {
     offer("heavy", 5);
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     deadline.cancel();
     assertThatThrownBy(() -> admitted.getLast().awaitSlot(deadline, Long.MAX_VALUE))
         .hasMessageContaining("cancelled");

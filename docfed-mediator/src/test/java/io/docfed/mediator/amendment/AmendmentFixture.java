@@ -196,7 +196,7 @@ abstract class AmendmentFixture {
   List<String> listRows(String sourceName) {
     DocumentId id = DocumentId.of(1);
     Shard shard = federation.getShard(federation.findSource(sourceName), id);
-    long snapshot = log.readSnapshot(Deadline.unlimited()).number();
+    long snapshot = log.readSnapshot(Deadline.createUnlimited()).number();
     List<String> rows = new ArrayList<>();
     for (Fragment fragment : federation.schema().fragments()) {
       sources

@@ -104,7 +104,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
           """)
   void refusesWithTheCauseAndChangesNothing(String fields, ErrorCode code, String cause) {
     assertThat(describeRefusal(amend(fields))).startsWith(code.name()).containsIgnoringCase(cause);
-    assertThat(log.readSnapshot(Deadline.unlimited()).number()).isEqualTo(1);
+    assertThat(log.readSnapshot(Deadline.createUnlimited()).number()).isEqualTo(1);
   }
 
   @Test
@@ -159,7 +159,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
   @CsvSource({"N, north notes", "S, south north south notes"})
   void locationHintSavesCallsAndWrongOneOnlyCostsOne(String region, String expectedCalls) {
     hintedLocation = Row.of(null, region);
-    log.readHead(Deadline.unlimited());
+    log.readHead(Deadline.createUnlimited());
     sources.queriedSources.clear();
     AmendmentCoordinator cold = createCoordinator(AmendmentCoordinator.Peers.NONE);
 

@@ -81,7 +81,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
 
   @Test
   void moveReadsAllItsRowsBeforeItsSnapshotArrives() {
-    log.readHead(Deadline.unlimited());
+    log.readHead(Deadline.createUnlimited());
     sources.queriedSources.clear();
     List<String> expectedCalls = List.of("old", "new", "north", "north", "notes");
     losesRequest =
@@ -123,7 +123,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     assertThat(describeRefusal(send(dryRun, createBody("id", ORDER), Principal.ADMINISTRATOR)))
         .startsWith("ALREADY_EXISTS");
 
-    assertThat(log.readHead(Deadline.unlimited()).epoch()).isZero();
+    assertThat(log.readHead(Deadline.createUnlimited()).epoch()).isZero();
     assertThat(amend("id", UPDATE)).isEqualTo(new AmendmentOutcome.Committed(2));
   }
 

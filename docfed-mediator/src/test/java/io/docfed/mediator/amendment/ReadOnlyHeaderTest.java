@@ -95,7 +95,7 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
     Shard shard = federation.getShards().getFirst();
     FragmentView view = shard.source().views().getFirst();
     RowProjection projection = RowProjection.of(view.fragment(), view.fields());
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     return reader
         .send(
             shard,

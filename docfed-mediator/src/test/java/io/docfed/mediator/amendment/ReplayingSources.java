@@ -111,7 +111,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
 
   private void applyCommits(long snapshot) {
     while (position.number() < snapshot) {
-      CommitPage page = log.readCommits(null, position, Deadline.unlimited());
+      CommitPage page = log.readCommits(null, position, Deadline.createUnlimited());
       page.commits().forEach(commit -> applyCommit((Commit.Amendment) commit));
       position = page.position();
     }
@@ -121,7 +121,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       Shard shard, DocumentId id, Fragment fragment, Object afterKey, long snapshot) {
     applyCommits(snapshot);
     NavigableMap<Object, List<Version>> rows =
-        getRows(new RowId(shard.name(), id, fragment.index()));
+        getRows(new RowId(shard.getName(), id, fragment.index()));
     return () ->
         (afterKey == null ? rows : rows.tailMap(afterKey, false))
             .values().stream()
@@ -132,7 +132,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
 
   /** Adds a row to a read-only source, as its owner would. */
   synchronized void publishRow(Shard shard, DocumentId id, Fragment fragment, Row row) {
-    getRows(new RowId(shard.name(), id, fragment.index()))
+    getRows(new RowId(shard.getName(), id, fragment.index()))
         .put(fragment.isHeader() ? "" : row.getKey(), List.of(new Version(0, row)));
   }
 
@@ -144,8 +144,8 @@ final class ReplayingSources implements SourceClient, ShardWriter {
             getRows(new RowId(change.shardName(), commit.documentId(), row.fragmentIndex()))
                 .computeIfAbsent(
                     row.fragmentIndex() == 0 ? "" : row.getKey(), _ -> new ArrayList<>());
-        assertThat(row.before()).isEqualTo(findRow(own, commit.number()));
-        own.add(new Version(commit.number(), row.after()));
+        assertThat(row.before()).isEqualTo(findRow(own, commit.getNumber()));
+        own.add(new Version(commit.getNumber(), row.after()));
       }
     }
   }
@@ -170,7 +170,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       return failUnreachable(shard);
     }
     for (DocumentChange change : changes) {
-      prepared.add(shard.name() + "/" + change.id());
+      prepared.add(shard.getName() + "/" + change.id());
       largestPrepareRowCount.accumulateAndGet(change.rows().size(), Math::max);
     }
     return CompletableFuture.completedFuture(null);

@@ -69,7 +69,7 @@ class BindJoinTest {
         new SubqueryRunner(
             FEDERATION,
             new FakeSources(rowCount),
-            QueryContext.createUnlimited(Deadline.unlimited()),
+            QueryContext.createUnlimited(Deadline.createUnlimited()),
             new Snapshot(0, new long[FEDERATION.getShards().size()]),
             new ReaderOptions(new Object[0], true, false, false, Expression.TRUE));
     RowProjection header = new RowProjection(Atom.of(FEDERATION.schema().header()), List.of(), 1);

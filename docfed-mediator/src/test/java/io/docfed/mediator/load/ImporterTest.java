@@ -285,7 +285,13 @@ class ImporterTest {
         };
     Importer importer =
         new Importer(
-            FEDERATION, shards, shards, shards.log, directory, Deadline.unlimited(), progress);
+            FEDERATION,
+            shards,
+            shards,
+            shards.log,
+            directory,
+            Deadline.createUnlimited(),
+            progress);
     try (ForkJoinPool pool = new ForkJoinPool(2)) {
       Future<Importer.Result> result =
           pool.submit(
@@ -307,7 +313,7 @@ class ImporterTest {
 
   private Importer createImporter() {
     return new Importer(
-        FEDERATION, shards, shards, shards.log, directory, Deadline.unlimited(), _ -> {});
+        FEDERATION, shards, shards, shards.log, directory, Deadline.createUnlimited(), _ -> {});
   }
 
   @CanIgnoreReturnValue

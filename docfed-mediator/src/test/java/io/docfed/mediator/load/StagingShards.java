@@ -48,15 +48,15 @@ final class StagingShards implements ShardWriter, SourceClient {
   Map<String, List<Document>> listCommitted() {
     Map<String, List<Document>> documents = new TreeMap<>();
     for (Commit commit :
-        log.readHead(Deadline.unlimited()).snapshot().number() == 0
+        log.readHead(Deadline.createUnlimited()).snapshot().number() == 0
             ? List.<Commit>of()
-            : log.readCommits(null, LogPosition.createUnverified(0), Deadline.unlimited())
+            : log.readCommits(null, LogPosition.createUnverified(0), Deadline.createUnlimited())
                 .commits()) {
       imports
           .get(((Commit.Import) commit).importId())
           .forEach(
               (shard, part) ->
-                  documents.computeIfAbsent(shard.name(), _ -> new ArrayList<>()).addAll(part));
+                  documents.computeIfAbsent(shard.getName(), _ -> new ArrayList<>()).addAll(part));
     }
     documents.values().forEach(list -> list.sort(Comparator.comparing(Document::id)));
     return documents;
@@ -116,7 +116,7 @@ final class StagingShards implements ShardWriter, SourceClient {
       Shard shard, Subquery<R> subquery, CallOptions options) {
     Subquery.Find find = (Subquery.Find) subquery;
     List<DocumentId> ids =
-        listCommitted().getOrDefault(shard.name(), List.of()).stream()
+        listCommitted().getOrDefault(shard.getName(), List.of()).stream()
             .filter(find.selection()::matches)
             .map(Document::id)
             .limit(find.limit())

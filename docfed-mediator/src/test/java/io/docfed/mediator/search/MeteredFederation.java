@@ -112,7 +112,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
               .open(
                   federation.schema(),
                   shard,
-                  Files.createDirectory(directory.resolve(shard.name())),
+                  Files.createDirectory(directory.resolve(shard.getName())),
                   false);
       stores.add(store);
       try (BulkLoad load = store.beginLoad("initial")) {
@@ -174,7 +174,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
     List<Object> values = new ArrayList<>();
     try (QueryResult result =
         engine.execute(
-            QueryRequest.of(sql), user, QueryContext.createUnlimited(Deadline.unlimited()))) {
+            QueryRequest.of(sql), user, QueryContext.createUnlimited(Deadline.createUnlimited()))) {
       while (result.next()) {
         values.add(result.getValue(0));
       }

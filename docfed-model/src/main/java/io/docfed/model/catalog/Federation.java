@@ -119,7 +119,7 @@ public final class Federation {
     return Collections.unmodifiableSet(partitioningFields);
   }
 
-  public ViewGroup rootGroup() {
+  public ViewGroup getRootGroup() {
     return groups.getFirst();
   }
 

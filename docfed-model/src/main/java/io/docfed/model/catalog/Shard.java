@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record Shard(int index, Source source, int number) {
   /** Does not change when a range is added. */
-  public String name() {
+  public String getName() {
     return number == 0 && getRange().shardCount() == 1
         ? source.name()
         : source.name() + ".s" + number;
@@ -68,6 +68,6 @@ public record Shard(int index, Source source, int number) {
 
   @Override
   public String toString() {
-    return name();
+    return getName();
   }
 }

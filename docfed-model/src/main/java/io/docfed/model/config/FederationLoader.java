@@ -82,7 +82,7 @@ public final class FederationLoader {
                             : source)
                 .toList());
     new CoverageCheck(federation, sourcesNode).checkCoverage();
-    for (Source source : federation.rootGroup().sources()) {
+    for (Source source : federation.getRootGroup().sources()) {
       if (!source.capabilities().scan()) {
         throw sourcesNode
             .get(source.name())

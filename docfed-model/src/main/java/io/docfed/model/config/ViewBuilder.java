@@ -45,7 +45,7 @@ final class ViewBuilder {
   ViewBuilder(Federation federation, List<Source> uncopiedSources) {
     this.federation = federation;
     this.uncopiedSources = uncopiedSources;
-    ViewGroup root = federation.rootGroup();
+    ViewGroup root = federation.getRootGroup();
     excludedPartitions = root.sources().stream().filter(uncopiedSources::contains).toList();
     headerFields = new ArrayList<>(federation.schema().header().fields());
     storedFields.add(Schema.VERSION_FIELD);

@@ -60,7 +60,7 @@ final class ViewCatalogReader {
   /** Returns the copy of everything that is partitioned with the header. */
   private Optional<MaterializedView> createDefaultView() {
     ViewBuilder builder = new ViewBuilder(federation, uncopiedSources);
-    List<Source> partitions = federation.rootGroup().sources();
+    List<Source> partitions = federation.getRootGroup().sources();
     if (partitions.size() - builder.getExcludedPartitions().size() < MIN_DEFAULT_PARTITION_COUNT) {
       return Optional.empty();
     }
@@ -110,7 +110,7 @@ final class ViewCatalogReader {
       builder.setFilter(filter);
     }
     readIndexes(entry, builder, omittedNames);
-    if (builder.getExcludedPartitions().equals(federation.rootGroup().sources())) {
+    if (builder.getExcludedPartitions().equals(federation.getRootGroup().sources())) {
       warnings.add("view " + name + " is omitted, because no source of the header allows copies");
       return Optional.empty();
     }
@@ -130,7 +130,7 @@ final class ViewCatalogReader {
     }
     if (name.equals("*")) {
       return schema.header().getDeclaredFields().stream()
-          .filter(federation.rootGroup().fields()::contains)
+          .filter(federation.getRootGroup().fields()::contains)
           .toList();
     }
     return name.equals(schema.identityName()) ? List.of() : List.of(allNames.resolve(item));

@@ -23,7 +23,7 @@ public final class FederationStatistics {
     this.statisticsBySource = Map.copyOf(statisticsBySource);
     isComplete = statisticsBySource.keySet().containsAll(federation.getSources());
     List<SourceStatistics> roots =
-        federation.rootGroup().sources().stream().map(this::get).toList();
+        federation.getRootGroup().sources().stream().map(this::get).toList();
     documentCount =
         Math.max(1, roots.stream().mapToDouble(SourceStatistics::getDocumentCount).sum());
     idRange =

@@ -21,7 +21,7 @@ public sealed interface SearchPlan {
       case Union union ->
           union.operands().stream().allMatch(operand -> operand.provesExistence(federation));
       case Lookup lookup -> {
-        ViewGroup root = federation.rootGroup();
+        ViewGroup root = federation.getRootGroup();
         Atom first = lookup.atoms().getFirst();
         yield (first.fragment().isHeader()
                 && (first.filters().isEmpty()

@@ -35,7 +35,7 @@ public final class ViewRewriter {
    * source.
    */
   public SearchPlan.Lookup createRootLookup(List<FieldFilter> headerFilters) {
-    ViewGroup root = views.getFederation().rootGroup();
+    ViewGroup root = views.getFederation().getRootGroup();
     Atom atom = Atom.of(root.fragment());
     return createLookup(views.select(root, atom, headerFilters), List.of(atom));
   }

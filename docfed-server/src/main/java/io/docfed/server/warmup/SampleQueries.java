@@ -80,7 +80,7 @@ final class SampleQueries {
     }
     String source = " FROM " + quote(federation.schema().name()) + " d WHERE " + filter;
     List<Field> orderFields =
-        List.copyOf(federation.rootGroup().sources().getFirst().capabilities().topKFields());
+        List.copyOf(federation.getRootGroup().sources().getFirst().capabilities().topKFields());
     String order =
         orderFields.isEmpty() || random.nextBoolean()
             ? identity

@@ -26,7 +26,7 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
   private ShardExport(Peer peer, ByteWriter request) {
     stream =
         peer.openStream(
-            Lane.BULK, SourceMethods.EXPORT, request.toByteArray(), Deadline.unlimited());
+            Lane.BULK, SourceMethods.EXPORT, request.toByteArray(), Deadline.createUnlimited());
     snapshot = Longs.fromByteArray(Objects.requireNonNull(readItem(stream)));
   }
 
@@ -53,7 +53,10 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
     ByteReader input =
         new ByteReader(
             peer.call(
-                Lane.BULK, SourceMethods.LIST_UNMAPPED_DATA, new byte[0], Deadline.unlimited()));
+                Lane.BULK,
+                SourceMethods.LIST_UNMAPPED_DATA,
+                new byte[0],
+                Deadline.createUnlimited()));
     List<String> names = new ArrayList<>();
     while (input.remaining() > 0) {
       names.add(input.readString());

@@ -87,7 +87,7 @@ public final class ViewRegistry {
 
   /** Returns the key of the checksum of the rows that a shard adopted, for each generation. */
   public static String formatAdoptionKey(Shard shard, int generation) {
-    return ADOPTION_PREFIX + shard.name() + "/" + generation;
+    return ADOPTION_PREFIX + shard.getName() + "/" + generation;
   }
 
   /** Returns metadata keys that change whenever the source's rows may do so without a commit. */

@@ -114,9 +114,9 @@ final class DocumentStaging {
     deletes.add(MARKER_PREFIX + staged.stagingId());
     JournalUpdate wholeUpdate = new JournalUpdate(update.puts(), deletes);
     if (staged.images().isEmpty()) {
-      versions.attachDocument(commit.number(), staged.id(), staged.stagingId(), wholeUpdate);
+      versions.attachDocument(commit.getNumber(), staged.id(), staged.stagingId(), wholeUpdate);
     } else {
-      versions.deleteDocument(commit.number(), staged.id(), staged.images(), wholeUpdate);
+      versions.deleteDocument(commit.getNumber(), staged.id(), staged.images(), wholeUpdate);
     }
     return true;
   }
@@ -166,7 +166,7 @@ final class DocumentStaging {
         versions.execute(
             new Subquery.Fetch(IdList.of(id), projections, null, 1),
             snapshot,
-            Deadline.unlimited());
+            Deadline.createUnlimited());
     return result.ids().isEmpty()
         ? 0
         : IntStream.range(0, projections.size()).mapToLong(i -> result.getTotalCount(0, i)).sum();

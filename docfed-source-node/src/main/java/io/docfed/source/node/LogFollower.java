@@ -46,7 +46,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final PartitionGate partitionGate;
   private final Adoption adoption;
   private final ReplicaCopier copier;
-  private final Deadline lifetime = Deadline.unlimited();
+  private final Deadline lifetime = Deadline.createUnlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
   private final Set<String> copyAttemptedImportIds = new HashSet<>();
   private LogPosition position = LogPosition.START;
@@ -158,12 +158,12 @@ final class LogFollower implements Runnable, AutoCloseable {
     if (needsReopen) {
       return;
     }
-    CommitPage page = log.readCommits(shard.name(), position, lifetime);
+    CommitPage page = log.readCommits(shard.getName(), position, lifetime);
     // Another replica may have adopted its rows and committed since the last comparison.
     if (!state.isReady()
         && state.getAppliedCommit() == 0
         && !page.commits().isEmpty()
-        && !checkAdoption(page.commits().getLast().number(), false)) {
+        && !checkAdoption(page.commits().getLast().getNumber(), false)) {
       return;
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
@@ -172,7 +172,7 @@ final class LogFollower implements Runnable, AutoCloseable {
       boolean isBatched = !state.isReady() || shard.source().store().getProperties().isInProcess();
       int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
-        long importNumber = pending.getFirst().number();
+        long importNumber = pending.getFirst().getNumber();
         copyReplica(importNumber, "imported by commit " + importNumber);
         return;
       }
@@ -259,10 +259,10 @@ final class LogFollower implements Runnable, AutoCloseable {
   private boolean tryApplyImport(ShardData data, Commit.Import committed) {
     if (RowAttachment.isAttachment(committed)) {
       data.versions.apply(
-          committed.number(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
+          committed.getNumber(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
       return true;
     }
-    byte[] manifest = committed.manifestsByShard().get(shard.name());
+    byte[] manifest = committed.manifestsByShard().get(shard.getName());
     if (manifest != null && manifest.length > 0) {
       stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
     }

@@ -136,7 +136,7 @@ final class RangeActivation {
     Subquery.Find findLargest =
         new Subquery.Find(Selection.of().withRange(ids), Order.IDENTITY_DESCENDING, 1, List.of());
     SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, deadline, false, 0);
-    return federation.rootGroup().sources().stream()
+    return federation.getRootGroup().sources().stream()
         .flatMap(source -> federation.getShards(source).stream())
         .filter(root -> RangeRegistry.isActive(root, metadata))
         .map(root -> deadline.await(sources.send(root, findLargest, options)).result().ids())

@@ -38,7 +38,7 @@ record ReplayBatch(
         break;
       }
       amendments.add(amendment);
-      changes.put(amendment.number(), change);
+      changes.put(amendment.getNumber(), change);
       rowCount += change.rows().size();
     }
     if (amendments.isEmpty()) {
@@ -60,7 +60,7 @@ record ReplayBatch(
   void applyTo(ShardData data) {
     List<String> intentKeys = new ArrayList<>();
     for (Commit.Amendment amendment : amendments) {
-      intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), amendment.number()));
+      intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), amendment.getNumber()));
     }
     Commit.Amendment last = amendments.getLast();
     JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
@@ -69,7 +69,7 @@ record ReplayBatch(
     }
     if (changesByNumber.isEmpty()) {
       data.versions.apply(
-          last.number(), Iterables.transform(last.changes(), ShardChange::change), update);
+          last.getNumber(), Iterables.transform(last.changes(), ShardChange::change), update);
     } else {
       data.versions.applyBatch(changesByNumber, update);
     }

@@ -107,7 +107,7 @@ final class ReplicaCopier {
    */
   private LogPosition resolvePosition(long snapshot) {
     LogPosition unverified = LogPosition.createUnverified(snapshot);
-    CommitPage page = log.readCommits(shard.name(), unverified, lifetime);
+    CommitPage page = log.readCommits(shard.getName(), unverified, lifetime);
     return page.commits().isEmpty() ? page.position() : unverified;
   }
 }

@@ -75,7 +75,7 @@ final class RowAttachment {
    * documents exist come last, so that no document appears without its other fragments.
    */
   @Nullable Shard findPrerequisite(Snapshot snapshot, List<String> initialSourceNames) {
-    List<Source> roots = federation.rootGroup().sources();
+    List<Source> roots = federation.getRootGroup().sources();
     return federation.getShards().stream()
         .filter(other -> roots.contains(shard.source()) && !roots.contains(other.source()))
         .filter(
@@ -90,9 +90,9 @@ final class RowAttachment {
     try {
       var _ =
           log.commitImport(
-              IMPORT_ID_PREFIX + shard.name(),
+              IMPORT_ID_PREFIX + shard.getName(),
               Objects.requireNonNull(checkedSnapshot).number(),
-              Map.of(shard.name(), new byte[0]),
+              Map.of(shard.getName(), new byte[0]),
               id -> check.collidesWith(id, snapshot, deadline),
               deadline);
       return true;

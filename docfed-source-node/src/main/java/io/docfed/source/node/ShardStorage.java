@@ -169,7 +169,7 @@ public final class ShardStorage implements AutoCloseable {
 
   private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {
     // An external database holds its owner's documents even at position 0.
-    if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.unlimited())) {
+    if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.createUnlimited())) {
       throw createNotEmptyError(shard);
     }
     String importId = "copy-" + position.number();

@@ -34,7 +34,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
   private final RangeActivation rangeActivation;
   private final RowAttachment attachment;
   private final ViewPoll.Client polls;
-  private final Deadline lifetime = Deadline.unlimited();
+  private final Deadline lifetime = Deadline.createUnlimited();
 
   ViewActivation(
       Federation federation,

@@ -249,7 +249,7 @@ public final class VersionedStore {
     Selection selection = new Selection(IdRange.ALL, IdList.of(id), List.of());
     Subquery.Find find = new Subquery.Find(selection, Order.IDENTITY_ASCENDING, 1, List.of());
     return !store
-        .find(find, new ReadOptions(Deadline.unlimited(), maxImportPosition, IdList.EMPTY))
+        .find(find, new ReadOptions(Deadline.createUnlimited(), maxImportPosition, IdList.EMPTY))
         .ids()
         .isEmpty();
   }

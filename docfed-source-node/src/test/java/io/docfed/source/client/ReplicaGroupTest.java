@@ -35,13 +35,13 @@ class ReplicaGroupTest {
         Transport client = new Transport(CREDENTIALS, 1)) {
       List<Peer> peers =
           List.of(client.connect(listen(first, "first")), client.connect(listen(second, "second")));
-      peers.forEach(peer -> peer.call(Lane.INTERACTIVE, ECHO, MESSAGE, Deadline.unlimited()));
+      peers.forEach(peer -> peer.call(Lane.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
       ReplicaGroup group = new ReplicaGroup(peers);
       while (group.slowCallBudget.tryAcquire()) {
         group.stallBudget.recordCall();
       }
       try {
-        assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.unlimited(), 0).get())
+        assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.createUnlimited(), 0).get())
             .isEqualTo(MESSAGE);
 
         // Without a hedge, the call would move only after its connection had been given up.

@@ -136,7 +136,7 @@ class LargeAmendmentTest {
 
   /** Returns the commit, from whose start {@link #writeCount} counts. */
   private Runnable prepare(DocumentChange change) {
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     LogHead head = cluster.log.readHead(deadline);
     List<ChangePart> parts = cluster.uploadChange(head, change);
     deadline.await(
@@ -149,7 +149,7 @@ class LargeAmendmentTest {
   }
 
   private List<Row> readItems(Snapshot snapshot) {
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     RowProjection projection = RowProjection.of(Orders.ITEMS, Orders.ITEMS.fields());
     Subquery.Fetch fetch = new Subquery.Fetch(IdList.of(ID), List.of(projection), null, 1 << 20);
     FetchResult result =

@@ -158,42 +158,43 @@ final class ShardCluster implements AutoCloseable {
   }
 
   Snapshot readSnapshot() {
-    return log.readSnapshot(Deadline.unlimited());
+    return log.readSnapshot(Deadline.createUnlimited());
   }
 
   void importDocuments(String importId, List<Document> documents) {
-    ShardImport staging = sources.beginImport(shard, importId, Deadline.unlimited());
+    ShardImport staging = sources.beginImport(shard, importId, Deadline.createUnlimited());
     for (BulkLoad load : List.of(staging.beginLoad(), expected.beginLoad(importId))) {
       documents.forEach(load::add);
       load.finish();
     }
-    Map<String, byte[]> manifests = Map.of(shard.name(), staging.finish());
+    Map<String, byte[]> manifests = Map.of(shard.getName(), staging.finish());
     log.commitImport(
-        importId, readSnapshot().number(), manifests, _ -> false, Deadline.unlimited());
+        importId, readSnapshot().number(), manifests, _ -> false, Deadline.createUnlimited());
     expected.write(new StoreWrite(0, List.of(), importId, Map.of(), List.of(), false));
   }
 
   DocumentChange prepareChange(Snapshot snapshot) {
     DocumentId id = DocumentId.of(random.nextInt(Orders.ID_COUNT));
     DocumentChange change = orders.drawChange(id, expected.findDocument(id));
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     deadline.await(sources.prepare(shard, List.of(change), snapshot, deadline));
     return change;
   }
 
   void amend(int amendmentCount) {
     for (int i = 0; i < amendmentCount; i++) {
-      LogHead head = log.readHead(Deadline.unlimited());
+      LogHead head = log.readHead(Deadline.createUnlimited());
       DocumentChange change = prepareChange(head.snapshot());
-      commitParts(head, change, List.of(ChangePart.encode(new ShardChange(shard.name(), change))));
+      commitParts(
+          head, change, List.of(ChangePart.encode(new ShardChange(shard.getName(), change))));
     }
   }
 
   /** Uploads the change in chunks of 100 rows, as a mediator does with a large amendment. */
   List<ChangePart> uploadChange(LogHead head, DocumentChange change) {
     return Lists.partition(change.rows(), 100).stream()
-        .map(rows -> new ShardChange(shard.name(), new DocumentChange(change.id(), rows)))
-        .map(chunk -> log.uploadChunk(head.snapshot().number(), chunk, Deadline.unlimited()))
+        .map(rows -> new ShardChange(shard.getName(), new DocumentChange(change.id(), rows)))
+        .map(chunk -> log.uploadChunk(head.snapshot().number(), chunk, Deadline.createUnlimited()))
         .toList();
   }
 
@@ -207,7 +208,7 @@ final class ShardCluster implements AutoCloseable {
             change.id(),
             head.snapshot().number(),
             List.of(new AmendmentBatch.Member(info, head.epoch(), parts)));
-    assertThat(log.commitAmendments(batch, Deadline.unlimited()))
+    assertThat(log.commitAmendments(batch, Deadline.createUnlimited()))
         .isInstanceOf(Decision.Accepted.class);
     expected.write(new StoreWrite(0, List.of(change), null, Map.of(), List.of(), false));
   }
@@ -219,7 +220,7 @@ final class ShardCluster implements AutoCloseable {
   }
 
   <R> R execute(Subquery<R> subquery) {
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     return deadline.await(send(subquery, deadline, false)).result();
   }
 
@@ -230,7 +231,7 @@ final class ShardCluster implements AutoCloseable {
                 new Subquery.Find(
                     Selection.of(), Order.IDENTITY_ASCENDING, Subquery.MAX_IDS, List.of()))
             .ids();
-    ReadOptions latest = ReadOptions.createLatest(Deadline.unlimited());
+    ReadOptions latest = ReadOptions.createLatest(Deadline.createUnlimited());
     assertThat((long) ids.size()).isEqualTo(expected.count(Selection.of(), latest));
     List<RowProjection> projections =
         Orders.SCHEMA.fragments().stream()

@@ -75,7 +75,7 @@ class SourceNodeTest {
 
   private ShardImport stageLoadedImport(String importId) {
     ShardImport staging =
-        cluster.sources.beginImport(cluster.shard, importId, Deadline.unlimited());
+        cluster.sources.beginImport(cluster.shard, importId, Deadline.createUnlimited());
     BulkLoad load = staging.beginLoad();
     load.add(cluster.orders.drawDocument(100, 1));
     load.finish();
@@ -84,7 +84,7 @@ class SourceNodeTest {
 
   private ShardImport stageGeneratedImport(String importId) {
     ShardImport staging =
-        cluster.sources.beginImport(cluster.shard, importId, Deadline.unlimited());
+        cluster.sources.beginImport(cluster.shard, importId, Deadline.createUnlimited());
     staging.generate(OrderGenerator.NAME, Map.of(), _ -> {});
     return staging;
   }
@@ -188,8 +188,8 @@ class SourceNodeTest {
     cluster = new ShardCluster(directory, 2);
     cluster.nodes[0].close();
     Map<String, byte[]> manifests =
-        Map.of(cluster.shard.name(), stageGeneratedImport("missed").finish());
-    cluster.log.commitImport("missed", 0, manifests, _ -> false, Deadline.unlimited());
+        Map.of(cluster.shard.getName(), stageGeneratedImport("missed").finish());
+    cluster.log.commitImport("missed", 0, manifests, _ -> false, Deadline.createUnlimited());
     cluster.nodes[1].close();
     restartAndAwait(0);
     assertThat(cluster.execute(COUNT)).isEqualTo(Orders.ID_COUNT);
@@ -199,8 +199,8 @@ class SourceNodeTest {
   void replicaWhoseGeneratorHasChangedCopiesTheOriginalImport() throws Exception {
     cluster = new ShardCluster(directory, 2);
     Map<String, byte[]> manifests =
-        Map.of(cluster.shard.name(), stageGeneratedImport("original").finish());
-    cluster.log.commitImport("original", 0, manifests, _ -> false, Deadline.unlimited());
+        Map.of(cluster.shard.getName(), stageGeneratedImport("original").finish());
+    cluster.log.commitImport("original", 0, manifests, _ -> false, Deadline.createUnlimited());
     Subquery.Fetch fetch =
         new Subquery.Fetch(
             IdList.of(DocumentId.of(1)),
@@ -340,7 +340,7 @@ class SourceNodeTest {
   @Test
   void lostLastReplicaIsRecoveredOnlyFromABackup() throws Exception {
     startCluster(1);
-    LogHead head = cluster.log.readHead(Deadline.unlimited());
+    LogHead head = cluster.log.readHead(Deadline.createUnlimited());
     cluster.amend(10);
     Path file = directory.resolve("backup");
     Peer peer = cluster.transport.connect(cluster.topology.getNode("shop-0"));
@@ -397,7 +397,7 @@ class SourceNodeTest {
     assertUnreachable(() -> cluster.amend(1), "No space left on device");
     assertUnreachable(() -> cluster.execute(COUNT), "No space left on device");
     Peer peer = cluster.transport.connect(cluster.topology.getNode("shop-0"));
-    assertThat(SourceNodeStatus.fetch(peer, Deadline.unlimited()).state())
+    assertThat(SourceNodeStatus.fetch(peer, Deadline.createUnlimited()).state())
         .isEqualTo(SourceNodeStatus.State.FAILED);
   }
 
@@ -441,9 +441,9 @@ class SourceNodeTest {
             LockSupport.parkNanos(1_000_000);
           }
         };
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     List<Runnable> cancellations = List.of(deadline::cancel, cluster.sources::close);
-    CompletableFuture<?> cancelled = cluster.send(COUNT, Deadline.unlimited(), false);
+    CompletableFuture<?> cancelled = cluster.send(COUNT, Deadline.createUnlimited(), false);
     waitUntil(() -> cluster.nodes[0].getStatus().activeRequestCount() == 1);
     cancelled.cancel(false);
     assertThat(cluster.send(COUNT, Deadline.afterMillis(100), false))
@@ -455,7 +455,7 @@ class SourceNodeTest {
       cancellation.run();
       waitUntil(() -> cluster.nodes[0].getStatus().activeRequestCount() == 0);
       assertThat(call).failsWithin(Duration.ofMinutes(1));
-      deadline = Deadline.unlimited();
+      deadline = Deadline.createUnlimited();
     }
   }
 
@@ -471,7 +471,7 @@ class SourceNodeTest {
         };
     List<CompletableFuture<?>> bulkCalls = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
-      bulkCalls.add(cluster.send(COUNT, Deadline.unlimited(), true));
+      bulkCalls.add(cluster.send(COUNT, Deadline.createUnlimited(), true));
     }
     waitUntil(() -> cluster.nodes[0].getStatus().activeRequestCount() == 200);
     cluster.amend(3);
@@ -495,7 +495,7 @@ class SourceNodeTest {
             options.deadline().await(new CompletableFuture<>());
           };
       cluster.nodes[1 - slowIndex].close();
-      CompletableFuture<?> blocked = cluster.send(COUNT, Deadline.unlimited(), true);
+      CompletableFuture<?> blocked = cluster.send(COUNT, Deadline.createUnlimited(), true);
       reached.await();
       restartAndAwait(1 - slowIndex);
       blocked.cancel(false);

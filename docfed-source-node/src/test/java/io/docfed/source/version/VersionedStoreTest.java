@@ -132,8 +132,9 @@ class VersionedStoreTest {
   private void assertReadsSnapshot(Subquery<?> subquery, int snapshot) {
     MemoryStore state = statesBySnapshot.get(snapshot);
     Object expected =
-        new VersionedStore(SOURCE, state, false).execute(subquery, snapshot, Deadline.unlimited());
-    Object actual = versions.execute(subquery, snapshot, Deadline.unlimited());
+        new VersionedStore(SOURCE, state, false)
+            .execute(subquery, snapshot, Deadline.createUnlimited());
+    Object actual = versions.execute(subquery, snapshot, Deadline.createUnlimited());
     if (actual instanceof IdRange bounds) {
       assertThat(bounds.span((IdRange) expected))
           .as("%s at %d", subquery, snapshot)
@@ -216,7 +217,7 @@ class VersionedStoreTest {
       Object afterKey = read.isEmpty() ? null : read.getLast().getKey();
       Subquery.Fetch fetch =
           new Subquery.Fetch(IdList.of(document.id()), List.of(projection), afterKey, 100_000);
-      FetchResult result = versions.execute(fetch, 1, Deadline.unlimited());
+      FetchResult result = versions.execute(fetch, 1, Deadline.createUnlimited());
       assertThat(result.getByteCount()).isLessThan(100_100);
       read.addAll(result.readRows(0, 0, projection));
       hasMore = result.getTotalCount(0, 0) > result.getRowCount(0, 0);
@@ -268,11 +269,11 @@ class VersionedStoreTest {
     versions.expire(80);
     versions = new VersionedStore(SOURCE, store, true);
     assertReadsSnapshot(count, 80);
-    assertThatThrownBy(() -> versions.execute(count, 79, Deadline.unlimited()))
+    assertThatThrownBy(() -> versions.execute(count, 79, Deadline.createUnlimited()))
         .hasMessageContaining("expired");
 
     store.readHook = _ -> versions.expire(100);
-    assertThatThrownBy(() -> versions.execute(count, 90, Deadline.unlimited()))
+    assertThatThrownBy(() -> versions.execute(count, 90, Deadline.createUnlimited()))
         .hasMessageContaining("expired");
     assertThat(store.getJournalSize()).isEqualTo(1);
     assertReadsSnapshot(count, 100);

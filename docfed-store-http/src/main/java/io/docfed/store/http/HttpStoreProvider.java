@@ -46,7 +46,7 @@ public final class HttpStoreProvider implements StoreProvider {
         var _ =
             store.count(
                 Selection.of(Atom.of(view.fragment())).withIds(ids),
-                ReadOptions.createLatest(Deadline.unlimited()));
+                ReadOptions.createLatest(Deadline.createUnlimited()));
       }
       warnings.addAll(store.listWarnings());
       if (!scans) {

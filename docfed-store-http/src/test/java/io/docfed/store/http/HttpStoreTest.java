@@ -188,7 +188,7 @@ class HttpStoreTest extends LicencesFixture {
             StoreConfig.EMBEDDED);
     RequestSchedule schedule = new RequestSchedule(source, 1);
     for (int i = 0; i < 600; i++) {
-      var _ = schedule.reserveSlot(Deadline.unlimited());
+      var _ = schedule.reserveSlot(Deadline.createUnlimited());
     }
     assertThatThrownBy(() -> schedule.reserveSlot(Deadline.afterMillis(60_000)))
         .hasMessageContaining("requests_per_second");
@@ -213,7 +213,7 @@ class HttpStoreTest extends LicencesFixture {
 
   @Test
   void abandonsRequestOnTimeoutAndOnCancellation() {
-    Deadline deadline = Deadline.unlimited();
+    Deadline deadline = Deadline.createUnlimited();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     service.setHandler(
         _ -> {

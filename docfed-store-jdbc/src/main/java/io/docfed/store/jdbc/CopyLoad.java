@@ -120,7 +120,7 @@ final class CopyLoad implements BulkLoad {
 
   private void runTransaction(Step step) {
     database.call(
-        Deadline.unlimited(),
+        Deadline.createUnlimited(),
         connection -> {
           connection.setAutoCommit(false);
           try {

@@ -52,7 +52,7 @@ final class Database implements AutoCloseable {
   Database(PostgresSettings settings, String initializationSql) {
     this.settings = settings;
     HikariConfig config = new HikariConfig();
-    config.setPoolName(settings.shard().name());
+    config.setPoolName(settings.shard().getName());
     config.setJdbcUrl(settings.endpoint().url());
     config.setDataSourceProperties(settings.endpoint().getProperties());
     config.setMaximumPoolSize(settings.poolSize());
@@ -90,7 +90,7 @@ final class Database implements AutoCloseable {
 
   /** Runs the work on a connection of the caller, and aborts it if the server stops responding. */
   <T> T callOn(Connection connection, Work<T> work) throws SQLException {
-    Watchdog.Watch watch = watchdog.watch(connection, Deadline.unlimited());
+    Watchdog.Watch watch = watchdog.watch(connection, Deadline.createUnlimited());
     try {
       return work.run(connection);
     } finally {

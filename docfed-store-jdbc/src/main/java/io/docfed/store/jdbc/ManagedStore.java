@@ -382,7 +382,7 @@ final class ManagedStore extends PostgresStore {
   @Override
   public boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
     return database.call(
-        Deadline.unlimited(),
+        Deadline.createUnlimited(),
         connection -> {
           connection.setAutoCommit(false);
           try {
@@ -441,7 +441,7 @@ final class ManagedStore extends PostgresStore {
           tables.callWithBinding(
               _ ->
                   database.call(
-                      Deadline.unlimited(),
+                      Deadline.createUnlimited(),
                       connection ->
                           query.queryRows(
                               connection, row -> Map.entry(row.getString(1), row.getBytes(2)))));

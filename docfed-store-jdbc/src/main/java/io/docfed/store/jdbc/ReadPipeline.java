@@ -112,7 +112,8 @@ final class ReadPipeline {
 
     void execute() {
       if (!entries.isEmpty()) {
-        database.call(Deadline.unlimited(), connection -> runEntries(connection, entries, true));
+        database.call(
+            Deadline.createUnlimited(), connection -> runEntries(connection, entries, true));
       }
     }
   }

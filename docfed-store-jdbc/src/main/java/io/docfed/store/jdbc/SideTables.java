@@ -68,7 +68,7 @@ final class SideTables {
     }
     List<String> owners =
         Sql.of("SELECT shard || ', format ' || format FROM {}", state).queryStrings(connection);
-    String expected = settings.shard().name() + ", format " + FORMAT_VERSION;
+    String expected = settings.shard().getName() + ", format " + FORMAT_VERSION;
     if (!owners.equals(List.of(expected))) {
       throw settings.createError(
           "table %s belongs to %s, not to [%s]; check url and side_schema"
@@ -134,7 +134,7 @@ final class SideTables {
             "INSERT INTO {} VALUES ({}, {}, 0, 0, ARRAY[]::text[])",
             settings.getSideTable(STATE),
             FORMAT_VERSION,
-            Sql.bind(settings.shard().name(), "text"))
+            Sql.bind(settings.shard().getName(), "text"))
         .execute(connection);
     WriteGuard.defineGuardFunctions(connection, settings);
     for (String name : TABLE_NAMES) {

@@ -66,7 +66,7 @@ final class ZoneMap {
 
   /** Adds the stored headers. The map must already receive every write. */
   void scanTable(ManagedStore store) {
-    ReadOptions options = ReadOptions.createLatest(Deadline.unlimited());
+    ReadOptions options = ReadOptions.createLatest(Deadline.createUnlimited());
     long idSpan = store.read(options, ZoneMap::queryIdSpan);
     int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(idSpan) - BLOCK_COUNT_BITS);
     synchronized (this) {

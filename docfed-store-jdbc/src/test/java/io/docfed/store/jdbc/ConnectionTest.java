@@ -58,7 +58,7 @@ class ConnectionTest extends ReadOnlyFixture {
       try (Connection owner = SERVER.get().connect(source.database)) {
         owner.setAutoCommit(false);
         Sql.of("LOCK TABLE orders").execute(owner);
-        Deadline cancelled = Deadline.unlimited();
+        Deadline cancelled = Deadline.createUnlimited();
         Future<?> blocked =
             executor.submit(
                 () ->

@@ -51,11 +51,11 @@ class ManagedStoreTest extends ManagedFixture {
         CREATE TABLE old_lines ("Clerk" text, unused text) INHERITS (lines);
         INSERT INTO old_lines VALUES (1, 2, 'jm')""");
     try (Store store = source.openManaged("", directory)) {
-      assertThat(store.listUnmappedData(Deadline.unlimited()))
+      assertThat(store.listUnmappedData(Deadline.createUnlimited()))
           .containsExactly("orders.memo", "old_lines.Clerk");
       source.execute(
           "ALTER TABLE orders ALTER memo DROP DEFAULT; ALTER TABLE old_lines DROP \"Clerk\"");
-      assertThat(store.listUnmappedData(Deadline.unlimited())).isEmpty();
+      assertThat(store.listUnmappedData(Deadline.createUnlimited())).isEmpty();
     }
   }
 

@@ -107,7 +107,7 @@ class OwnerTransactionTest extends ReadOnlyFixture {
           CompletableFuture.supplyAsync(() -> read.apply(store), Thread::startVirtualThread);
       waitUntil(source, ONE_WAITING_SESSION);
       owner.commit();
-      return Deadline.unlimited().await(result);
+      return Deadline.createUnlimited().await(result);
     } catch (SQLException | IOException e) {
       throw new IllegalStateException(e);
     }

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /** One source on a new database, described by the SQL that fills it and a federation's YAML. */
 final class TestSource {
-  static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.unlimited());
+  static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.createUnlimited());
 
   final String database;
   final Schema schema;

@@ -229,7 +229,7 @@ final class ImportStaging {
               database
                   .getGate()
                   .call(
-                      Deadline.unlimited(),
+                      Deadline.createUnlimited(),
                       () -> database.getCollection(collectionName).insertMany(records));
             } catch (MongoBulkWriteException e) {
               for (BulkWriteError error : e.getWriteErrors()) {

@@ -109,7 +109,9 @@ final class ManagedMongoStore extends MongoStore {
     database.run(
         () ->
             verifyDatabase(
-                database.getCollection(side.getStateName()), writeCount, Deadline.unlimited()));
+                database.getCollection(side.getStateName()),
+                writeCount,
+                Deadline.createUnlimited()));
   }
 
   /** Throws if the database is an older copy, or another client has written to it. */

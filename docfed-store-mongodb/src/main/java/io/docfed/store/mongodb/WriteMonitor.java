@@ -174,7 +174,7 @@ final class WriteMonitor implements AutoCloseable {
     try {
       boolean hasEvents;
       do {
-        hasEvents = verifyNextBatch(null, Deadline.unlimited());
+        hasEvents = verifyNextBatch(null, Deadline.createUnlimited());
         if (System.nanoTime() - saveNanos > SAVE_INTERVAL_NANOS) {
           saveCheckpoint();
         }

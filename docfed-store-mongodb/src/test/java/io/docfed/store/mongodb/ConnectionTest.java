@@ -153,7 +153,7 @@ class ConnectionTest extends PaymentsFixture {
         List<CompletableFuture<Void>> assertions =
             Stream.<Runnable>of(
                     store::computeChecksum,
-                    () -> store.listUnmappedData(Deadline.unlimited()),
+                    () -> store.listUnmappedData(Deadline.createUnlimited()),
                     () -> store.scanJournal("", (_, _) -> {}))
                 .map(
                     operation ->

@@ -160,12 +160,13 @@ class ManagedWriteTest extends PaymentsFixture {
     insert("{id: 1, number: 1, status: 'U', amount: 1, unused: null}");
     insert("{_id: 'receipt-7', id: 1, number: 2, status: 'U', amount: 1, bank: {iban: 'NL1'}}");
     try (Store store = openStore(false)) {
-      assertThat(store.listUnmappedData(Deadline.unlimited()))
+      assertThat(store.listUnmappedData(Deadline.createUnlimited()))
           .containsExactly("payments._id", "payments.bank.iban");
       RowChange delete = new RowChange(1, Row.of(2L, "UNPAID", 100L, null), null);
       store.write(createWrite(1, new DocumentChange(DocumentId.of(1), List.of(delete))));
       // A restore could not reproduce the owner's ObjectId.
-      assertThat(store.listUnmappedData(Deadline.unlimited())).containsExactly("payments._id");
+      assertThat(store.listUnmappedData(Deadline.createUnlimited()))
+          .containsExactly("payments._id");
       delete = new RowChange(1, Row.of(1L, "UNPAID", 100L, null), null);
       store.write(createWrite(1, new DocumentChange(DocumentId.of(1), List.of(delete))));
       List<Row> rows = List.of(Row.of(1L, "PAID", 500L, null));
@@ -173,7 +174,7 @@ class ManagedWriteTest extends PaymentsFixture {
       new VersionedStore(createSource(false), store, true)
           .attachImport(2, "import", JournalUpdate.NONE);
       store.write(createWrite(3, createChange(3, 0)));
-      assertThat(store.listUnmappedData(Deadline.unlimited())).isEmpty();
+      assertThat(store.listUnmappedData(Deadline.createUnlimited())).isEmpty();
     }
   }
 

@@ -221,7 +221,7 @@ public final class BuildScheduler implements AutoCloseable {
       }
       tasks.remove();
       if (checkSpace(task.view())) {
-        Deadline deadline = Deadline.unlimited();
+        Deadline deadline = Deadline.createUnlimited();
         running.put(deadline, task);
 
         threads.execute(() -> runTask(task, deadline));
@@ -236,7 +236,7 @@ public final class BuildScheduler implements AutoCloseable {
         && !replicas.peers().isEmpty()
         && copier.isExpired()
         && nextCopierStart.isExpired()) {
-      Deadline deadline = Deadline.unlimited();
+      Deadline deadline = Deadline.createUnlimited();
       copier = deadline;
       nextCopierStart = Deadline.after(RETRY_DELAY);
       threads.execute(() -> runCopier(deadline));

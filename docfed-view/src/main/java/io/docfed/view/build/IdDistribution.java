@@ -43,7 +43,7 @@ public final class IdDistribution {
    */
   public static IdDistribution sampleDocuments(Federation federation, SourceCalls calls) {
     List<Shard> shards =
-        federation.rootGroup().sources().stream()
+        federation.getRootGroup().sources().stream()
             .filter(
                 source ->
                     federation.getMaterializedViews().stream()

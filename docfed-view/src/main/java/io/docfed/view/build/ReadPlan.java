@@ -138,7 +138,7 @@ public record ReadPlan(
   }
 
   private static List<Driver> listRootDrivers(Federation federation, MaterializedView view) {
-    List<Driver> drivers = listDrivers(federation, view, federation.rootGroup(), _ -> List.of());
+    List<Driver> drivers = listDrivers(federation, view, federation.getRootGroup(), _ -> List.of());
     if (drivers == null) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,

@@ -34,7 +34,7 @@ final class PageReplay {
     this.log = log;
     this.maxRowCount = maxRowCount;
     sourcesByShard =
-        federation.getShards().stream().collect(Collectors.toMap(Shard::name, Shard::source));
+        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
   }
 
   SliceWriter createWriter(Slice slice) {
@@ -64,7 +64,8 @@ final class PageReplay {
                     writer ->
                         writer
                             .getSlice()
-                            .discard("commit " + commit.number() + " imported ids in its range"));
+                            .discard(
+                                "commit " + commit.getNumber() + " imported ids in its range"));
         case Commit.Amendment amendment -> collectUpdates(receivers, amendment, updates);
       }
     }
@@ -114,7 +115,7 @@ final class PageReplay {
     return writers.stream()
         .filter(
             writer ->
-                writer.getSlice().getState().position().number() < commit.number()
+                writer.getSlice().getState().position().number() < commit.getNumber()
                     && IdRanges.overlap(writer.getSlice().getRange(), ids))
         .toList();
   }

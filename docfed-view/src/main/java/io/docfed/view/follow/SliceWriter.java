@@ -226,7 +226,7 @@ final class SliceWriter {
   }
 
   private <R> R readLatest(Subquery<R> subquery) {
-    return slice.execute(subquery, Long.MAX_VALUE, Deadline.unlimited());
+    return slice.execute(subquery, Long.MAX_VALUE, Deadline.createUnlimited());
   }
 
   private static List<DocumentChange> splitChanges(DocumentId id, List<RowChange> changes) {

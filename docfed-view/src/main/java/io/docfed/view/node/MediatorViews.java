@@ -43,7 +43,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
   private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
-  private final Deadline lifetime = Deadline.unlimited();
+  private final Deadline lifetime = Deadline.createUnlimited();
   private volatile boolean hasListedReadyHost;
 
   public MediatorViews(

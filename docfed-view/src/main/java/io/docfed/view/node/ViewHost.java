@@ -67,7 +67,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final ViewEnvironment environment;
   private final Assignment assignment;
   private final Map<String, StoredView> views = new LinkedHashMap<>();
-  private final Deadline lifetime = Deadline.unlimited();
+  private final Deadline lifetime = Deadline.createUnlimited();
   private final BuildThrottle throttle = new BuildThrottle();
   private final ViewFingerprints fingerprints;
   private final ViewFollower follower;

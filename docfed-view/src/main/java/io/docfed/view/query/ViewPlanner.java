@@ -54,7 +54,7 @@ public final class ViewPlanner implements ViewAccess {
     locationProjection =
         RowProjection.of(
             federation.schema().header(),
-            federation.rootGroup().fields().stream()
+            federation.getRootGroup().fields().stream()
                 .filter(federation.getPartitioningFields()::contains)
                 .toList());
   }

@@ -156,7 +156,7 @@ final class ViewSession implements ViewAccess.Session {
     if (excluded.isEmpty()) {
       return planCopiedSearch(condition, needs, views);
     }
-    List<Source> copied = new ArrayList<>(federation.rootGroup().sources());
+    List<Source> copied = new ArrayList<>(federation.getRootGroup().sources());
     copied.removeAll(excluded);
     PagedSearch viewSearch =
         planCopiedSearch(Conditions.and(condition, selectPartitions(copied)), needs, views);

@@ -239,7 +239,8 @@ public final class Slice implements AutoCloseable {
     measuredVersion = version;
     statistics =
         SourceStatistics.of(
-            view.source(), execute(new Subquery.Statistics(SAMPLE_SIZE), 0, Deadline.unlimited()));
+            view.source(),
+            execute(new Subquery.Statistics(SAMPLE_SIZE), 0, Deadline.createUnlimited()));
     try (Stream<Path> files = Files.walk(directory)) {
       byteCount = files.mapToLong(file -> file.toFile().length()).sum();
     } catch (IOException | UncheckedIOException e) {

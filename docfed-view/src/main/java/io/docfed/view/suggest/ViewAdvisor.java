@@ -212,7 +212,7 @@ public final class ViewAdvisor {
 
   /** A page then takes these from the view, instead of from each partition. */
   private void addPartitionedFields(Set<Field> fields) {
-    List<Source> partitions = federation.rootGroup().sources();
+    List<Source> partitions = federation.getRootGroup().sources();
     if (partitions.size() > 1) {
       federation.getGroups().stream()
           .filter(group -> group.sources().equals(partitions))
@@ -222,7 +222,7 @@ public final class ViewAdvisor {
 
   private boolean isCopyable(Field field) {
     ViewGroup group = federation.getGroup(field);
-    List<Source> partitions = federation.rootGroup().sources();
+    List<Source> partitions = federation.getRootGroup().sources();
     List<Source> uncopied = federation.getViewCatalog().uncopiedSources();
     return (!field.isHeaderField() || group.isRoot())
         && !uncopied.containsAll(partitions)

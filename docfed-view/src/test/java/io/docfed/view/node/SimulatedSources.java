@@ -66,7 +66,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot as the reference. The stores enforce their capabilities and the log's horizon.
  */
 final class SimulatedSources implements SourceClient, AutoCloseable {
-  private static final Deadline NO_DEADLINE = Deadline.unlimited();
+  private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
   private static final int ROWS_PER_CHUNK = 1000;
 
   /** A test may replace it with one that has the same shards. */
@@ -92,7 +92,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     for (Shard shard : federation.getShards()) {
       stores.add(
           new EmbeddedStoreProvider()
-              .open(federation.schema(), shard, directory.resolve(shard.name()), false));
+              .open(federation.schema(), shard, directory.resolve(shard.getName()), false));
       versions.add(new VersionedStore(shard.source(), stores.getLast(), false));
     }
   }
@@ -136,7 +136,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
   synchronized void importDocuments(List<Document> documents) {
     String importId = UUID.randomUUID().toString();
     Map<String, byte[]> manifests = new HashMap<>();
-    federation.getShards().forEach(shard -> manifests.put(shard.name(), new byte[0]));
+    federation.getShards().forEach(shard -> manifests.put(shard.getName(), new byte[0]));
     IdRange bounds = IdList.copyOf(Lists.transform(documents, Document::id)).getRange();
     long number =
         log.commitImport(
@@ -169,7 +169,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
       Shard shard = federation.getShard(source, id);
       List<RowChange> changes = listChanges(source, before, after);
       for (List<RowChange> chunk : Lists.partition(changes, ROWS_PER_CHUNK)) {
-        ShardChange change = new ShardChange(shard.name(), new DocumentChange(id, chunk));
+        ShardChange change = new ShardChange(shard.getName(), new DocumentChange(id, chunk));
         parts.add(
             changes.size() > ROWS_PER_CHUNK
                 ? log.uploadChunk(number - 1, change, NO_DEADLINE)

@@ -129,7 +129,10 @@ abstract class ViewFixture {
 
   Coverage checkRead(ViewHost host, String viewName, long snapshot) {
     return checkRead(
-        host, viewName, sources.log.resolveSnapshot(snapshot, Deadline.unlimited()), IdRange.ALL);
+        host,
+        viewName,
+        sources.log.resolveSnapshot(snapshot, Deadline.createUnlimited()),
+        IdRange.ALL);
   }
 
   /** Asserts that the read has exactly the reference's documents, for what it covers. */
@@ -146,7 +149,7 @@ abstract class ViewFixture {
             snapshot.number(),
             snapshot.getLastCommit(range),
             range);
-    try (ViewRead read = host.read(request, Deadline.unlimited())) {
+    try (ViewRead read = host.read(request, Deadline.createUnlimited())) {
       SortedMap<DocumentId, Document> actual = new TreeMap<>();
       List<IdRange> uncovered = new ArrayList<>(read.uncoveredRanges());
       for (PinnedSlice slice : read.slices()) {
@@ -183,7 +186,7 @@ abstract class ViewFixture {
         slice
             .execute(
                 new Subquery.Find(all, Order.IDENTITY_ASCENDING, Subquery.MAX_IDS, List.of()),
-                Deadline.unlimited())
+                Deadline.createUnlimited())
             .ids();
     List<RowProjection> projections =
         view.source().views().stream()
@@ -191,7 +194,8 @@ abstract class ViewFixture {
             .toList();
     FetchResult result =
         slice.execute(
-            new Subquery.Fetch(ids, projections, null, Integer.MAX_VALUE), Deadline.unlimited());
+            new Subquery.Fetch(ids, projections, null, Integer.MAX_VALUE),
+            Deadline.createUnlimited());
     Map<DocumentId, Document> documents = new HashMap<>();
     for (DocumentId id : ids) {
       List<List<Row>> rows =

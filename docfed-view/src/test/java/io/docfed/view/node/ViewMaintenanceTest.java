@@ -89,7 +89,7 @@ class ViewMaintenanceTest extends ViewFixture {
     ViewReader.Request future =
         new ViewReader.Request("all", host.getFingerprint("all"), 2, 2, IdRange.ALL);
 
-    try (ViewRead read = host.read(future, Deadline.unlimited())) {
+    try (ViewRead read = host.read(future, Deadline.createUnlimited())) {
       assertThat(read.uncoveredRanges()).containsExactly(IdRange.ALL);
     }
   }

@@ -153,7 +153,7 @@ class ViewRecoveryTest extends ViewFixture {
             .getShards(requireNonNull(sources.federation.findSource("billing")))
             .getFirst();
     sources.log.putMetadata(
-        ViewRegistry.formatAdoptionKey(billing, 1), new byte[1], Deadline.unlimited());
+        ViewRegistry.formatAdoptionKey(billing, 1), new byte[1], Deadline.createUnlimited());
 
     assertThat(checkRead(host, "all", 1).uncoveredRanges()).containsExactly(IdRange.ALL);
     assertThat(host.getFingerprint("all")).isNotEqualTo(oldFingerprint);

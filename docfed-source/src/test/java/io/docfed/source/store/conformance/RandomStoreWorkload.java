@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the same random writes to a store and to the reference, and compares their answers. */
 public final class RandomStoreWorkload {
-  public static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.unlimited());
+  public static final ReadOptions LATEST = ReadOptions.createLatest(Deadline.createUnlimited());
 
   private final RandomDocuments documents;
   private final ReferenceStore reference;

@@ -43,7 +43,7 @@ final class RandomSubqueries {
     long maxImportPosition =
         random.nextInt(6) == 0 ? random.nextLong(reference.getPosition() + 1) : Long.MAX_VALUE;
     return new ReadOptions(
-        Deadline.unlimited(),
+        Deadline.createUnlimited(),
         maxImportPosition,
         reference
             .listChangedAfter(maxImportPosition)

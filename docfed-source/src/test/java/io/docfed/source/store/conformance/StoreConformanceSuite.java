@@ -180,7 +180,7 @@ public abstract class StoreConformanceSuite {
     try (Store store = openStore(schema, source)) {
       stage(store, "import", nextDocuments(0, 3000));
       store.write(createAttach(1, "import"));
-      Deadline cancelled = Deadline.unlimited();
+      Deadline cancelled = Deadline.createUnlimited();
       cancelled.cancel();
       assertThatThrownBy(
               () ->
