@@ -67,13 +67,19 @@ public final class JvmOptions {
               // shrinks.
               "-XX:+AlwaysPreTouch",
               "-XX:MaxHeapFreeRatio=100",
-              "-XX:GCTimeRatio=3"));
+              "-XX:GCTimeRatio=1",
+              // A pause touches what it adds to the heap, by default several gigabytes at once.
+              "-XX:+UnlockExperimentalVMOptions",
+              "-XX:G1ExpandByPercentOfAvailable=1",
+              // What survives one collection is mostly the history of views, which is kept for
+              // minutes.
+              "-XX:MaxTenuringThreshold=1"));
       if (node.heap() == null) {
 
         options.addAll(
             node.getRole() == Topology.Role.VIEW
                 ? listViewHeapOptions(memoryBytes, localNodeCount)
-                : List.of("-XX:MaxNewSize=" + memoryBytes / 128));
+                : List.of("-Xmn" + memoryBytes / 128));
       }
       if (localNodeCount > Runtime.getRuntime().availableProcessors() / 2) {
         // Other nodes need the cores too, and fewer carriers wake each other less.
@@ -81,6 +87,9 @@ public final class JvmOptions {
             "-Djdk.virtualThreadScheduler.parallelism="
                 + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         options.add("-XX:CICompilerCount=4");
+        // A pause lasts until its last thread has been scheduled.
+        options.add(
+            "-XX:ParallelGCThreads=" + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
       }
     } else {
       // Little of these heaps is live, so one collector thread pauses briefly and costs the least
