@@ -32,10 +32,13 @@ final class QuorumReader {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
-   * A read that had to queue starts no sooner than this after the previous one. It bounds a busy
-   * client's cost, and never delays an idle one. See journal/quorum-reads.md.
+   * A read that had to queue starts no sooner after the previous one than this for each of that
+   * one's callers. It bounds a busy client's cost, and does not delay the others. See
+   * journal/search-cpu.md.
    */
-  private static final long MIN_BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long INTERVAL_NANOS_PER_CALLER = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** How often a waiting caller checks for its cancellation. */
   private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -84,6 +87,7 @@ final class QuorumReader {
       isIdle = current == null && next == null;
       round = next == null ? new Round() : next;
       next = round;
+      round.callerCount++;
       lastJoinNanos = System.nanoTime();
       scheduleRetry();
     }
@@ -163,7 +167,9 @@ final class QuorumReader {
       hasNext = next != null;
     }
     if (hasNext) {
-      long delayNanos = round.startNanos + MIN_BUSY_INTERVAL_NANOS - System.nanoTime();
+      long intervalNanos =
+          Math.min(MAX_INTERVAL_NANOS, round.callerCount * INTERVAL_NANOS_PER_CALLER);
+      long delayNanos = round.startNanos + intervalNanos - System.nanoTime();
       if (delayNanos > 0) {
         Future<?> _ = TIMER.schedule(this::startNextRound, delayNanos, TimeUnit.NANOSECONDS);
       } else {
@@ -191,6 +197,7 @@ final class QuorumReader {
     final BitSet inFlight = new BitSet();
     final BitSet responders = new BitSet();
     byte[] request = {};
+    int callerCount;
     long startNanos;
 
     void send(BitSet memberIndexes) {

@@ -1,6 +1,7 @@
 package io.docfed.server.request;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,8 +35,13 @@ final class AuditFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditFile.class);
   private static final long MAX_FILE_BYTES = 256 << 20;
 
-  /** From the start of one sync to the next. Bounds their CPU time: see journal/audit-log.md. */
-  private static final Duration MIN_SYNC_INTERVAL = Duration.ofMillis(1);
+  /**
+   * The next sync starts no sooner after one than this for each request that waited for it. That
+   * bounds their CPU time: see journal/search-cpu.md.
+   */
+  private static final Duration INTERVAL_PER_WAITER = Duration.of(200, ChronoUnit.MICROS);
+
+  private static final int MAX_COUNTED_WAITERS = 10;
 
   /** The delay of lines that no request waits for, and of the retry after a failure. */
   private static final Duration MAX_SYNC_INTERVAL = Duration.ofMillis(100);
@@ -49,10 +56,14 @@ final class AuditFile implements AutoCloseable {
   private final AuditArchive archive;
   private final Thread syncThread;
 
-  /** The unsynced lines. Their monitor also guards nextSync, and is never held during I/O. */
+  /**
+   * The unsynced lines. Their monitor also guards nextSync and waiterCount, and is never held
+   * during I/O.
+   */
   private final ByteWriter lines = new ByteWriter();
 
   private @Nullable CompletableFuture<Boolean> nextSync;
+  private int waiterCount;
   private final Semaphore syncRequests = new Semaphore(0);
   private volatile @Nullable Long syncStartNanos;
   private volatile boolean failed;
@@ -108,6 +119,7 @@ final class AuditFile implements AutoCloseable {
         return CompletableFuture.completedFuture(false);
       }
       lines.writeBytes(line);
+      waiterCount++;
       if (nextSync != null) {
         return nextSync;
       }
@@ -150,20 +162,27 @@ final class AuditFile implements AutoCloseable {
       var _ = Uninterruptibles.tryAcquireUninterruptibly(syncRequests, MAX_SYNC_INTERVAL);
       long startNanos = System.nanoTime();
       syncStartNanos = startNanos;
-      syncGroup();
+      int countedWaiters = Math.clamp(syncGroup(), 1, MAX_COUNTED_WAITERS);
       syncStartNanos = null;
       Uninterruptibles.sleepUninterruptibly(
-          MIN_SYNC_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+          INTERVAL_PER_WAITER
+              .multipliedBy(countedWaiters)
+              .minusNanos(System.nanoTime() - startNanos));
     }
   }
 
-  private void syncGroup() {
+  /** Returns how many requests waited for the group. */
+  @CanIgnoreReturnValue
+  private int syncGroup() {
+    int groupWaiterCount = 0;
     CompletableFuture<Boolean> sync = null;
     try {
       byte[] group;
       synchronized (lines) {
         sync = nextSync;
         nextSync = null;
+        groupWaiterCount = waiterCount;
+        waiterCount = 0;
         group = lines.toByteArray();
       }
       if (group.length > 0) {
@@ -176,6 +195,7 @@ final class AuditFile implements AutoCloseable {
     if (sync != null) {
       sync.complete(!failed);
     }
+    return groupWaiterCount;
   }
 
   private void writeDurably(byte[] group) throws IOException {
