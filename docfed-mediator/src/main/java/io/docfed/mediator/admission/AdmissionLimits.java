@@ -16,7 +16,7 @@ public record AdmissionLimits(
     Runtime runtime = Runtime.getRuntime();
     int processorCount = runtime.availableProcessors();
     return new AdmissionLimits(
-        Math.max(32, 4 * processorCount),
+        Math.max(32, 8 * processorCount),
         Math.max(2, processorCount / 8),
         1024,
         runtime.maxMemory() / 2);
