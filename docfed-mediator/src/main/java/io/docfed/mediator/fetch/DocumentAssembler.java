@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the fragments of a batch of documents in one round trip, and joins them on the identity.
@@ -46,7 +47,8 @@ public final class DocumentAssembler {
   private final BindJoin bindJoin;
   private final FetchPlan plan;
   private final DocumentJsonWriter writer;
-  private final List<TargetFetch> targets;
+  private final RowCopies copies;
+  private @Nullable List<TargetFetch> targets;
   private final int initialBatchSize;
   private int maxBatchSize;
   private long reservedBytes;
@@ -76,11 +78,21 @@ public final class DocumentAssembler {
     plan =
         FetchPlan.create(
             projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters());
-    targets = new ArrayList<>(plan.targets().size());
-    plan.targets().forEach(target -> targets.add(new TargetFetch(target, bindJoin, copies)));
+    this.copies = copies;
     initialBatchSize = projection.collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
     writer = DocumentJsonWriter.getForSchema(views.getFederation().schema());
+  }
+
+  /** Chooses the views on first use, because many searches have no match to fetch. */
+  private List<TargetFetch> getTargets() {
+    if (targets == null) {
+      targets = new ArrayList<>(plan.targets().size());
+      for (FetchPlan.Target target : plan.targets()) {
+        targets.add(new TargetFetch(target, bindJoin, copies));
+      }
+    }
+    return targets;
   }
 
   /** Returns whether the header's root is fetched, so that ids without a document are dropped. */
@@ -95,7 +107,10 @@ public final class DocumentAssembler {
 
   /** Returns the views and the sources that a fetch calls while the views cover its ids. */
   public List<Source> getSources() {
-    return targets.stream().flatMap(target -> target.listSources().stream()).distinct().toList();
+    return getTargets().stream()
+        .flatMap(target -> target.listSources().stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -139,7 +154,7 @@ public final class DocumentAssembler {
     IdList ids = IdList.of(id);
     TargetFetch.Batch batch =
         new TargetFetch.Batch(ids, List.of(parts), SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
-    fetchFromSources(Maps.toMap(targets, _ -> ids), batch);
+    fetchFromSources(Maps.toMap(getTargets(), _ -> ids), batch);
     ResourceGovernor governor = bindJoin.getRunner().getContext().getGovernor();
     governor.releaseMemory(singleDocumentBytes);
     singleDocumentBytes = 0;
@@ -162,7 +177,7 @@ public final class DocumentAssembler {
     // Views answer in the same round as the sources. What they do not cover takes a second one.
     Map<TargetFetch, Supplier<IdList>> copyFetches = new LinkedHashMap<>();
     Map<TargetFetch, IdList> idsByTarget = new LinkedHashMap<>();
-    for (TargetFetch target : targets) {
+    for (TargetFetch target : getTargets()) {
       if (target.isCopied()) {
         copyFetches.put(target, target.startCopyFetch(batch));
       } else {

@@ -1,6 +1,10 @@
 package io.docfed.mediator.fetch;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.docfed.mediator.read.Projection;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.expression.Expression;
@@ -24,6 +28,20 @@ import org.jspecify.annotations.Nullable;
  * @param targets parts that the same sources hold, and that are therefore fetched in one call
  */
 record FetchPlan(List<Part> parts, List<Target> targets) {
+  private static final int MAX_CACHED_PLANS = 1024;
+
+  /** The plans that depend on no filter, which is true of most. */
+  private static final LoadingCache<Federation, Cache<Projection, FetchPlan>> UNFILTERED_PLANS =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .build(
+              _ ->
+                  Caffeine.newBuilder()
+                      .maximumSize(MAX_CACHED_PLANS)
+                      .executor(Runnable::run)
+                      .build());
+
   /** The projected fields of one view group. */
   record Part(
       int index,
@@ -58,6 +76,22 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
   }
 
   static FetchPlan create(
+      Projection projection,
+      ViewSelector views,
+      List<FieldFilter> headerFilters,
+      @Nullable Object[] parameters) {
+    boolean dependsOnFilters = views.testsPartitioningField(headerFilters);
+    for (Projection.Items items : projection.collections()) {
+      dependsOnFilters |= !items.filterHint().equals(Expression.TRUE);
+    }
+    return dependsOnFilters
+        ? rewriteProjection(projection, views, headerFilters, parameters)
+        : UNFILTERED_PLANS
+            .get(views.getFederation())
+            .get(projection, _ -> rewriteProjection(projection, views, headerFilters, parameters));
+  }
+
+  private static FetchPlan rewriteProjection(
       Projection projection,
       ViewSelector views,
       List<FieldFilter> headerFilters,

@@ -102,6 +102,22 @@ public final class FetchResult {
   }
 
   public void write(ByteWriter output) {
+    writeDescriptors(output);
+    output.writeBytes(data, dataOffset, getByteCount());
+  }
+
+  /** Returns what {@link #write} writes, followed by the suffix. Copies the rows only once. */
+  public byte[] encodeWithSuffix(ByteWriter suffix) {
+    ByteWriter prefix = new ByteWriter();
+    writeDescriptors(prefix);
+    ByteWriter output = new ByteWriter(prefix.size() + getByteCount() + suffix.size());
+    output.writeBytes(prefix.array(), 0, prefix.size());
+    output.writeBytes(data, dataOffset, getByteCount());
+    output.writeBytes(suffix.array(), 0, suffix.size());
+    return output.array();
+  }
+
+  private void writeDescriptors(ByteWriter output) {
     ids.write(output);
     output.writeVarLong(projectionCount);
     int descriptorLength = ids.size() * projectionCount * DESCRIPTOR_SIZE;
@@ -109,7 +125,6 @@ public final class FetchResult {
     for (int i = 0; i < descriptorLength; i++) {
       output.writeVarLong(descriptors[i]);
     }
-    output.writeBytes(data, dataOffset, getByteCount());
   }
 
   /** The result refers to the input's array, which must not be reused. */

@@ -41,7 +41,8 @@ public final class ViewSelector {
     return sources;
   }
 
-  private boolean testsPartitioningField(List<FieldFilter> filters) {
+  /** Returns false if the filters cannot make {@link #select} omit a source. */
+  public boolean testsPartitioningField(List<FieldFilter> filters) {
     for (FieldFilter filter : filters) {
       if (federation.getPartitioningFields().contains(filter.field())) {
         return true;

@@ -82,10 +82,12 @@ public final class QueryEndpoints {
         fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
     boolean describesColumns = fields.getBoolean("describe_columns", false);
     try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
+      // The buffer is taken after the search, so that few are in use and they stay in the caches.
+      boolean hasRow = result.next();
       ByteWriter output = exchange.getBuffer();
       output.writeBytes(ROWS_START);
       long rowCount = 0;
-      while (result.next()) {
+      for (; hasRow; hasRow = result.next()) {
         if (rowCount++ > 0) {
           output.writeByte(',');
         }

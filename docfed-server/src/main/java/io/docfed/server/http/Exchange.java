@@ -226,12 +226,19 @@ public final class Exchange implements JsonSink {
   private void runHandler() {
     try {
       match.route().handler().handle(this);
-      request.awaitAudit();
       int byteCount = getBuffer().size();
       if (!output.hasStarted() && byteCount >= ContentEncoder.MIN_BODY_BYTES) {
         startEncoder();
       }
-      sendLast(encodeChunk(ClientOutput.drainBuffer(channel, getBuffer()), true), byteCount);
+      ByteBuf content = encodeChunk(ClientOutput.drainBuffer(channel, getBuffer()), true);
+      releaseBuffers();
+      try {
+        request.awaitAudit();
+      } catch (RuntimeException | Error e) {
+        content.release();
+        throw e;
+      }
+      sendLast(content, byteCount);
     } catch (IOException e) {
       sendFailure(
           e.getCause() instanceof DocfedException cause
@@ -241,12 +248,18 @@ public final class Exchange implements JsonSink {
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError e) {
       sendFailure(e);
     } finally {
-      if (encoder != null) {
-        encoder.close();
-      }
-      if (buffer != null) {
-        protocol.buffers.release(buffer);
-      }
+      releaseBuffers();
+    }
+  }
+
+  private void releaseBuffers() {
+    if (encoder != null) {
+      encoder.close();
+      encoder = null;
+    }
+    if (buffer != null) {
+      protocol.buffers.release(buffer);
+      buffer = null;
     }
   }
 

@@ -293,14 +293,13 @@ public final class SubqueryCodec {
 
   /** Returns the result, followed by the time that the source worked on it. */
   public static byte[] encodeResponse(Object result, long serviceNanos) {
-    ByteWriter output =
-        new ByteWriter(
-            result instanceof FetchResult rows
-                ? rows.getByteCount() + 32 * rows.ids().size() + 32
-                : 256);
+    ByteWriter output = new ByteWriter();
     switch (result) {
       case FindResult found -> found.write(output);
-      case FetchResult fetched -> fetched.write(output);
+      case FetchResult fetched -> {
+        output.writeVarLong(serviceNanos);
+        return fetched.encodeWithSuffix(output);
+      }
       case Long count -> output.writeVarLong(count);
       case IdRange bounds -> bounds.write(output);
       case StatisticsResult statistics -> statistics.write(output);

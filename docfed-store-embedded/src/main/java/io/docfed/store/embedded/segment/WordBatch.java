@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * predictable, so that cache misses overlap. Writing a row then only concatenates words.
  */
 public final class WordBatch {
-  private static final int MAX_CAPACITY = 128;
+  private static final int MAX_CAPACITY = 64;
 
   /**
    * A batch with a longer string is encoded row by row, since each row's cost depends on the
