@@ -76,7 +76,7 @@ final class ReadBenchmark {
       long id = generator.getDossierCount() - ages.sampleIndex(random.nextLong());
       RowProjection projection = new RowProjection(Atom.of(view.fragment()), view.fields(), 1);
       FetchResult result = store.fetch(new Subquery.Fetch(IdList.of(DocumentId.of(id)), List.of(projection), null, 1024), LATEST);
-      if (!result.ids().isEmpty()) {
+      if (!result.getIds().isEmpty()) {
         Row row = result.readRows(0, 0, projection).getFirst();
         changes.add(new DocumentChange(DocumentId.of(id), List.of(new RowChange(view.fragment().index(), row, row))));
       }

@@ -13,7 +13,7 @@ import java.util.stream.*;
 /** The customs sources, and two sources shaped like a mediator's cached views. */
 final class Stores {
   static final Federation FEDERATION = loadFederation();
-  static final Schema SCHEMA = FEDERATION.schema();
+  static final Schema SCHEMA = FEDERATION.getSchema();
 
   /** The view over all dossiers. */
   static final Source VIEW_ALL = createView("view-all", "port", "carrier", "lodged_at", "declared_value", "parties.role", "parties.trader_id",
@@ -25,7 +25,7 @@ final class Stores {
 
   static Field getField(String name) {
     int dot = name.indexOf('.');
-    return dot < 0 ? SCHEMA.header().getField(name) : SCHEMA.getCollection(name.substring(0, dot)).getField(name.substring(dot + 1));
+    return dot < 0 ? SCHEMA.getHeader().getField(name) : SCHEMA.getCollection(name.substring(0, dot)).getField(name.substring(dot + 1));
   }
 
   static Source getSource(String name) {

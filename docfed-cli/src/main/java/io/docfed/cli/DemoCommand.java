@@ -6,10 +6,10 @@ import com.google.common.io.Resources;
 import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.ClusterImport;
+import io.docfed.cli.cluster.ClusterStartup;
 import io.docfed.cli.cluster.ClusterViews;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.cluster.LocalLayout;
-import io.docfed.cli.cluster.Startup;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
@@ -116,7 +116,7 @@ final class DemoCommand implements Callable<Integer> {
                 path,
                 startDatabases(databases, previous),
                 new LocalLayout(port, null, null, null, null, null, null));
-        Startup startup = new Startup(cluster)) {
+        ClusterStartup startup = new ClusterStartup(cluster)) {
       startup.startNodes(cluster.getLocalNodes(), true);
       NodeConfig mediator = cluster.getConfig().getNodes(Topology.Role.MEDIATOR).getFirst();
       try (MediatorClient client =

@@ -76,7 +76,7 @@ public final class TestAmendments {
                 name ->
                     new Source(
                         name,
-                        List.of(FragmentView.of(schema.header())),
+                        List.of(FragmentView.of(schema.getHeader())),
                         Capabilities.createUnrestricted(List.of()),
                         false,
                         1,

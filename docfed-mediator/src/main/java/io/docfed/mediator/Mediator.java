@@ -66,7 +66,7 @@ public final class Mediator implements AutoCloseable {
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(
-            federation.schema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
+            federation.getSchema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
 
     amendments =
         new AmendmentCoordinator(

@@ -38,11 +38,11 @@ public class DocfedException extends RuntimeException {
         null);
   }
 
-  public ErrorCode code() {
+  public ErrorCode getCode() {
     return code;
   }
 
-  public List<String> unreachableSources() {
+  public List<String> getUnreachableSources() {
     return unreachableSources;
   }
 

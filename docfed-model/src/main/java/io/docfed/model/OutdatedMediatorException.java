@@ -14,6 +14,6 @@ public final class OutdatedMediatorException extends DocfedException {
   }
 
   private OutdatedMediatorException(DocfedException error) {
-    super(error.code(), error.getMessage(), error.unreachableSources(), null);
+    super(error.getCode(), error.getMessage(), error.getUnreachableSources(), null);
   }
 }

@@ -91,7 +91,7 @@ final class Frames {
 
   static byte[] encodeError(DocfedException error) {
     byte[] body = (" " + error.getMessage()).getBytes(UTF_8);
-    body[0] = (byte) error.code().ordinal();
+    body[0] = (byte) error.getCode().ordinal();
     return body;
   }
 

@@ -105,7 +105,7 @@ class TransportTest {
   private static void assertFails(Runnable action, ErrorCode expected) {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(
-            DocfedException.class, failure -> assertThat(failure.code()).isEqualTo(expected));
+            DocfedException.class, failure -> assertThat(failure.getCode()).isEqualTo(expected));
   }
 
   @Test
@@ -188,7 +188,7 @@ class TransportTest {
 
           @Override
           public void onFailure(DocfedException failure) {
-            failures.add(failure.code());
+            failures.add(failure.getCode());
             outcomes.countDown();
           }
         };

@@ -102,7 +102,7 @@ public final class ClientServer implements AutoCloseable {
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(mediator, views, tracker, metrics);
     Federation federation = mediator.getFederation();
-    Schema schema = federation.schema();
+    Schema schema = federation.getSchema();
     ClusterMonitor cluster = new ClusterMonitor(federation, mediator.commitLog(), sourcePeers);
     cluster.registerGauges(metrics);
     ViewEndpoint viewEndpoint = new ViewEndpoint(views);
@@ -156,7 +156,7 @@ public final class ClientServer implements AutoCloseable {
    */
   private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
     AdmissionController admission = new AdmissionController(options.limits());
-    Schema schema = mediator.getFederation().schema();
+    Schema schema = mediator.getFederation().getSchema();
     return new HttpProtocol(
         Stream.concat(
                 new QueryEndpoints(schema, mediator.getQueries()).listRoutes().stream(),

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HttpApiTest extends ClusterTestBase {
-  private static String formatAmendment(String amendmentId, String rest) {
-    return "{\"amendment_id\": \"%s\", \"type\": \"orders\", %s}".formatted(amendmentId, rest);
+  private static String formatAmendment(String amendmentId, String remainder) {
+    return "{\"amendment_id\": \"%s\", \"type\": \"orders\", %s}".formatted(amendmentId, remainder);
   }
 
   @Test

@@ -107,8 +107,8 @@ class HttpTransportTest extends ClusterTestBase {
             formatRequest("POST /v1/query", "", "{\"sql\": \"SELECT * FROM orders\"}"));
     assertThat(new String(reader.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
     cluster.faults.fail("warehouse");
-    String rest = readToEnd(reader);
-    assertThat(rest.endsWith(LAST_CHUNK) || rest.contains("\"complete\"")).isFalse();
+    String remainder = readToEnd(reader);
+    assertThat(remainder.endsWith(LAST_CHUNK) || remainder.contains("\"complete\"")).isFalse();
   }
 
   @Test

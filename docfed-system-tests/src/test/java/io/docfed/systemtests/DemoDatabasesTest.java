@@ -84,7 +84,7 @@ class DemoDatabasesTest {
   private static void openMongoStore(String federationText, Path directory) {
     Federation federation = FederationLoader.parse(federationText);
     new MongoStoreProvider()
-        .open(federation.schema(), federation.getShards().getFirst(), directory, true)
+        .open(federation.getSchema(), federation.getShards().getFirst(), directory, true)
         .close();
   }
 }

@@ -144,7 +144,7 @@ class FederationEditTest {
                       Deadline.createUnlimited()))
           .isInstanceOfSatisfying(
               DocfedException.class,
-              e -> assertThat(e.code()).isEqualTo(ErrorCode.VERSION_CONFLICT));
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.VERSION_CONFLICT));
     }
   }
 

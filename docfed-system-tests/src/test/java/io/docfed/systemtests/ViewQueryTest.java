@@ -291,7 +291,8 @@ class ViewQueryTest {
     federation.stoppedSources.add("lab");
     assertThatThrownBy(() -> execute(sql))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.unreachableSources()).containsExactly("lab"));
+            DocfedException.class,
+            e -> assertThat(e.getUnreachableSources()).containsExactly("lab"));
   }
 
   /** The federated search takes its id bounds from the partitions that it reaches. */
@@ -316,7 +317,8 @@ class ViewQueryTest {
         .containsExactly("r0", "r2", "shop");
     assertThatThrownBy(() -> execute("SELECT * FROM orders WHERE code = 'c3'"))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.unreachableSources()).containsExactly("r1"));
+            DocfedException.class,
+            e -> assertThat(e.getUnreachableSources()).containsExactly("r1"));
   }
 
   @Test

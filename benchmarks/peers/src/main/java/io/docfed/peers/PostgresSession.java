@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 
 /** A session on the central warehouse, or on the postgres_fdw coordinator. */
 final class PostgresSession extends PeerSession {
-  private record Prepared(String name, List<String> parameterNames) {}
+  private record PreparedQuery(String name, List<String> parameterNames) {}
 
   private final boolean isFederated;
-  private final Map<String, Prepared> preparedStatements = new HashMap<>();
+  private final Map<String, PreparedQuery> preparedStatements = new HashMap<>();
   private boolean usesGenericPlans = true;
 
   PostgresSession(Databases databases, boolean isFederated, Duration timeout) throws SQLException {
@@ -52,10 +52,10 @@ final class PostgresSession extends PeerSession {
     if (!usesGenericPlans) {
       return queryWithLiterals(template, parameters);
     }
-    Prepared prepared = preparedStatements.get(template);
+    PreparedQuery prepared = preparedStatements.get(template);
     if (prepared == null) {
       SqlTemplate parsed = SqlTemplate.parse(template);
-      prepared = new Prepared("s" + preparedStatements.size(), parsed.parameterNames());
+      prepared = new PreparedQuery("s" + preparedStatements.size(), parsed.parameterNames());
       executeSql("PREPARE " + prepared.name() + " AS " + parsed.sql());
       preparedStatements.put(template, prepared);
     }

@@ -71,7 +71,7 @@ public final class SampleVerifier {
                       normalizer.apply(
                           evaluator.evaluateSearch(sample.search(), sample.snapshot(), deadline));
                 } catch (DocfedException e) {
-                  if (e.code() != ErrorCode.TIMEOUT) {
+                  if (e.getCode() != ErrorCode.TIMEOUT) {
                     throw e;
                   }
                   return;

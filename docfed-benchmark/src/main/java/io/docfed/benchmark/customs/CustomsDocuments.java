@@ -30,7 +30,7 @@ public final class CustomsDocuments {
   /** The schema of {@code examples/customs}, for tests that load no federation file. */
   public static final Schema SCHEMA = buildSchema();
 
-  private static final int PORT_FIELD = SCHEMA.header().getField("port").index();
+  private static final int PORT_FIELD = SCHEMA.getHeader().getField("port").index();
 
   private final CustomsGenerator generator;
 
@@ -101,7 +101,7 @@ public final class CustomsDocuments {
     long mask = 0;
     for (int port = 0; port < CodeLists.PORTS.size(); port++) {
       Row header =
-          Row.of().with(SCHEMA.header().fields().get(PORT_FIELD), CodeLists.PORTS.get(port));
+          Row.of().with(SCHEMA.getHeader().fields().get(PORT_FIELD), CodeLists.PORTS.get(port));
       mask |= FieldFilter.matchesAll(portFilters, header) ? 1L << port : 0;
     }
     return mask;

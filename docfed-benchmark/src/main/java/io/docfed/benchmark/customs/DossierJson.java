@@ -18,7 +18,7 @@ public final class DossierJson {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   /** Writes JSON tokens. */
-  public interface Content {
+  public interface JsonContent {
     void writeTo(JsonGenerator json) throws IOException;
   }
 
@@ -29,7 +29,7 @@ public final class DossierJson {
   private DossierJson() {}
 
   /** Returns the content as UTF-8, with nothing between top-level values. */
-  public static byte[] toBytes(Content content) {
+  public static byte[] toBytes(JsonContent content) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(1024);
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.setRootValueSeparator(null);

@@ -32,9 +32,9 @@ public final class HistoryCommand implements Callable<Integer> {
   private Path historyPath = Path.of("history.jsonl.gz");
 
   @ArgGroup(exclusive = false)
-  private @Nullable Recording recording;
+  private @Nullable RecordingOptions recording;
 
-  static final class Recording {
+  static final class RecordingOptions {
     @Option(
         names = "--url",
         required = true,
@@ -87,7 +87,7 @@ public final class HistoryCommand implements Callable<Integer> {
     return report.violations().isEmpty() ? 0 : 1;
   }
 
-  private void recordHistory(Recording options) throws Exception {
+  private void recordHistory(RecordingOptions options) throws Exception {
     List<String> jdbcUrls = options.jdbcUrls;
     if (options.authority != null) {
       SSLContext.setDefault(ClientTrust.createSslContext(options.authority));

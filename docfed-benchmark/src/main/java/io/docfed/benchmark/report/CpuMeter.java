@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  */
 public record CpuMeter(Map<String, List<Long>> pidsByRole, Set<String> rolesWithDescendants) {
   /** CPU nanoseconds so far. */
-  record Reading(Map<String, Map<Long, Long>> nanosByRoleAndPid, long driverNanos) {
+  record CpuSample(Map<String, Map<Long, Long>> nanosByRoleAndPid, long driverNanos) {
     /** Counts the processes that are alive in this reading; one that has ended since is lost. */
-    Map<String, Long> subtractByRole(Reading earlier) {
+    Map<String, Long> subtractByRole(CpuSample earlier) {
       Map<String, Long> result = new TreeMap<>();
       nanosByRoleAndPid.forEach(
           (role, nanosByPid) -> {
@@ -34,7 +34,7 @@ public record CpuMeter(Map<String, List<Long>> pidsByRole, Set<String> rolesWith
     }
   }
 
-  Reading readCpu() {
+  CpuSample readCpu() {
     Map<String, Map<Long, Long>> nanosByRole = new HashMap<>();
     pidsByRole.forEach(
         (role, pids) ->
@@ -51,7 +51,7 @@ public record CpuMeter(Map<String, List<Long>> pidsByRole, Set<String> rolesWith
                                     : Stream.of()))
                     .collect(
                         Collectors.toMap(ProcessHandle::pid, CpuMeter::readNanos, Long::max))));
-    return new Reading(nanosByRole, readNanos(ProcessHandle.current()));
+    return new CpuSample(nanosByRole, readNanos(ProcessHandle.current()));
   }
 
   private static long readNanos(ProcessHandle process) {

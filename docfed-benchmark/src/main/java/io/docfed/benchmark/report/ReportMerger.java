@@ -113,12 +113,13 @@ public final class ReportMerger {
   }
 
   /** Aligns the drivers by their clocks, because they start at different times. */
-  private static List<RunReport.Second> mergeSeconds(List<RunReport.Second> seconds) {
-    TreeMap<Long, List<RunReport.Second>> groups =
+  private static List<RunReport.SecondStatistics> mergeSeconds(
+      List<RunReport.SecondStatistics> seconds) {
+    TreeMap<Long, List<RunReport.SecondStatistics>> groups =
         seconds.stream()
             .collect(
                 Collectors.groupingBy(
-                    RunReport.Second::epochSecond, TreeMap::new, Collectors.toList()));
+                    RunReport.SecondStatistics::epochSecond, TreeMap::new, Collectors.toList()));
     return groups.entrySet().stream()
         .map(
             group -> {
@@ -126,10 +127,10 @@ public final class ReportMerger {
               group
                   .getValue()
                   .forEach(second -> latencies.add(Histograms.decodeHistogram(second.histogram())));
-              return RunReport.Second.create(
+              return RunReport.SecondStatistics.create(
                   (int) (group.getKey() - groups.firstKey()),
                   group.getKey(),
-                  group.getValue().stream().mapToLong(RunReport.Second::missCount).sum(),
+                  group.getValue().stream().mapToLong(RunReport.SecondStatistics::missCount).sum(),
                   latencies);
             })
         .toList();

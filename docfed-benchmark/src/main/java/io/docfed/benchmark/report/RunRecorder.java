@@ -33,7 +33,7 @@ public final class RunRecorder {
     final Histogram sendDelays = new Histogram(2);
     long endedSearchCount;
 
-    RunReport.Period buildPeriod(long nanos, CpuMeter.Reading before, CpuMeter.Reading after) {
+    RunReport.Period buildPeriod(long nanos, CpuMeter.CpuSample before, CpuMeter.CpuSample after) {
       Map<String, RunReport.Series> reports = new LinkedHashMap<>();
       Stream.concat(RunReport.streamSearchLabels(), series.keySet().stream().sorted())
           .forEach(
@@ -59,7 +59,7 @@ public final class RunRecorder {
 
   private final long timeoutNanos;
   private final CpuMeter cpuMeter;
-  private final List<CpuMeter.Reading> cpuReadings = new CopyOnWriteArrayList<>();
+  private final List<CpuMeter.CpuSample> cpuReadings = new CopyOnWriteArrayList<>();
   private final long startTime;
   private final long startEpochSecond;
   private final long warmTime;
@@ -165,12 +165,12 @@ public final class RunRecorder {
   /** Needs {@link #awaitEnd} to have returned. */
   public synchronized RunReport buildReport(
       double offeredRate, SampleVerifier.Result verification, List<CheckResult> checks) {
-    List<RunReport.Second> seconds =
+    List<RunReport.SecondStatistics> seconds =
         IntStream.range(0, secondLatencies.length)
             .filter(second -> secondLatencies[second].getTotalCount() > 0)
             .mapToObj(
                 second ->
-                    RunReport.Second.create(
+                    RunReport.SecondStatistics.create(
                         second,
                         startEpochSecond + second,
                         secondMissCounts[second],

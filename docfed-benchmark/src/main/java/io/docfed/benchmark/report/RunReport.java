@@ -26,7 +26,7 @@ public record RunReport(
     double offeredRate,
     @Nullable Period cold,
     Period warm,
-    List<Second> seconds,
+    List<SecondStatistics> seconds,
     SampleVerifier.Result verification,
     List<CheckResult> checks,
     long wrongCount,
@@ -90,15 +90,16 @@ public record RunReport(
       @Nullable String overloadedHistogram) {}
 
   /** The searches scheduled in one second, counted from the start of the warm-up. */
-  public record Second(
+  public record SecondStatistics(
       int second,
       long epochSecond,
       long count,
       long missCount,
       double p99,
       @Nullable String histogram) {
-    static Second create(int second, long epochSecond, long missCount, Histogram latencies) {
-      return new Second(
+    static SecondStatistics create(
+        int second, long epochSecond, long missCount, Histogram latencies) {
+      return new SecondStatistics(
           second,
           epochSecond,
           latencies.getTotalCount(),

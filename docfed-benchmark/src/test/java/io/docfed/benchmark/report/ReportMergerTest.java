@@ -34,7 +34,8 @@ class ReportMergerTest {
       assertThat(series.meanRows()).isEqualTo(1);
     }
     assertThat(run.offeredRate()).isEqualTo(1000);
-    assertThat(run.seconds().stream().mapToLong(RunReport.Second::count).sum()).isEqualTo(1000);
+    assertThat(run.seconds().stream().mapToLong(RunReport.SecondStatistics::count).sum())
+        .isEqualTo(1000);
     assertThat(run.checks().getFirst().checkedCounts()).isEqualTo(Map.of("lookup", 6L));
     assertThat(TextReport.formatHeadline(merged)).contains("INVALID, 1 wrong answers");
   }

@@ -191,8 +191,8 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " cluster created from %s")
                 .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
       }
-      checkUnmappedData(config.federation().schema(), shard, backup);
-      ShardStorage.checkCopyTarget(config.federation().schema(), shard);
+      checkUnmappedData(config.federation().getSchema(), shard, backup);
+      ShardStorage.checkCopyTarget(config.federation().getSchema(), shard);
       ShardBackup.verify(shardFile, shard);
     } else if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
       throw new CommandException(
@@ -228,7 +228,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path) throws IOException {
     if (node.getRole() == Topology.Role.SOURCE) {
       Shard shard = SourceNode.getShard(config.federation(), node.node());
-      ShardBackup.restore(backup.getShardFile(shard), config.federation().schema(), shard, path);
+      ShardBackup.restore(backup.getShardFile(shard), config.federation().getSchema(), shard, path);
     } else {
       CommitLogBackup.restore(
           backup.getLogFile(), config.getTopology(), node.getName(), path, Accounts::suspendAccess);

@@ -225,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     FederationChange.checkCompatible(previous.federation(), federation);
     NodeProcesses processes = new NodeProcesses(directory, previous);
     for (NodeConfig node : previous.nodes()) {
-      if (nodes.stream().noneMatch(kept -> kept.node().equals(node.node()))
+      if (nodes.stream().noneMatch(retained -> retained.node().equals(node.node()))
           && processes.findProcess(node.getName()).isPresent()) {
         throw new CommandException(
             "these options remove or move the running node "

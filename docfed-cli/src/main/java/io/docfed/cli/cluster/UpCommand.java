@@ -107,7 +107,7 @@ final class UpCommand implements Callable<Integer> {
             viewReplicaCount);
     try (LocalCluster cluster =
             LocalCluster.configure(directory.path(), Files.readString(file), layout);
-        Startup startup = new Startup(cluster)) {
+        ClusterStartup startup = new ClusterStartup(cluster)) {
       List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
       startup.startNodes(
           cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),

@@ -72,7 +72,7 @@ public record ClusterConfig(
               return entry == null
                   ? source
                   : source.withPlacement(
-                      ShardRangeReader.readRanges(entry, declared.schema(), source),
+                      ShardRangeReader.readRanges(entry, declared.getSchema(), source),
                       source.replicaCount());
             });
     List<NodeConfig> nodes = readNodes(root.get("nodes"), sharded);

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  *
  * @param demands the size and the load of each source, each in any unit
  */
-record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rangePolicy) {
+record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePolicy rangePolicy) {
   private static final DataType WEIGHT_TYPE = DataType.decimal(18, 3);
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.:-]{0,252}");
 
@@ -36,15 +36,15 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
   record Pool(List<Host> hosts, List<Source> sources) {}
 
   /** Amounts of disk and of CPU. */
-  record Demand(double size, double load) {
-    static final Demand NONE = new Demand(0, 0);
+  record ResourceDemand(double size, double load) {
+    static final ResourceDemand NONE = new ResourceDemand(0, 0);
 
-    Demand plus(Demand other) {
-      return new Demand(size + other.size, load + other.load);
+    ResourceDemand plus(ResourceDemand other) {
+      return new ResourceDemand(size + other.size, load + other.load);
     }
 
-    Demand times(double factor) {
-      return new Demand(size * factor, load * factor);
+    ResourceDemand times(double factor) {
+      return new ResourceDemand(size * factor, load * factor);
     }
 
     double getMax() {
@@ -58,7 +58,7 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
         root.get("hosts").asMap().entrySet().stream()
             .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
             .toList();
-    Map<Source, Demand> weights = new LinkedHashMap<>();
+    Map<Source, ResourceDemand> weights = new LinkedHashMap<>();
     root.getMap("sources")
         .forEach(
             (name, entry) -> {
@@ -66,16 +66,17 @@ record Inventory(List<Host> hosts, Map<Source, Demand> demands, RangePolicy rang
                   readWeight(entry.checkKeys("size", "load", "shards_per_range").get("size"));
               weights.put(
                   NodeConfig.getSource(federation, name, entry),
-                  new Demand(size, entry.find("load").map(Inventory::readWeight).orElse(0.0)));
+                  new ResourceDemand(
+                      size, entry.find("load").map(Inventory::readWeight).orElse(0.0)));
             });
     boolean isUniform = weights.isEmpty();
     for (Source source : federation.getSources()) {
-      if (weights.putIfAbsent(source, new Demand(1, 0)) == null && !isUniform) {
+      if (weights.putIfAbsent(source, new ResourceDemand(1, 0)) == null && !isUniform) {
         throw root.get("sources").createError("no size is given for " + source);
       }
     }
     Inventory inventory =
-        new Inventory(hosts, weights, RangePolicy.read(root, federation.schema()));
+        new Inventory(hosts, weights, RangePolicy.read(root, federation.getSchema()));
     if (inventory.listHosts(Topology.Role.COMMIT_LOG).size() != ClusterConfig.LOG_NODE_COUNT
         || inventory.listHosts(Topology.Role.MEDIATOR).isEmpty()) {
       throw root.get("hosts")

@@ -19,13 +19,13 @@ import java.util.Objects;
 record Placement(
     Federation federation,
     List<Replica> replicas,
-    Map<Inventory.Host, Inventory.Demand> utilization) {
+    Map<Inventory.Host, Inventory.ResourceDemand> utilization) {
   record Replica(Shard shard, int index, Inventory.Host host) {}
 
   static Placement compute(Federation declared, Inventory inventory) {
     Map<Source, List<List<Inventory.Host>>> shardHosts = new HashMap<>();
     Map<Source, List<ShardRange>> ranges = new HashMap<>();
-    Map<Inventory.Host, Inventory.Demand> utilization = new HashMap<>();
+    Map<Inventory.Host, Inventory.ResourceDemand> utilization = new HashMap<>();
     for (Inventory.Pool pool : inventory.listPools()) {
       PoolPlacement placement =
           PoolPlacement.compute(pool, inventory.demands(), inventory.rangePolicy());

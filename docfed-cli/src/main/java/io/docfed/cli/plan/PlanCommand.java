@@ -118,7 +118,8 @@ public final class PlanCommand implements Callable<Integer> {
     writeDirectories(inventory, ClusterConfig.formatPlacement(placement.federation(), nodes));
     System.out.printf("%-24s %5s %5s  %s%n", "HOST", "SIZE", "LOAD", "NODES");
     for (Inventory.Host host : inventory.hosts()) {
-      Inventory.Demand used = placement.utilization().getOrDefault(host, Inventory.Demand.NONE);
+      Inventory.ResourceDemand used =
+          placement.utilization().getOrDefault(host, Inventory.ResourceDemand.NONE);
       System.out.printf(
           Locale.ROOT,
           "%-24s %4.0f%% %4.0f%%  %s%n",

@@ -2,9 +2,9 @@ package io.docfed.cli.plan;
 
 import com.google.common.collect.Maps;
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.plan.Inventory.Demand;
 import io.docfed.cli.plan.Inventory.Host;
 import io.docfed.cli.plan.Inventory.Pool;
+import io.docfed.cli.plan.Inventory.ResourceDemand;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
@@ -32,16 +32,18 @@ import java.util.stream.IntStream;
 record PoolPlacement(
     Map<Source, List<ShardRange>> ranges,
     Map<Source, List<List<Host>>> shardHosts,
-    Map<Host, Demand> utilization) {
+    Map<Host, ResourceDemand> utilization) {
   private static final double ACCEPTED_UTILIZATION = 1.12;
   private static final int MIN_SHARD_PERCENT = 30;
   private static final int MAX_SHARD_PERCENT = 110;
 
   /** One of the equal shards of a source, with the demand of each of its replicas. */
-  private record Part(Source source, int replicaCount, Demand demand) {}
+  private record Part(Source source, int replicaCount, ResourceDemand demand) {}
 
-  static PoolPlacement compute(Pool pool, Map<Source, Demand> weights, RangePolicy rangePolicy) {
-    Function<Source, Demand> weightOf = source -> Objects.requireNonNull(weights.get(source));
+  static PoolPlacement compute(
+      Pool pool, Map<Source, ResourceDemand> weights, RangePolicy rangePolicy) {
+    Function<Source, ResourceDemand> weightOf =
+        source -> Objects.requireNonNull(weights.get(source));
     double totalSize =
         pool.sources().stream()
             .mapToDouble(source -> weightOf.apply(source).size() * source.replicaCount())
@@ -49,11 +51,11 @@ record PoolPlacement(
     double totalLoad =
         pool.sources().stream().mapToDouble(source -> weightOf.apply(source).load()).sum();
     // Each replica stores all of its source, and serves a part of its load.
-    Map<Source, Demand> demands =
+    Map<Source, ResourceDemand> demands =
         Maps.toMap(
             pool.sources(),
             source ->
-                new Demand(
+                new ResourceDemand(
                     weightOf.apply(source).size() / totalSize,
                     totalLoad == 0
                         ? 0
@@ -94,7 +96,7 @@ record PoolPlacement(
   }
 
   private double getPeakUtilization() {
-    return utilization.values().stream().mapToDouble(Demand::getMax).max().orElse(0);
+    return utilization.values().stream().mapToDouble(ResourceDemand::getMax).max().orElse(0);
   }
 
   private int countShards() {
@@ -104,7 +106,7 @@ record PoolPlacement(
   /** Places shards that each take at most {@code shardLimit} of an average machine's fair share. */
   private static PoolPlacement placeShards(
       List<Host> hosts,
-      Map<Source, Demand> demands,
+      Map<Source, ResourceDemand> demands,
       RangePolicy rangePolicy,
       ToDoubleFunction<Source> shardLimit) {
     Map<Source, List<ShardRange>> rangesBySource = new HashMap<>();
@@ -142,7 +144,7 @@ record PoolPlacement(
     parts.sort(Comparator.comparingDouble(part -> -part.demand().getMax()));
     double totalCapacity = hosts.stream().mapToDouble(Host::capacity).sum();
     Map<Source, List<List<Host>>> shardHosts = new HashMap<>();
-    Map<Host, Demand> utilization = new HashMap<>();
+    Map<Host, ResourceDemand> utilization = new HashMap<>();
     for (Part part : parts) {
       Source source = part.source();
       if (part.replicaCount() > hosts.size()) {
@@ -150,10 +152,10 @@ record PoolPlacement(
             "%s has %d replicas, but only %d hosts may run it; add hosts, or lower its replicas"
                 .formatted(source, part.replicaCount(), hosts.size()));
       }
-      Function<Host, Demand> utilizationAfter =
+      Function<Host, ResourceDemand> utilizationAfter =
           host ->
               utilization
-                  .getOrDefault(host, Demand.NONE)
+                  .getOrDefault(host, ResourceDemand.NONE)
                   .plus(part.demand().times(totalCapacity / host.capacity()));
       List<Host> candidates = new ArrayList<>(hosts);
       List<Host> chosen = new ArrayList<>();

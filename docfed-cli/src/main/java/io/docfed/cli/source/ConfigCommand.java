@@ -57,7 +57,7 @@ public final class ConfigCommand {
       try {
         List<String> warnings =
             StoreProvider.forSource(shard.source())
-                .checkSource(federation.schema(), shard, scansValues);
+                .checkSource(federation.getSchema(), shard, scansValues);
         System.out.println(shard + ": ok");
         warnings.forEach(warning -> System.out.println("  warning: " + warning));
       } catch (DocfedException e) {

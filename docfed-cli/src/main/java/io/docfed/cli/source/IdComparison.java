@@ -38,7 +38,7 @@ final class IdComparison implements AutoCloseable {
   private static final int PAGE_SIZE = 16_384;
 
   /** An id of which a shard has a row. */
-  private record Holding(DocumentId id, Shard shard, boolean isHeader) {}
+  private record IdLocation(DocumentId id, Shard shard, boolean isHeader) {}
 
   private static final class Conflict {
     final DocumentId firstId;
@@ -51,7 +51,7 @@ final class IdComparison implements AutoCloseable {
 
   private final Federation federation;
   private final List<Store> stores = new ArrayList<>();
-  private final List<Iterator<Holding>> holdings = new ArrayList<>();
+  private final List<Iterator<IdLocation>> holdings = new ArrayList<>();
 
   /** The key has the involved shards: one if the ids belong to another shard of its source. */
   private final Map<List<Shard>, Conflict> conflicts = new LinkedHashMap<>();
@@ -71,16 +71,16 @@ final class IdComparison implements AutoCloseable {
   /** Throws DocfedException if the shard's database cannot be opened. */
   void addShard(Shard shard) {
     StoreProvider provider = StoreProvider.forSource(shard.source());
-    if (!shard.source().readOnly() && provider.isDatabaseEmpty(federation.schema(), shard)) {
+    if (!shard.source().readOnly() && provider.isDatabaseEmpty(federation.getSchema(), shard)) {
       return;
     }
-    Store store = provider.openReadOnly(federation.schema(), shard);
+    Store store = provider.openReadOnly(federation.getSchema(), shard);
     stores.add(store);
     for (FragmentView view : shard.source().views()) {
       holdings.add(
           Iterators.transform(
               listIds(store, view.fragment()),
-              id -> new Holding(id, shard, view.fragment().isHeader())));
+              id -> new IdLocation(id, shard, view.fragment().isHeader())));
     }
   }
 
@@ -107,11 +107,11 @@ final class IdComparison implements AutoCloseable {
 
   /** Reads all ids, and describes the conflicts that involve a shard for which isChecked holds. */
   List<String> listConflicts(Predicate<Shard> isChecked) {
-    PeekingIterator<Holding> merged =
+    PeekingIterator<IdLocation> merged =
         Iterators.peekingIterator(
-            Iterators.mergeSorted(holdings, Comparator.comparing(Holding::id)));
+            Iterators.mergeSorted(holdings, Comparator.comparing(IdLocation::id)));
     while (merged.hasNext()) {
-      List<Holding> group = new ArrayList<>(List.of(merged.next()));
+      List<IdLocation> group = new ArrayList<>(List.of(merged.next()));
       while (merged.hasNext() && merged.peek().id().equals(group.getFirst().id())) {
         group.add(merged.next());
       }
@@ -123,13 +123,13 @@ final class IdComparison implements AutoCloseable {
         .toList();
   }
 
-  private void recordConflicts(List<Holding> group) {
+  private void recordConflicts(List<IdLocation> group) {
     Set<List<Shard>> involved = new HashSet<>();
-    for (Holding holding : group) {
+    for (IdLocation holding : group) {
       if (!holding.shard().covers(holding.id())) {
         involved.add(List.of(holding.shard()));
       }
-      for (Holding other : group) {
+      for (IdLocation other : group) {
         if (other.isHeader()
             && !other.shard().equals(holding.shard())
             && federation.listOtherPartitions(holding.shard().source()).contains(other.shard())) {
@@ -146,7 +146,8 @@ final class IdComparison implements AutoCloseable {
   }
 
   private String describeConflict(List<Shard> shards, Conflict conflict) {
-    String example = "the first is " + federation.schema().identityName() + " " + conflict.firstId;
+    String example =
+        "the first is " + federation.getSchema().identityName() + " " + conflict.firstId;
     return shards.size() == 1
         ? "%s holds %d ids of other shards; %s"
             .formatted(shards.getFirst(), conflict.idCount, example)

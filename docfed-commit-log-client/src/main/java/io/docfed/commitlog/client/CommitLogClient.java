@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitLogClient implements CommitLog {
   private final HeadTracker tracker;
   private final LogConnection connection;
-  private volatile Query.Metadata.Content metadata = new Query.Metadata.Content(0, Map.of());
+  private volatile Query.Metadata.MetadataSnapshot metadata =
+      new Query.Metadata.MetadataSnapshot(0, Map.of());
   private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
   private volatile long checkedMetadataVersion;
 
@@ -266,7 +267,7 @@ final class CommitLogClient implements CommitLog {
     Command command;
     do {
       deadline.check();
-      Query.Metadata.Content content = readMetadata(readHead(deadline), deadline);
+      Query.Metadata.MetadataSnapshot content = readMetadata(readHead(deadline), deadline);
       command =
           new Command.UpdateMetadata(updateId, content.version(), editor.apply(content.entries()));
     } while (connection.propose(command, deadline) instanceof Decision.Conflict);
@@ -282,9 +283,9 @@ final class CommitLogClient implements CommitLog {
     return metadata.entries();
   }
 
-  private Query.Metadata.Content readMetadata(LogHead minimumHead, Deadline deadline) {
+  private Query.Metadata.MetadataSnapshot readMetadata(LogHead minimumHead, Deadline deadline) {
     LogHead head = minimumHead;
-    Query.Metadata.Content content = metadata;
+    Query.Metadata.MetadataSnapshot content = metadata;
     while (content.version() < head.metadataVersion()) {
       deadline.check();
       content = connection.query(new Query.Metadata(), head.snapshot().number(), deadline);
@@ -298,7 +299,7 @@ final class CommitLogClient implements CommitLog {
   }
 
   /** Concurrent readers may finish in any order. */
-  private synchronized void publishMetadata(Query.Metadata.Content content) {
+  private synchronized void publishMetadata(Query.Metadata.MetadataSnapshot content) {
     if (content.version() > metadata.version()) {
       metadata = content;
     }

@@ -118,8 +118,8 @@ final class RemoteConnection implements LogConnection {
 
   private static boolean isRetryable(DocfedException failure) {
     return failure instanceof PeerUnavailableException
-        || failure.code() == ErrorCode.OVERLOADED
-        || (failure.code() == ErrorCode.COMMIT_LOG_UNAVAILABLE
+        || failure.getCode() == ErrorCode.OVERLOADED
+        || (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE
             && !(failure instanceof LogDivergedException));
   }
 

@@ -176,9 +176,9 @@ public sealed interface Query<R> {
   }
 
   /** The metadata map. */
-  record Metadata() implements Query<Metadata.Content> {
+  record Metadata() implements Query<Metadata.MetadataSnapshot> {
     /** The entries, which are at least as new as version. */
-    public record Content(long version, Map<String, byte[]> entries) {}
+    public record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
 
     @Override
     public void write(ByteWriter output) {
@@ -186,8 +186,9 @@ public sealed interface Query<R> {
     }
 
     @Override
-    public Content readAnswer(ByteReader input) {
-      return new Content(input.readVarLong(), Codecs.readMap(input, ByteReader::readByteArray));
+    public MetadataSnapshot readAnswer(ByteReader input) {
+      return new MetadataSnapshot(
+          input.readVarLong(), Codecs.readMap(input, ByteReader::readByteArray));
     }
   }
 

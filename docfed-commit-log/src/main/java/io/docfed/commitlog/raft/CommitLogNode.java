@@ -152,8 +152,8 @@ public final class CommitLogNode implements AutoCloseable {
     return failure;
   }
 
-  private RaftStateMachine.Owner createOwner(RaftNetwork network) {
-    return new RaftStateMachine.Owner() {
+  private RaftStateMachine.NodeCallbacks createOwner(RaftNetwork network) {
+    return new RaftStateMachine.NodeCallbacks() {
       @Override
       public void requestSnapshot() {
         // Compaction would delete the entries that follow the copy, which would then start again.

@@ -37,7 +37,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   private static final String CHECKPOINT_DIRECTORY = "archive";
 
   /** What the state machine asks of its node. Calls come from the applying thread. */
-  interface Owner {
+  interface NodeCallbacks {
     void requestSnapshot();
 
     void stopOnFailure(Throwable cause);
@@ -65,12 +65,12 @@ final class RaftStateMachine extends StateMachineAdapter {
   private final LogStateMachine stateMachine;
   private final QueryServer queryServer;
   private final long snapshotIntervalBytes;
-  private final Owner owner;
+  private final NodeCallbacks owner;
   private long bytesSinceSnapshot;
   private volatile @Nullable Leadership leadership;
   private volatile RecoveryGate.LogEnd snapshotEnd = RecoveryGate.LogEnd.EMPTY;
 
-  RaftStateMachine(RocksKeyValueStore store, long snapshotIntervalBytes, Owner owner) {
+  RaftStateMachine(RocksKeyValueStore store, long snapshotIntervalBytes, NodeCallbacks owner) {
     this.store = store;
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     this.owner = owner;

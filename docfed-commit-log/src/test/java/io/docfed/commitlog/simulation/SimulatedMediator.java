@@ -27,7 +27,7 @@ final class SimulatedMediator extends SimulatedEnvironment.Host {
 
   private final Simulation simulation;
   private final SimulatedEnvironment environment;
-  private final Checker checker;
+  private final InvariantChecker checker;
 
   SimulatedMediator(Simulation simulation) {
     this.simulation = simulation;

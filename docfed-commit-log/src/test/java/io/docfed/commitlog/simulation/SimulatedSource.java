@@ -76,7 +76,7 @@ final class SimulatedSource extends SimulatedEnvironment.Host {
     if (page.headNumber() < after.number() || !after.equals(positions.getLast())) {
       return;
     }
-    Checker.require(page.end() != null, "the log diverged from a source at %s", after);
+    InvariantChecker.require(page.end() != null, "the log diverged from a source at %s", after);
     for (CommitRecord record : page.records()) {
       CommitRecord.Amendment amendment = (CommitRecord.Amendment) record.body();
       byte[] bytes = ((ChangePart.Inline) Iterables.getOnlyElement(amendment.parts())).bytes();

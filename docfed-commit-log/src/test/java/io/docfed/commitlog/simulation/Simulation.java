@@ -27,7 +27,7 @@ final class Simulation {
 
   final SimulatedEnvironment environment;
   final Defect defect;
-  final Checker checker;
+  final InvariantChecker checker;
   final List<SimulatedMember> members;
   final List<SimulatedSource> sources;
   int amendmentCount;
@@ -43,7 +43,7 @@ final class Simulation {
   Simulation(long seed, Defect defect) {
     this.defect = defect;
     environment = new SimulatedEnvironment(seed);
-    checker = new Checker(environment);
+    checker = new InvariantChecker(environment);
     members = Stream.generate(() -> new SimulatedMember(this)).limit(3).toList();
     sources = List.of(new SimulatedSource(this, "east"), new SimulatedSource(this, "west"));
     mediators = Stream.generate(() -> new SimulatedMediator(this)).limit(3).toList();
@@ -53,7 +53,7 @@ final class Simulation {
 
   /** Throws AssertionError at the first violation. */
   @CanIgnoreReturnValue
-  Checker run() {
+  InvariantChecker run() {
     members.forEach(SimulatedMember::start);
     sources.forEach(SimulatedSource::restart);
     mediators.forEach(SimulatedMediator::restart);
@@ -69,9 +69,10 @@ final class Simulation {
     environment.runUntil(environment.now + RECOVERY_MILLIS);
     long number = checker.getLastVisibleNumber();
     environment.runUntil(environment.now + RECOVERY_MILLIS / 4);
-    Checker.require(checker.getLastVisibleNumber() > number, "no commit after the faults ended");
+    InvariantChecker.require(
+        checker.getLastVisibleNumber() > number, "no commit after the faults ended");
     for (SimulatedMember member : members) {
-      Checker.require(
+      InvariantChecker.require(
           member.caughtUp && member.getArchive().getLastCommit(null) >= number,
           "a member did not catch up with commit %d",
           number);

@@ -45,7 +45,7 @@ class SimulationTest {
   }
 
   @CanIgnoreReturnValue
-  private static Checker runSeed(long seed, Simulation.Defect defect) {
+  private static InvariantChecker runSeed(long seed, Simulation.Defect defect) {
     try {
       return new Simulation(seed, defect).run();
     } catch (AssertionError e) {

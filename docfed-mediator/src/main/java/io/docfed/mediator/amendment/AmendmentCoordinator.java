@@ -98,7 +98,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       CommitLog log,
       Peers peers,
       LocationHint hint) {
-    schema = federation.schema();
+    schema = federation.getSchema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
     context =
@@ -121,7 +121,8 @@ public final class AmendmentCoordinator implements AmendmentService {
     routes.addBlocking(
         Forwarder.METHOD,
         call -> {
-          Forwarder.Forwarded forwarded = Forwarder.Forwarded.decode(call.getPayload());
+          Forwarder.ForwardedRequest forwarded =
+              Forwarder.ForwardedRequest.decode(call.getPayload());
           Principal principal = forwarded.principal();
           RequestParser parser = new RequestParser(schema, documents);
           try (AmendmentRequest request =
@@ -200,7 +201,8 @@ public final class AmendmentCoordinator implements AmendmentService {
               ? null
               : Forwarder.forward(
                   owner,
-                  new Forwarder.Forwarded(requireNonNull(smallBody), principal, knownHead.epoch()));
+                  new Forwarder.ForwardedRequest(
+                      requireNonNull(smallBody), principal, knownHead.epoch()));
       if (forwarded != null) {
         return forwarded;
       }
@@ -277,7 +279,7 @@ public final class AmendmentCoordinator implements AmendmentService {
    * outcome in both cases.
    */
   private AmendmentOutcome refuseRequest(AmendmentRequest request, DocfedException error) {
-    if (error.code() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
+    if (error.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
       return new AmendmentOutcome.Pending();
     }
     String amendmentId = request.info().amendmentId();

@@ -90,7 +90,7 @@ final class BatchAttempt {
           request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
       batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare());
     } catch (DocfedException e) {
-      if (e.code() == ErrorCode.SOURCE_UNREACHABLE) {
+      if (e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
         amendment.refuse(e);
       }
       return;
@@ -111,7 +111,7 @@ final class BatchAttempt {
             .filter(
                 amendment ->
                     selected.size() == 1
-                        || draft.needsAnySource(amendment.request, error.unreachableSources()))
+                        || draft.needsAnySource(amendment.request, error.getUnreachableSources()))
             .toList();
     failed.forEach(amendment -> refuseUnlessExpired(amendment, error));
     if (failed.isEmpty()) {
@@ -173,7 +173,7 @@ final class BatchAttempt {
     } catch (DocfedException e) {
       for (PendingAmendment member : members) {
         member.result.complete(
-            e.code() == ErrorCode.LIMIT_EXCEEDED
+            e.getCode() == ErrorCode.LIMIT_EXCEEDED
                 ? new PendingAmendment.Refused(e)
                 : new PendingAmendment.Unknown());
       }
@@ -201,7 +201,7 @@ final class BatchAttempt {
 
   /** An expired snapshot is this attempt's problem, and the next one reads a fresh snapshot. */
   private static void refuseUnlessExpired(PendingAmendment amendment, DocfedException error) {
-    if (error.code() != ErrorCode.SNAPSHOT_EXPIRED) {
+    if (error.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
       amendment.refuse(error);
     }
   }

@@ -73,8 +73,8 @@ final class ChangeList {
 
   /** Returns the entries, and empties the list. */
   List<Entry> takeEntries() {
-    List<Entry> taken = List.copyOf(entries.values());
+    List<Entry> removed = List.copyOf(entries.values());
     entries.clear();
-    return taken;
+    return removed;
   }
 }

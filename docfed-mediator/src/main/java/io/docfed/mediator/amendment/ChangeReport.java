@@ -53,7 +53,7 @@ final class ChangeReport {
 
   ChangeReport(CoordinatorContext context, PolicyGuard guard, ChangeFormat format) {
     this.context = context;
-    schema = context.federation().schema();
+    schema = context.federation().getSchema();
     this.guard = guard;
     this.format = format;
     sourcesByShardName =
@@ -297,6 +297,6 @@ final class ChangeReport {
     scratch.setSize(0);
     JsonValues.writeStoredValue(scratch, type, value, format.numbersAsStrings());
     json.writeFieldName(name);
-    json.writeRawValue(new String(scratch.array(), 0, scratch.size(), UTF_8));
+    json.writeRawValue(new String(scratch.getArray(), 0, scratch.size(), UTF_8));
   }
 }

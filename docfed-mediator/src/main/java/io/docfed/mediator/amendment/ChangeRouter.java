@@ -85,7 +85,8 @@ final class ChangeRouter {
       boolean isUnchanged =
           (sourceBefore == null || sourceAfter == null)
               ? Objects.equals(sourceBefore, sourceAfter)
-              : hasEqualValues(federation.schema().header().fields(), sourceBefore, sourceAfter);
+              : hasEqualValues(
+                  federation.getSchema().getHeader().fields(), sourceBefore, sourceAfter);
       // A writable root takes part even if no field changes, because it stores the version.
       boolean storesVersion =
           !source.readOnly()
@@ -112,7 +113,7 @@ final class ChangeRouter {
 
   /** Routes an item's change, in a document whose header changes as given. */
   void routeItem(RowChange header, RowChange item, Sink sink) {
-    Fragment collection = federation.schema().getFragment(item.fragmentIndex());
+    Fragment collection = federation.getSchema().getFragment(item.fragmentIndex());
     if (item.after() != null) {
       validator.checkItem(collection, requireNonNull(header.after()), item.after());
     }
@@ -134,7 +135,7 @@ final class ChangeRouter {
 
   private @Nullable Row selectHeader(Source source, @Nullable Row header) {
     return header != null && holdsDocument(source, header)
-        ? header.project(source.getView(federation.schema().header()).fields())
+        ? header.project(source.getView(federation.getSchema().getHeader()).fields())
         : null;
   }
 

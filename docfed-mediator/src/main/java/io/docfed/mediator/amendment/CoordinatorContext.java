@@ -27,7 +27,7 @@ record CoordinatorContext(
   }
 
   DocumentDraft createDraft(SourceReader reader, @Nullable StoredHeader header) {
-    return new DocumentDraft(federation.schema(), router, reader, header);
+    return new DocumentDraft(federation.getSchema(), router, reader, header);
   }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */

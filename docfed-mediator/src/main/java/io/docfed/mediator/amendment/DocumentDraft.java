@@ -179,7 +179,7 @@ final class DocumentDraft {
   }
 
   private Row createHeader(Row values) {
-    schema.header().fields().stream()
+    schema.getHeader().fields().stream()
         .filter(field -> values.get(field) != null)
         .forEach(router::checkWritable);
     return values.with(Schema.VERSION_FIELD, ShardChange.UNASSIGNED_VERSION);

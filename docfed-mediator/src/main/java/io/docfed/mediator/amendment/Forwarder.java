@@ -35,7 +35,7 @@ final class Forwarder implements AutoCloseable {
   private static final int MAX_CONTENDED_DOCUMENTS = 10_000;
 
   /** A request as its first mediator received it, with an epoch from before its arrival. */
-  record Forwarded(byte[] body, Principal principal, long epoch) {
+  record ForwardedRequest(byte[] body, Principal principal, long epoch) {
     byte[] encode() {
       ByteWriter output = new ByteWriter();
       output.writeByteArray(body);
@@ -48,9 +48,9 @@ final class Forwarder implements AutoCloseable {
       return output.toByteArray();
     }
 
-    static Forwarded decode(byte[] bytes) {
+    static ForwardedRequest decode(byte[] bytes) {
       ByteReader input = new ByteReader(bytes);
-      return new Forwarded(
+      return new ForwardedRequest(
           input.readByteArray(),
           new Principal(
               input.readString(),
@@ -84,7 +84,7 @@ final class Forwarder implements AutoCloseable {
    * Returns the owner's outcome, or null if this mediator is to run the request itself. It does so
    * too if an abort has fenced the owner's copy, since that abort may precede the request.
    */
-  static @Nullable AmendmentOutcome forward(Peer owner, Forwarded request) {
+  static @Nullable AmendmentOutcome forward(Peer owner, ForwardedRequest request) {
     try {
       AmendmentOutcome outcome =
           decodeOutcome(
@@ -92,7 +92,7 @@ final class Forwarder implements AutoCloseable {
                   Lane.INTERACTIVE, METHOD, request.encode(), Deadline.after(FORWARD_TIMEOUT)));
       boolean isFenced =
           outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
-              && requireNonNull(error).code() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
+              && requireNonNull(error).getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
       return isFenced ? null : outcome;
     } catch (DocfedException _) {
       // The owner's copy commits at most once with this one, and a refusal here aborts both.
@@ -129,10 +129,10 @@ final class Forwarder implements AutoCloseable {
     output.writeVarLong(outcome instanceof AmendmentOutcome.Committed(long number) ? number : 0);
     if (outcome instanceof AmendmentOutcome.Aborted aborted) {
       DocfedException error = requireNonNull(aborted.error());
-      output.writeString(error.code().name());
+      output.writeString(error.getCode().name());
       output.writeString(error.getMessage());
       Codecs.writeList(
-          output, error.unreachableSources(), (name, target) -> target.writeString(name));
+          output, error.getUnreachableSources(), (name, target) -> target.writeString(name));
     }
     return output.toByteArray();
   }

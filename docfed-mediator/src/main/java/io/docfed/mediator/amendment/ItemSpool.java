@@ -64,7 +64,7 @@ final class ItemSpool implements AutoCloseable {
     encoded.setSize(0);
     encoded.writeVarLong(collection.index());
     RequestHash.writeSetFields(encoded, collection.fields(), item);
-    contentHash += Hashing.sipHash24().hashBytes(encoded.array(), 0, encoded.size()).asLong();
+    contentHash += Hashing.sipHash24().hashBytes(encoded.getArray(), 0, encoded.size()).asLong();
     try {
       items.appendRecord(new RowChange(collection.index(), null, item)::write);
     } catch (IOException e) {

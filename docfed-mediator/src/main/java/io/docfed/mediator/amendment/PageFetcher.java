@@ -43,7 +43,7 @@ final class PageFetcher {
    */
   record Page(FetchResult result, RowProjection projection) {
     boolean isEmpty() {
-      return result.ids().isEmpty() || result.getRowCount(0, 0) == 0;
+      return result.getIds().isEmpty() || result.getRowCount(0, 0) == 0;
     }
 
     boolean hasMore() {

@@ -75,7 +75,7 @@ final class PolicyGuard {
                 });
       }
       case AmendmentRequest.Create create -> {
-        checkSetFields(schema.header(), create.header());
+        checkSetFields(schema.getHeader(), create.header());
         create.items().forEachItem(this::checkSetFields);
       }
       case AmendmentRequest.Drop _ ->

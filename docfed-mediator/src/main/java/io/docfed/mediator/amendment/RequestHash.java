@@ -44,12 +44,12 @@ final class RequestHash {
       }
       case AmendmentRequest.Create create -> {
         output.writeByte(1);
-        writeSetFields(output, schema.header().fields(), create.header());
+        writeSetFields(output, schema.getHeader().fields(), create.header());
         output.writeVarLong(create.items().getContentHash());
       }
       case AmendmentRequest.Drop _ -> output.writeByte(2);
     }
-    byte[] digest = Hashing.sha256().hashBytes(output.array(), 0, output.size()).asBytes();
+    byte[] digest = Hashing.sha256().hashBytes(output.getArray(), 0, output.size()).asBytes();
     return HashCode.fromBytes(Arrays.copyOf(digest, HASH_BYTES));
   }
 

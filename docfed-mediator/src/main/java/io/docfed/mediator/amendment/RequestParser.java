@@ -137,7 +137,7 @@ final class RequestParser {
       case "id" -> id = documents.readId(parser);
       case "expected_version" -> expectedVersion = readVersion(parser);
       case "reason" -> reason = readText(parser, name, MAX_REASON_LENGTH);
-      case "set" -> headerPatch = readPatch(parser, schema.header(), name);
+      case "set" -> headerPatch = readPatch(parser, schema.getHeader(), name);
       case "insert" -> readEdits(parser, AmendmentRequest.EditKind.INSERT);
       case "upsert" -> readEdits(parser, AmendmentRequest.EditKind.UPSERT);
       case "delete" -> readEdits(parser, AmendmentRequest.EditKind.DELETE);

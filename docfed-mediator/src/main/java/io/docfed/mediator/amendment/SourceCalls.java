@@ -35,7 +35,8 @@ final class SourceCalls<T> {
         if (!(e.getCause() instanceof DocfedException failure)) {
           throw new DocfedException(ErrorCode.INTERNAL, "internal error", e.getCause());
         }
-        if (failure.code() != ErrorCode.SOURCE_UNREACHABLE && failure.code() != ErrorCode.TIMEOUT) {
+        if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE
+            && failure.getCode() != ErrorCode.TIMEOUT) {
           throw failure;
         }
         unreachable.add(sources.get(i).name());

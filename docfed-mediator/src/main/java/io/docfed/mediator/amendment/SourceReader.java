@@ -135,7 +135,7 @@ final class SourceReader {
                             prefetchPage(
                                 new ItemSearch(source, collection, keys).createRequest())));
     if (expectedRequests.stream().anyMatch(this::setsPartitioningField)) {
-      for (Fragment collection : federation.schema().getCollections()) {
+      for (Fragment collection : federation.getSchema().getCollections()) {
         federation.getGroup(collection).sources().stream()
             .filter(source -> !source.getHeaderSelection().isEmpty() && isHolder.test(source))
             .forEach(source -> prefetchPage(createScanRequest(source, collection, null)));

@@ -116,10 +116,10 @@ public final class VersionOverlay implements SourceClient {
   }
 
   private FetchResult patchFetch(Subquery.Fetch fetch, FetchResult stored, CallOptions options) {
-    long[] versions = readVersions(stored.ids(), options);
+    long[] versions = readVersions(stored.getIds(), options);
     FetchResult.Builder result = new FetchResult.Builder(fetch, stored.getByteCount() + 1024);
     for (int documentIndex = 0; documentIndex < versions.length; documentIndex++) {
-      result.addDocument(stored.ids().get(documentIndex));
+      result.addDocument(stored.getIds().get(documentIndex));
       for (int i = 0; i < fetch.projections().size(); i++) {
         RowProjection projection = fetch.projections().get(i);
         if (hasVersion(projection)) {

@@ -81,7 +81,7 @@ public final class DocumentAssembler {
     this.copies = copies;
     initialBatchSize = projection.collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
-    writer = DocumentJsonWriter.getForSchema(views.getFederation().schema());
+    writer = DocumentJsonWriter.getForSchema(views.getFederation().getSchema());
   }
 
   /** Chooses the views on first use, because many searches have no match to fetch. */

@@ -135,7 +135,7 @@ final class DocumentJsonWriter {
         encoded.setSize(0);
         RowCodec.write(encoded, part.fields(), merged.next());
         writeItem(
-            new ByteReader(encoded.array(), 0, encoded.size()),
+            new ByteReader(encoded.getArray(), 0, encoded.size()),
             part.transcoder(),
             isFirst,
             sink,

@@ -96,7 +96,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
       ViewSelector views,
       List<FieldFilter> headerFilters,
       @Nullable Object[] parameters) {
-    DocumentJsonWriter writer = DocumentJsonWriter.getForSchema(views.getFederation().schema());
+    DocumentJsonWriter writer = DocumentJsonWriter.getForSchema(views.getFederation().getSchema());
     List<Part> parts = new ArrayList<>();
     for (ViewGroup group : views.getFederation().getGroups()) {
       List<Field> fields =

@@ -62,13 +62,13 @@ final class RowStream {
             new SubqueryRunner.Call<>(
                 block.shard(),
                 new Subquery.Fetch(
-                    block.result().ids().slice(block.documentIndex(), block.documentIndex() + 1),
+                    block.result().getIds().slice(block.documentIndex(), block.documentIndex() + 1),
                     List.of(
                         new RowProjection(
                             projection.atom(), projection.fields(), remainingRowCount)),
                     afterKey,
                     CHUNK_BYTES)));
-    if (chunk.ids().isEmpty()) {
+    if (chunk.getIds().isEmpty()) {
       hasNextChunk = false;
       return false;
     }

@@ -106,7 +106,7 @@ public record SharedIdCheck(SubqueryRunner runner, DocumentLocator locator) {
         ErrorCode.SOURCE_ERROR,
         "the sources %s hold rows with the same %s"
             .formatted(
-                String.join(" and ", names), runner.getFederation().schema().identityName()));
+                String.join(" and ", names), runner.getFederation().getSchema().identityName()));
   }
 
   /** Throws SOURCE_ERROR if a read-only shard has returned a document of another shard. */

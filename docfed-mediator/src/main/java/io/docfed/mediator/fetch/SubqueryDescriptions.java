@@ -67,7 +67,7 @@ public final class SubqueryDescriptions {
   static int countDocuments(Object result) {
     return switch (result) {
       case FindResult find -> find.ids().size();
-      case FetchResult fetch -> fetch.ids().size();
+      case FetchResult fetch -> fetch.getIds().size();
       default -> 1;
     };
   }

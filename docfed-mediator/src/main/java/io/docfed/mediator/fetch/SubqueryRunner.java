@@ -174,10 +174,10 @@ public final class SubqueryRunner {
     try {
       return Optional.of(predicate.getAsBoolean());
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SOURCE_UNREACHABLE || !options.allowPartial()) {
+      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE || !options.allowPartial()) {
         throw e;
       }
-      context.recordUnreachable(e.unreachableSources());
+      context.recordUnreachable(e.getUnreachableSources());
       return Optional.empty();
     }
   }
@@ -256,14 +256,14 @@ public final class SubqueryRunner {
       case Subquery.Find find ->
           new FindResult(IdList.EMPTY, Collections.nCopies(find.outputs().size(), new Column(0)));
       case Subquery.Count _ -> 0L;
-      default -> IdRange.empty(federation.schema().identityType());
+      default -> IdRange.empty(federation.getSchema().identityType());
     };
   }
 
   private static boolean isUnreachable(Throwable failure) {
     return (failure instanceof CompletionException ? failure.getCause() : failure)
             instanceof DocfedException error
-        && error.code() == ErrorCode.SOURCE_UNREACHABLE;
+        && error.getCode() == ErrorCode.SOURCE_UNREACHABLE;
   }
 
   private void record(Call<?> call, Response<?> response, int round, long elapsedNanos) {

@@ -92,7 +92,7 @@ final class TargetFetch {
       RowCopies.Rows rows = pending.get();
       IdList remainingIds = rows.uncoveredIds();
       for (FetchResult result : rows.results()) {
-        IdList truncatedIds = result.ids().select(index -> isTruncated(result, index));
+        IdList truncatedIds = result.getIds().select(index -> isTruncated(result, index));
         addBlocks(shard, copyProjections, result, truncatedIds, batch);
         remainingIds = remainingIds.union(truncatedIds);
       }
@@ -125,9 +125,11 @@ final class TargetFetch {
     Map<Row, IdList.Builder> idsByLocation = new HashMap<>();
     Subquery.Fetch fetch = new Subquery.Fetch(ids, List.of(projection), null, Integer.MAX_VALUE);
     for (FetchResult result : directory.startFetch(fetch).get().results()) {
-      for (int i = 0; i < result.ids().size(); i++) {
+      for (int i = 0; i < result.getIds().size(); i++) {
         for (Row location : result.readRows(i, 0, projection)) {
-          idsByLocation.computeIfAbsent(location, _ -> new IdList.Builder(8)).add(result.ids(), i);
+          idsByLocation
+              .computeIfAbsent(location, _ -> new IdList.Builder(8))
+              .add(result.getIds(), i);
         }
       }
     }
@@ -143,7 +145,7 @@ final class TargetFetch {
 
   private RowProjection createLocationProjection(Federation federation) {
     return RowProjection.of(
-        federation.schema().header(),
+        federation.getSchema().getHeader(),
         target.sources().stream()
             .flatMap(source -> source.getHeaderSelection().stream())
             .map(FieldFilter::field)
@@ -163,7 +165,7 @@ final class TargetFetch {
 
   void addAnswer(BindJoin.Answer<FetchResult> answer, Batch batch) {
     for (SubqueryRunner.Reply<FetchResult> reply : answer.replies()) {
-      if (!reply.result().ids().isEmpty()) {
+      if (!reply.result().getIds().isEmpty()) {
         List<RowProjection> projections =
             target.getProjections(reply.shard().source(), batch.maxRows);
         addBlocks(reply.shard(), projections, reply.result(), IdList.EMPTY, batch);
@@ -188,11 +190,11 @@ final class TargetFetch {
       Batch batch) {
     batch.byteCount += result.getByteCount();
     int index = 0;
-    for (int documentIndex = 0; documentIndex < result.ids().size(); documentIndex++) {
-      if (!skippedIds.isEmpty() && skippedIds.contains(result.ids().get(documentIndex))) {
+    for (int documentIndex = 0; documentIndex < result.getIds().size(); documentIndex++) {
+      if (!skippedIds.isEmpty() && skippedIds.contains(result.getIds().get(documentIndex))) {
         continue;
       }
-      index = batch.ids.advance(index, result.ids(), documentIndex);
+      index = batch.ids.advance(index, result.getIds(), documentIndex);
       for (int i = 0; i < projections.size(); i++) {
         if (result.getTotalCount(documentIndex, i) > 0) {
           batch

@@ -49,9 +49,9 @@ public final class RecordSpool implements Closeable {
   public void flush() throws IOException {
     int length = lastChunk.size();
     if (length > 0) {
-      Channels.newOutputStream(getChannel()).write(lastChunk.array(), 0, length);
+      Channels.newOutputStream(getChannel()).write(lastChunk.getArray(), 0, length);
       writtenChunks.add(
-          new Chunk(writtenBytes, length, computeChecksum(lastChunk.array(), length)));
+          new Chunk(writtenBytes, length, computeChecksum(lastChunk.getArray(), length)));
       writtenBytes += length;
       lastChunk.setSize(0);
     }
@@ -79,7 +79,7 @@ public final class RecordSpool implements Closeable {
         input =
             chunks.hasNext()
                 ? new ByteReader(readChunk(chunks.next()))
-                : new ByteReader(lastChunk.array(), 0, lastChunk.size());
+                : new ByteReader(lastChunk.getArray(), 0, lastChunk.size());
       }
       return decoder.apply(input);
     }

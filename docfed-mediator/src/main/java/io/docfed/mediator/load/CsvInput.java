@@ -44,7 +44,7 @@ final class CsvInput implements DocumentInput {
       Iterators.peekingIterator(Collections.<IdSorter.Entry>emptyIterator());
 
   CsvInput(Federation federation, Path temporaryDirectory) throws IOException {
-    schema = federation.schema();
+    schema = federation.getSchema();
     validator = new DocumentValidator(federation);
     sorter = new IdSorter(schema, temporaryDirectory);
   }
@@ -71,7 +71,7 @@ final class CsvInput implements DocumentInput {
           "no file has the columns of "
               + schema.name()
               + ": "
-              + schema.header().getDeclaredFields());
+              + schema.getHeader().getDeclaredFields());
     }
     AtomicLong rowCount = new AtomicLong();
     AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();

@@ -126,7 +126,7 @@ public final class Importer {
     DocumentGenerator generator = DocumentGenerator.getByName(generatorName);
     long documentCount = generator.countDocuments(parameters);
     generator
-        .sampleDocuments(federation.schema(), parameters, 100)
+        .sampleDocuments(federation.getSchema(), parameters, 100)
         .forEach(new DocumentValidator(federation)::checkDocument);
     IdRange range = IdRange.closed(DocumentId.of(1), DocumentId.of(documentCount));
     long checkedSnapshot = log.readSnapshot(deadline).number();
@@ -170,7 +170,8 @@ public final class Importer {
               finishedCount.incrementAndGet();
               return;
             } catch (DocfedException e) {
-              if (e.code() != ErrorCode.SOURCE_UNREACHABLE || attempt == MAX_GENERATION_ATTEMPTS) {
+              if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE
+                  || attempt == MAX_GENERATION_ATTEMPTS) {
                 throw e;
               }
               LOG.warn("generating shard {} again: {}", shard, e.getMessage());
@@ -185,7 +186,7 @@ public final class Importer {
   private Result importDocuments(DocumentInput input) throws IOException {
     StagedImport staged =
         new StagedImport(federation, writer, UUID.randomUUID().toString(), deadline);
-    try (IdSorter ids = new IdSorter(federation.schema(), temporaryDirectory)) {
+    try (IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
       long checkedSnapshot = log.readSnapshot(deadline).number();
       if (documentCount == 0) {
@@ -207,9 +208,9 @@ public final class Importer {
   /** Batches are awaited in input order, so the error that is reported is the first in the file. */
   private long stageDocuments(DocumentInput input, StagedImport staged, IdSorter ids)
       throws IOException {
-    record Pending(Future<?> task, int byteCount) {}
+    record PendingBatch(Future<?> task, int byteCount) {}
     AtomicLong documentCount = new AtomicLong();
-    Deque<Pending> pending = new ArrayDeque<>();
+    Deque<PendingBatch> pending = new ArrayDeque<>();
     long pendingBytes = 0;
     try (ExecutorService parsers =
         Executors.newFixedThreadPool(
@@ -227,7 +228,7 @@ public final class Importer {
                                 document.id(), Schema.HEADER_INDEX, line, new byte[0]));
                         documentCount.incrementAndGet();
                       });
-          pending.add(new Pending(parsers.submit(task), batch.getByteCount()));
+          pending.add(new PendingBatch(parsers.submit(task), batch.getByteCount()));
           for (pendingBytes += batch.getByteCount();
               pendingBytes > MAX_PENDING_BYTES;
               pendingBytes -= pending.remove().byteCount()) {
@@ -246,7 +247,7 @@ public final class Importer {
 
   /** Returns the bounds of the ids. */
   private IdRange checkIdsAreNew(IdSorter ids, String fileName) {
-    IdRange idBounds = IdRange.empty(federation.schema().identityType());
+    IdRange idBounds = IdRange.empty(federation.getSchema().identityType());
     IdSorter.Entry previous = null;
     for (Iterator<IdSorter.Entry> entries = ids.iterateEntries(); entries.hasNext(); ) {
       IdList.Builder batch = new IdList.Builder(ID_BATCH_SIZE);
@@ -277,7 +278,7 @@ public final class Importer {
   }
 
   private String describeId(DocumentId id) {
-    return federation.schema().identityName() + " " + id;
+    return federation.getSchema().identityName() + " " + id;
   }
 
   private static void runForEach(List<Shard> shards, Consumer<Shard> action) {

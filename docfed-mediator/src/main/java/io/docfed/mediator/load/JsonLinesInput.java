@@ -56,7 +56,7 @@ final class JsonLinesInput implements DocumentInput {
                 "the line is longer than " + MAX_LINE_BYTES + " bytes" + FORMAT_HINT);
       }
       boolean isLast = fill(buffer) < BATCH_BYTES;
-      byte[] bytes = buffer.array();
+      byte[] bytes = buffer.getArray();
       // The last byte waits for the next one, which distinguishes CR from CRLF.
       for (int limit = buffer.size() - 1; scanned < limit; scanned++) {
         if (bytes[scanned] == '\n' || (bytes[scanned] == '\r' && bytes[scanned + 1] != '\n')) {
@@ -72,8 +72,8 @@ final class JsonLinesInput implements DocumentInput {
         lineEnds.add(end);
       }
     }
-    remainder = Arrays.copyOfRange(buffer.array(), end, buffer.size());
-    Lines lines = new Lines(buffer.array(), lineEnds.build().toArray(), nextLine);
+    remainder = Arrays.copyOfRange(buffer.getArray(), end, buffer.size());
+    Lines lines = new Lines(buffer.getArray(), lineEnds.build().toArray(), nextLine);
     nextLine += lines.ends.length;
     return lines;
   }

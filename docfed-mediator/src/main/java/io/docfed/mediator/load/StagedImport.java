@@ -111,13 +111,13 @@ final class StagedImport {
         return log.commitImport(
             importId, checkedSnapshot, Map.copyOf(manifests), idBounds, isImported, commitDeadline);
       } catch (DocfedException e) {
-        if (e.code() == ErrorCode.ALREADY_EXISTS || e.code() == ErrorCode.VERSION_CONFLICT) {
+        if (e.getCode() == ErrorCode.ALREADY_EXISTS || e.getCode() == ErrorCode.VERSION_CONFLICT) {
           mayHaveCommitted = false;
           throw e;
         }
-        if (e.code() != ErrorCode.COMMIT_LOG_UNAVAILABLE || commitDeadline.isExpired()) {
+        if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE || commitDeadline.isExpired()) {
           throw new DocfedException(
-              e.code(),
+              e.getCode(),
               "import "
                   + importId
                   + " is either wholly committed or not at all, and the commit log did not tell which: "

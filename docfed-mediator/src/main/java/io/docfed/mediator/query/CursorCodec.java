@@ -51,7 +51,7 @@ final class CursorCodec {
     output.writeBoolean(isCompressed);
     output.writeByteArray(
         isCompressed ? readFully(new DeflaterInputStream(new ByteArrayInputStream(bytes))) : bytes);
-    output.writeBytes(hmac.hashBytes(output.array(), 0, output.size()).asBytes());
+    output.writeBytes(hmac.hashBytes(output.getArray(), 0, output.size()).asBytes());
     String text = Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
     if (text.length() > QueryService.MAX_CURSOR_LENGTH) {
       throw new DocfedException(

@@ -71,11 +71,11 @@ final class OperatorContext implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   UnknownValue markPartialOrRethrow(DocfedException failure) {
-    if (!allowPartial || failure.code() != ErrorCode.SOURCE_UNREACHABLE) {
+    if (!allowPartial || failure.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
       throw failure;
     }
-    query.recordUnreachable(failure.unreachableSources());
-    return new UnknownValue(failure.unreachableSources());
+    query.recordUnreachable(failure.getUnreachableSources());
+    return new UnknownValue(failure.getUnreachableSources());
   }
 
   /** Accounts for a change in heap use. The governor is notified only of large steps. */

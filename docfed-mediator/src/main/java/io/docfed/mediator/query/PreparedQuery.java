@@ -95,7 +95,7 @@ final class PreparedQuery {
 
   static Projection projectWholeDocument(DocumentAccess access) {
     return new Projection(
-        access.getVisibleFields(access.getSchema().header()),
+        access.getVisibleFields(access.getSchema().getHeader()),
         projectItems(access.getVisibleCollections(), access));
   }
 

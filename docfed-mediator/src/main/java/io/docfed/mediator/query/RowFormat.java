@@ -143,7 +143,7 @@ final class RowFormat {
     if (entries != null) {
       output.writeByte(',');
       output.writeBytes(key);
-      output.writeBytes(entries.array(), 0, entries.size());
+      output.writeBytes(entries.getArray(), 0, entries.size());
       output.writeByte('}');
     }
   }
@@ -156,10 +156,10 @@ final class RowFormat {
       return field.type().toSqlValue(document.getHeaderValue(field));
     } catch (DocfedException e) {
       // A document lacks part of its header only if the reader has marked the answer as partial.
-      if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
-      return new UnknownValue(e.unreachableSources());
+      return new UnknownValue(e.getUnreachableSources());
     }
   }
 

@@ -26,7 +26,7 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
   /** Returns the projection of the fields, with all items of their collections. */
   public static Projection of(Schema schema, Set<Field> fields) {
     return new Projection(
-        schema.header().fields().stream().filter(fields::contains).toList(),
+        schema.getHeader().fields().stream().filter(fields::contains).toList(),
         schema.getCollections().stream()
             .map(
                 collection ->

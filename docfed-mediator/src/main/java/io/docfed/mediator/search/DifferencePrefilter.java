@@ -124,26 +124,26 @@ final class DifferencePrefilter {
     List<BindJoin.Request<FindResult>> requests = new ArrayList<>();
     requests.add(minuend.createRequest(ids));
     negativeItems.forEach(items -> requests.add(items.createRequest(ids)));
-    IdList keptIds = collectKeptIds(ids, bindJoin.execute(requests));
-    passRate.record(ids.size(), keptIds.size());
-    return keptIds;
+    IdList retainedIds = collectRetainedIds(ids, bindJoin.execute(requests));
+    passRate.record(ids.size(), retainedIds.size());
+    return retainedIds;
   }
 
-  private IdList collectKeptIds(IdList ids, List<BindJoin.Answer<FindResult>> answers) {
-    List<IdList> keptIds = new ArrayList<>();
+  private IdList collectRetainedIds(IdList ids, List<BindJoin.Answer<FindResult>> answers) {
+    List<IdList> retainedIds = new ArrayList<>();
     for (BindJoin.Answer<FindResult> answer : answers.subList(1, answers.size())) {
       for (SubqueryRunner.Reply<FindResult> reply : answer.replies()) {
         IdList negativeIds = reply.result().ids();
         if (negativeIds.size() >= MAX_NEGATIVE_COUNT) {
           return ids;
         }
-        keptIds.add(negativeIds.intersect(ids));
+        retainedIds.add(negativeIds.intersect(ids));
       }
     }
     for (SubqueryRunner.Reply<FindResult> reply : answers.getFirst().replies()) {
-      keptIds.add(selectLargeMinuends(reply.result()));
+      retainedIds.add(selectLargeMinuends(reply.result()));
     }
-    return IdList.unionAll(keptIds);
+    return IdList.unionAll(retainedIds);
   }
 
   private IdList selectLargeMinuends(FindResult result) {

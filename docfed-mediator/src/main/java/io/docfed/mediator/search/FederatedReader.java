@@ -83,7 +83,8 @@ final class FederatedReader implements DocumentReader {
                     conjunct ->
                         covers(
                             projection,
-                            Projection.readBy(runner.getFederation().schema(), List.of(conjunct))))
+                            Projection.readBy(
+                                runner.getFederation().getSchema(), List.of(conjunct))))
                 .toList());
     EvaluationContext evaluation = new EvaluationContext(runner.getOptions().parameters());
     return document -> {

@@ -219,7 +219,7 @@ final class FieldOrderStream implements MatchStream {
             : new FieldFilter.Range(field, threshold, Long.MAX_VALUE));
     result.addFirst(
         new Atom(
-            context.getFederation().schema().header(),
+            context.getFederation().getSchema().getHeader(),
             Objects.requireNonNullElse(FieldFilters.intersect(filters), filters)));
     return result;
   }

@@ -74,13 +74,13 @@ final class HeaderAggregator {
     List<IdList> remainingIds = new ArrayList<>();
     for (SubqueryRunner.Reply<FetchResult> reply : context.bindJoin().execute(fetch).replies()) {
       FetchResult result = reply.result();
-      for (int i = 0; i < result.ids().size(); i++) {
+      for (int i = 0; i < result.getIds().size(); i++) {
         if (result.getRowCount(i, 0) > 0) {
           add(RowCodec.read(result.openBlock(i, 0), root.fragment(), fields));
         }
       }
       remainingIds.add(
-          result.ids().select(i -> result.getRowCount(i, 0) < result.getTotalCount(i, 0)));
+          result.getIds().select(i -> result.getRowCount(i, 0) < result.getTotalCount(i, 0)));
     }
     report();
     return IdList.unionAll(remainingIds);

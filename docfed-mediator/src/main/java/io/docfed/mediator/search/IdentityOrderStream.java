@@ -23,13 +23,13 @@ final class IdentityOrderStream implements MatchStream {
       pendingIds =
           pendingIds.union(windows.next(expectedCount - pendingIds.size(), pendingIds).ids());
     }
-    int takenCount = Math.min(count, pendingIds.size());
-    List<Scan.Position> positions = new ArrayList<>(takenCount);
-    for (int i = 0; i < takenCount; i++) {
+    int consumedCount = Math.min(count, pendingIds.size());
+    List<Scan.Position> positions = new ArrayList<>(consumedCount);
+    for (int i = 0; i < consumedCount; i++) {
       positions.add(
           new Scan.Position(null, pendingIds.get(descending ? pendingIds.size() - 1 - i : i)));
     }
-    pendingIds = pendingIds.limit(pendingIds.size() - takenCount, !descending);
+    pendingIds = pendingIds.limit(pendingIds.size() - consumedCount, !descending);
     return positions;
   }
 }

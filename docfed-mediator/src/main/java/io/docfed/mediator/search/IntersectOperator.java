@@ -108,7 +108,7 @@ final class IntersectOperator implements SearchOperator {
       Window candidates = driver.generate(range, descending, plan.idCount());
       IdList matches = applyFilters(plan.filters(), candidates.ids(), deferred);
       previousCost = matches.size() < targetCount ? plan.idCount() * plan.idCost() : 0;
-      return new Window(matches, candidates.rest());
+      return new Window(matches, candidates.remainder());
     } finally {
       if (reservedBytes > 0) {
         governor.releaseMemory(reservedBytes);

@@ -94,15 +94,16 @@ final class LookupListing {
     CallBatch batch = new CallBatch();
     request(range, descending, limit, batch);
     batch.run(context.getRunner());
-    IdRange rest = null;
+    IdRange remainder = null;
     for (ShardListing shard : shards) {
-      IdRange shardRest = shard.isUnreachable() ? null : shard.findRest(range, descending);
-      if (shardRest != null) {
-        rest = rest == null ? shardRest : rest.span(shardRest);
+      IdRange shardRemainder =
+          shard.isUnreachable() ? null : shard.findRemainder(range, descending);
+      if (shardRemainder != null) {
+        remainder = remainder == null ? shardRemainder : remainder.span(shardRemainder);
       }
     }
-    recordCounts(new Window(IdList.EMPTY, rest).getCoveredRange(range, descending));
-    return rest;
+    recordCounts(new Window(IdList.EMPTY, remainder).getCoveredRange(range, descending));
+    return remainder;
   }
 
   /** Returns the range in which every shard's matches are buffered, or null if there is none. */

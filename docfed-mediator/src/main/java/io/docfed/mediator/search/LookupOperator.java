@@ -172,17 +172,17 @@ final class LookupOperator implements SearchOperator {
   @Override
   public Window generate(IdRange range, boolean descending, int targetCount) {
     this.descending = descending;
-    IdRange rest = listing.read(range, descending, targetCount);
+    IdRange remainder = listing.read(range, descending, targetCount);
     context.getRunner().reportUnreachable(listing.listUnreachableSources());
-    Window window = new Window(IdList.EMPTY, rest);
+    Window window = new Window(IdList.EMPTY, remainder);
     Map<Source, IdList> found = readListedIds(window.getCoveredRange(range, descending));
     if (found.values().stream().mapToLong(IdList::size).sum() > 2L * targetCount) {
       window =
-          new Window(IdList.unionAll(List.copyOf(found.values())), rest)
+          new Window(IdList.unionAll(List.copyOf(found.values())), remainder)
               .limit(targetCount, range, descending);
       found = readListedIds(window.getCoveredRange(range, descending));
     }
-    return new Window(recheck(found).matchingIds(), window.rest());
+    return new Window(recheck(found).matchingIds(), window.remainder());
   }
 
   private Map<Source, IdList> readListedIds(IdRange range) {

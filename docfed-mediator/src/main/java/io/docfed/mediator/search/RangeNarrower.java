@@ -83,7 +83,8 @@ public final class RangeNarrower {
     LookupOperator operator = narrowing.operator();
     IdRange bounds =
         operator.scatter(Subquery.Bounds::new, range).stream()
-            .reduce(IdRange.empty(context.getFederation().schema().identityType()), IdRange::span);
+            .reduce(
+                IdRange.empty(context.getFederation().getSchema().identityType()), IdRange::span);
     double fraction = statistics.estimateFraction(bounds) / statistics.estimateFraction(range);
     for (FieldFilter filter : narrowing.ranges()) {
       if (fraction < MAX_NARROWED_FRACTION && narrowing.ranges().size() == 1) {

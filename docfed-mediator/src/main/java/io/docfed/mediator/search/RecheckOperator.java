@@ -34,7 +34,7 @@ final class RecheckOperator implements SearchOperator {
     this.context = context;
     documents =
         new DocumentFilter(
-            createProjection(condition, context.getFederation().schema()),
+            createProjection(condition, context.getFederation().getSchema()),
             condition.getHeaderFilters(),
             context);
     evaluation = new EvaluationContext(context.getRunner().getOptions().parameters());

@@ -81,7 +81,7 @@ final class ResidualOperator implements SearchOperator {
                 bound, Maps.uniqueIndex(aggregates, PushedAggregate::aggregate), context);
     Projection projection =
         createProjection(
-            context.views().getFederation().schema(), expression, statementParameters.length);
+            context.views().getFederation().getSchema(), expression, statementParameters.length);
     documents =
         Expressions.isConstant(expression)
             ? null
@@ -185,7 +185,8 @@ final class ResidualOperator implements SearchOperator {
   }
 
   private String format(Expression node) {
-    return ExpressionFormatter.format(node, context.views().getFederation().schema(), parameters);
+    return ExpressionFormatter.format(
+        node, context.views().getFederation().getSchema(), parameters);
   }
 
   @Override

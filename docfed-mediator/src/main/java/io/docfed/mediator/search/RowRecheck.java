@@ -140,7 +140,7 @@ final class RowRecheck {
     unknownIds = unknownIds.union(answer.getUnknownIds());
     int initialPendingCount = pendingIds.size();
     for (SubqueryRunner.Reply<FetchResult> reply : answer.replies()) {
-      IdList ids = reply.result().ids();
+      IdList ids = reply.result().getIds();
       for (int index = 0; index < ids.size(); index++) {
         if (index > 0 && isOmitted(reply.result(), index)) {
           pendingIds = pendingIds.union(ids.slice(index, ids.size()));

@@ -58,7 +58,7 @@ final class ShardListing {
   }
 
   /** Returns what follows the buffered leading part of the range, or null if that is all of it. */
-  @Nullable IdRange findRest(IdRange range, boolean descending) {
+  @Nullable IdRange findRemainder(IdRange range, boolean descending) {
     IdRange leading = covered == null ? null : covered.intersect(range);
     if (leading == null
         || leading.isEmpty()
@@ -77,28 +77,31 @@ final class ShardListing {
 
   /** Asks for the range's first limit matches, unless half of them are buffered. */
   void request(IdRange range, boolean descending, int limit, CallBatch batch) {
-    IdRange rest = findRest(range, descending);
-    boolean isContinued = !range.equals(rest);
-    IdList keptIds = isContinued ? ids.within(range) : IdList.EMPTY;
-    if (rest == null
+    IdRange remainder = findRemainder(range, descending);
+    boolean isContinued = !range.equals(remainder);
+    IdList retainedIds = isContinued ? ids.within(range) : IdList.EMPTY;
+    if (remainder == null
         || (isUnused && (isContinued || isUnreachable))
-        || 2 * keptIds.size() > limit) {
+        || 2 * retainedIds.size() > limit) {
       isUnreachable &= !isContinued;
       return;
     }
-    int requestedCount = limit - keptIds.size();
+    int requestedCount = limit - retainedIds.size();
     Order order = descending ? Order.IDENTITY_DESCENDING : Order.IDENTITY_ASCENDING;
     batch.add(
         new SubqueryRunner.Call<>(
             shard,
             new Subquery.Find(
-                new Selection(rest, null, branch.pushedAtoms()), order, requestedCount, List.of())),
+                new Selection(remainder, null, branch.pushedAtoms()),
+                order,
+                requestedCount,
+                List.of())),
         result -> {
           isUnused = true;
           isUnreachable = result == null;
           if (result != null) {
             IdList received = result.ids();
-            ids = keptIds.union(received);
+            ids = retainedIds.union(received);
             covered =
                 received.size() < requestedCount
                     ? range

@@ -50,14 +50,16 @@ record UnionOperator(List<SearchOperator> operands, SearchContext context)
       IdRange covered = union.getCoveredRange(range, descending);
       Window window =
           operand.generate(covered, descending, getShare(operand, targetCount, density));
-      IdRange rest =
-          window.rest() == null
-              ? union.rest()
-              : union.rest() == null ? window.rest() : window.rest().span(union.rest());
+      IdRange remainder =
+          window.remainder() == null
+              ? union.remainder()
+              : union.remainder() == null
+                  ? window.remainder()
+                  : window.remainder().span(union.remainder());
       union =
           new Window(
               union.ids().within(window.getCoveredRange(covered, descending)).union(window.ids()),
-              rest);
+              remainder);
     }
     return union;
   }

@@ -8,16 +8,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * All matching ids in the leading part of a requested range.
  *
- * @param rest the part of the range that is not covered, or null if there is none
+ * @param remainder the part of the range that is not covered, or null if there is none
  */
-public record Window(IdList ids, @Nullable IdRange rest) {
+public record Window(IdList ids, @Nullable IdRange remainder) {
   public static final Window EMPTY = new Window(IdList.EMPTY, null);
 
   /** Returns the window that ends with lastId. Ids beyond it are dropped. */
   public static Window createEndingAt(
       DocumentId lastId, IdList ids, IdRange range, boolean descending) {
-    IdRange rest = range.intersect(descending ? IdRange.below(lastId) : IdRange.above(lastId));
-    return new Window(ids.subtract(ids.within(rest)), rest.isEmpty() ? null : rest);
+    IdRange remainder = range.intersect(descending ? IdRange.below(lastId) : IdRange.above(lastId));
+    return new Window(ids.subtract(ids.within(remainder)), remainder.isEmpty() ? null : remainder);
   }
 
   /** Returns a window of at most count ids of the range. */
@@ -29,10 +29,10 @@ public record Window(IdList ids, @Nullable IdRange rest) {
   }
 
   public IdRange getCoveredRange(IdRange range, boolean descending) {
-    return rest == null
+    return remainder == null
         ? range
         : descending
-            ? new IdRange(rest.end(), range.end())
-            : new IdRange(range.start(), rest.start());
+            ? new IdRange(remainder.end(), range.end())
+            : new IdRange(range.start(), remainder.start());
   }
 }

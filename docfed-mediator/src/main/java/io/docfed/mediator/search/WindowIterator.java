@@ -13,7 +13,7 @@ final class WindowIterator {
   private final Search search;
   private final boolean descending;
   private final @Nullable SearchOperator deferred;
-  private @Nullable IdRange rest;
+  private @Nullable IdRange remainder;
   private boolean isNarrowed;
 
   /**
@@ -25,11 +25,11 @@ final class WindowIterator {
     this.search = search;
     this.descending = descending;
     this.deferred = deferred;
-    rest = search.range();
+    remainder = search.range();
   }
 
   boolean hasNext() {
-    return rest != null && !rest.isEmpty();
+    return remainder != null && !remainder.isEmpty();
   }
 
   /**
@@ -40,7 +40,7 @@ final class WindowIterator {
   Window next(long targetCount, IdList retainedIds) {
     SearchContext context = search.context();
     context.bindJoin().getLocator().retain(retainedIds);
-    IdRange range = Objects.requireNonNull(rest);
+    IdRange range = Objects.requireNonNull(remainder);
     RangeNarrower.Narrowing narrowing =
         isNarrowed ? null : context.narrower().plan(search, range, targetCount);
     if (narrowing != null) {
@@ -51,7 +51,7 @@ final class WindowIterator {
         range.isEmpty()
             ? Window.EMPTY
             : search.root().generate(range, descending, targetCount, deferred);
-    rest = window.rest();
+    remainder = window.remainder();
     return window;
   }
 }

@@ -60,7 +60,7 @@ class TicketTest {
     enqueueQuery("a").reserveMemoryNow(440);
     assertThatThrownBy(() -> enqueueQuery("a").reserveMemoryNow(50))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+            DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED));
     enqueueQuery("b").reserveMemoryNow(50);
     assertThat(admission.getReservedBytes()).isEqualTo(930);
   }
@@ -69,7 +69,8 @@ class TicketTest {
   void aRequestThatCouldNeverFitIsRefusedAsTooLarge() {
     assertThatThrownBy(() -> enqueueQuery("a").reserveMemory(BUDGET_BYTES))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+            DocfedException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
   }
 
   @Test

@@ -189,7 +189,7 @@ abstract class AmendmentFixture {
   static String describeRefusal(AmendmentOutcome outcome) {
     assertThat(outcome).isInstanceOf(AmendmentOutcome.Aborted.class);
     DocfedException error = ((AmendmentOutcome.Aborted) outcome).error();
-    return error.code() + ": " + error.getMessage();
+    return error.getCode() + ": " + error.getMessage();
   }
 
   /** Returns the rows of order 1 at a source, header first. */
@@ -198,7 +198,7 @@ abstract class AmendmentFixture {
     Shard shard = federation.getShard(federation.findSource(sourceName), id);
     long snapshot = log.readSnapshot(Deadline.createUnlimited()).number();
     List<String> rows = new ArrayList<>();
-    for (Fragment fragment : federation.schema().fragments()) {
+    for (Fragment fragment : federation.getSchema().fragments()) {
       sources
           .readRows(shard, id, fragment, null, snapshot)
           .forEach(row -> rows.add(row.toString()));

@@ -290,7 +290,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
                 "'set': {'total': 2}"));
     assertThat(outcomes)
         .filteredOn(AmendmentOutcome.Aborted.class::isInstance)
-        .map(outcome -> ((AmendmentOutcome.Aborted) outcome).error().code())
+        .map(outcome -> ((AmendmentOutcome.Aborted) outcome).error().getCode())
         .containsExactlyInAnyOrder(ErrorCode.INVALID_REQUEST, ErrorCode.SOURCE_UNREACHABLE);
     assertThat(listRows("south")).hasSize(102);
   }

@@ -105,12 +105,12 @@ class CreatePolicyTest extends AmendmentFixture {
   }
 
   private void publishRow(boolean isHeaderRow) {
-    Schema schema = FEDERATION.schema();
+    Schema schema = FEDERATION.getSchema();
     DocumentId id = DocumentId.of(1);
     sources.publishRow(
         FEDERATION.getShard(FEDERATION.findSource("outside"), id),
         id,
-        isHeaderRow ? schema.header() : schema.getCollections().getLast(),
+        isHeaderRow ? schema.getHeader() : schema.getCollections().getLast(),
         isHeaderRow ? Row.of(null, null, null, null, 5L) : Row.of(5L));
   }
 
@@ -125,7 +125,7 @@ class CreatePolicyTest extends AmendmentFixture {
       coordinator.writePreview(
           toStream(createBody("officer", fields)), ChangeFormat.DEFAULT, SOUTHERN_OFFICER, output);
     } catch (DocfedException e) {
-      return e.code() + ": " + e.getMessage();
+      return e.getCode() + ": " + e.getMessage();
     }
     return output.toString(UTF_8).replaceFirst("\"snapshot\":\\d+", "");
   }

@@ -63,9 +63,11 @@ class HistoryTest extends AmendmentFixture {
     assertThat(page.at("/amendments/0/changes_truncated").asBoolean()).isTrue();
     assertThat(page.get("next_before").isNull()).isTrue();
 
-    JsonNode rest = readHistory(2, 10, new ChangeFormat(1, 100, true), Principal.ADMINISTRATOR);
-    assertThat(rest.at("/amendments/0/changes/0")).isEqualTo(page.at("/amendments/0/changes/1"));
-    assertThat(rest.at("/amendments/0/changes_truncated").asBoolean()).isFalse();
+    JsonNode remainder =
+        readHistory(2, 10, new ChangeFormat(1, 100, true), Principal.ADMINISTRATOR);
+    assertThat(remainder.at("/amendments/0/changes/0"))
+        .isEqualTo(page.at("/amendments/0/changes/1"));
+    assertThat(remainder.at("/amendments/0/changes_truncated").asBoolean()).isFalse();
   }
 
   @Test

@@ -49,7 +49,7 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
   @BeforeEach
   void publishHeader() {
     sources.publishRow(
-        federation.getShards().getFirst(), ID, federation.schema().header(), Row.of(0L, "N"));
+        federation.getShards().getFirst(), ID, federation.getSchema().getHeader(), Row.of(0L, "N"));
   }
 
   @Test

@@ -72,7 +72,8 @@ class BindJoinTest {
             QueryContext.createUnlimited(Deadline.createUnlimited()),
             new Snapshot(0, new long[FEDERATION.getShards().size()]),
             new ReaderOptions(new Object[0], true, false, false, Expression.TRUE));
-    RowProjection header = new RowProjection(Atom.of(FEDERATION.schema().header()), List.of(), 1);
+    RowProjection header =
+        new RowProjection(Atom.of(FEDERATION.getSchema().getHeader()), List.of(), 1);
     return new BindJoin(runner)
             .execute(
                 new BindJoin.Request<>(

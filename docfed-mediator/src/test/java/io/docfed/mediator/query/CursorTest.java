@@ -128,7 +128,7 @@ class CursorTest {
     }
 
     for (String text : altered) {
-      assertThat(catchThrowableOfType(DocfedException.class, () -> orders.resume(text)).code())
+      assertThat(catchThrowableOfType(DocfedException.class, () -> orders.resume(text)).getCode())
           .isEqualTo(ErrorCode.INVALID_REQUEST);
     }
     assertThatThrownBy(() -> new CursorCodec(new byte[] {1}).decode(cursor, orders.user))

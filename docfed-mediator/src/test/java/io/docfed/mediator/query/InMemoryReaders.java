@@ -114,7 +114,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
           matches,
           document -> {
             scannedDocumentCount++;
-            return new Projected(document, scan.projection(), this);
+            return new ProjectedDocument(document, scan.projection(), this);
           });
     }
 
@@ -126,7 +126,7 @@ final class InMemoryReaders implements DocumentReaderFactory {
       return ids.stream()
           .filter(id -> !removedIds.contains(id))
           .flatMap(id -> documents.stream().filter(document -> document.id().equals(id)))
-          .<AssembledDocument>map(document -> new Projected(document, projection, this))
+          .<AssembledDocument>map(document -> new ProjectedDocument(document, projection, this))
           .iterator();
     }
 
@@ -195,15 +195,15 @@ final class InMemoryReaders implements DocumentReaderFactory {
           operation + " " + ExpressionFormatter.format(filter, schema, options.parameters()));
       Projection projection = Projection.readBy(schema, List.of(filter));
       return documents.stream()
-          .filter(document -> matches(new Projected(document, projection, null), filter));
+          .filter(document -> matches(new ProjectedDocument(document, projection, null), filter));
     }
 
-    private boolean matches(Projected document, Expression filter) {
+    private boolean matches(ProjectedDocument document, Expression filter) {
       values.setDocument(document);
       try {
         return Interpreter.isTrue(filter, values);
       } catch (DocfedException e) {
-        if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+        if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
           throw e;
         }
         reportUnreachable(e);
@@ -215,19 +215,19 @@ final class InMemoryReaders implements DocumentReaderFactory {
       if (!options.allowPartial()) {
         throw failure;
       }
-      context.recordUnreachable(failure.unreachableSources());
+      context.recordUnreachable(failure.getUnreachableSources());
     }
   }
 
   /** Holds nothing but the projection, so that a query that reads more than it asked for fails. */
-  private final class Projected implements AssembledDocument {
+  private final class ProjectedDocument implements AssembledDocument {
     private final DocumentId id;
     private final Row header;
     private final Projection projection;
     private final Map<Fragment, List<Row>> itemsByCollection = new HashMap<>();
 
     /** The reader is null while a filter is evaluated. */
-    Projected(Document document, Projection projection, Reader reader) {
+    ProjectedDocument(Document document, Projection projection, Reader reader) {
       this.id = document.id();
       this.header = document.getHeader();
       this.projection = projection;

@@ -131,7 +131,7 @@ final class OrdersFixture {
     DocfedException error =
         catchThrowableOfType(DocfedException.class, () -> query(sql, parameters));
     assertThat(error).as("the error of %s", sql).isNotNull();
-    return error.code() + " " + error.getMessage();
+    return error.getCode() + " " + error.getMessage();
   }
 
   static String writeJson(Consumer<JsonSink> writer) {

@@ -84,7 +84,7 @@ class SqlFuzzTest {
         // Statements that run are mutated further, which reaches deeper than the parser.
         corpus.add(tokens);
       } catch (DocfedException e) {
-        assertThat(e.code().getHttpStatus()).as("%s: %s", sql, e).isIn(400, 413);
+        assertThat(e.getCode().getHttpStatus()).as("%s: %s", sql, e).isIn(400, 413);
       } catch (RuntimeException e) {
         throw new AssertionError(sql, e);
       }

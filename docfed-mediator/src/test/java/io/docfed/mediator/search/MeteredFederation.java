@@ -110,7 +110,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
       Store store =
           StoreProvider.forSource(shard.source())
               .open(
-                  federation.schema(),
+                  federation.getSchema(),
                   shard,
                   Files.createDirectory(directory.resolve(shard.getName())),
                   false);
@@ -129,7 +129,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
     Snapshot snapshot = new Snapshot(1, new long[stores.size()]);
     engine =
         new QueryEngine(
-            federation.schema(),
+            federation.getSchema(),
             new FederatedReaderFactory(federation, this),
             Reflection.newProxy(SnapshotProvider.class, (_, _, _) -> snapshot),
             new byte[32],
@@ -196,7 +196,7 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
         listingSources.add(shard.source().name());
       }
     } else if (subquery instanceof Subquery.Fetch fetch && result instanceof FetchResult fetched) {
-      idCount += fetch.ids().size() + fetched.ids().size();
+      idCount += fetch.ids().size() + fetched.getIds().size();
     }
     return CompletableFuture.completedFuture(new Response<>(result, 0));
   }

@@ -89,7 +89,7 @@ public final class Federation {
     return removedSourceNames;
   }
 
-  public Schema schema() {
+  public Schema getSchema() {
     return schema;
   }
 

@@ -71,11 +71,11 @@ public record StoredAggregate(
 
   void writeValue(Value value, @Nullable Object[] header) {
     header[countField.index()] = value.count();
-    BigInteger rest = value.sum();
+    BigInteger remainder = value.sum();
     for (Field field : sumFields) {
-      long word = rest.longValue();
+      long word = remainder.longValue();
       header[field.index()] = word;
-      rest = rest.subtract(BigInteger.valueOf(word)).shiftRight(Long.SIZE);
+      remainder = remainder.subtract(BigInteger.valueOf(word)).shiftRight(Long.SIZE);
     }
   }
 }

@@ -32,15 +32,15 @@ public final class RecentChanges {
   /** Returns the changes up to {@code newLastNumber}, whose last commits changed {@code added}. */
   public RecentChanges append(long newLastNumber, List<IdRange> added) {
     int addedCount = Math.min(added.size(), CAPACITY);
-    int keptCount =
+    int retainedCount =
         newLastNumber - added.size() == lastNumber
             ? Math.min(changedIds.length, CAPACITY - addedCount)
             : 0;
-    int start = changedIds.length - keptCount;
+    int start = changedIds.length - retainedCount;
     int end = changedIds.length + addedCount;
     IdRange[] newIds = Arrays.copyOfRange(changedIds, start, end);
     long[] newBounds = Arrays.copyOfRange(bounds, 2 * start, 2 * end);
-    int index = keptCount;
+    int index = retainedCount;
     for (IdRange range : added.subList(added.size() - addedCount, added.size())) {
       newIds[index] = range;
       newBounds[2 * index] = getMinId(range);

@@ -23,7 +23,7 @@ public final class FederationChange {
    * @throws ConfigException naming the first change that would hide or misread stored data
    */
   public static void checkCompatible(Federation stored, Federation edited) {
-    checkSchema(stored.schema(), edited.schema());
+    checkSchema(stored.getSchema(), edited.getSchema());
     if (!edited.getRemovedSourceNames().containsAll(stored.getRemovedSourceNames())) {
       throw createError("removed_sources no longer lists all of " + stored.getRemovedSourceNames());
     }

@@ -37,7 +37,7 @@ public final class FederationLoader {
    */
   public static Federation applyPlacement(Federation federation, UnaryOperator<Source> placement) {
     return new Federation(
-        federation.schema(),
+        federation.getSchema(),
         federation.getSources().stream().map(placement).toList(),
         federation.getViewCatalog(),
         federation.getRemovedSourceNames());
@@ -70,7 +70,7 @@ public final class FederationLoader {
                 uncopiedSources.add(source);
               }
             });
-    Field rootField = schema.header().getDeclaredFields().getFirst();
+    Field rootField = schema.getHeader().getDeclaredFields().getFirst();
     Federation federation =
         new Federation(
             schema,

@@ -47,7 +47,7 @@ final class ViewBuilder {
     this.uncopiedSources = uncopiedSources;
     ViewGroup root = federation.getRootGroup();
     excludedPartitions = root.sources().stream().filter(uncopiedSources::contains).toList();
-    headerFields = new ArrayList<>(federation.schema().header().fields());
+    headerFields = new ArrayList<>(federation.getSchema().getHeader().fields());
     storedFields.add(Schema.VERSION_FIELD);
     root.fields().stream()
         .filter(federation.getPartitioningFields()::contains)
@@ -67,7 +67,7 @@ final class ViewBuilder {
 
   void addField(Field field) {
     storedFields.add(field);
-    storedFields.add(federation.schema().getFragment(field.fragmentIndex()).fields().getFirst());
+    storedFields.add(federation.getSchema().getFragment(field.fragmentIndex()).fields().getFirst());
   }
 
   void setFilter(Atom atom) {
@@ -168,7 +168,7 @@ final class ViewBuilder {
   }
 
   MaterializedView build(String name, MaterializedView.Placement placement) {
-    Schema global = federation.schema();
+    Schema global = federation.getSchema();
     List<Fragment> fragments = new ArrayList<>(global.fragments());
     fragments.set(
         Schema.HEADER_INDEX, new Fragment(Schema.HEADER_INDEX, global.name(), headerFields));

@@ -37,7 +37,7 @@ final class ViewCatalogReader {
   ViewCatalogReader(Federation federation, List<Source> uncopiedSources) {
     this.federation = federation;
     this.uncopiedSources = List.copyOf(uncopiedSources);
-    schema = federation.schema();
+    schema = federation.getSchema();
     allNames =
         new FieldNames(
             schema,
@@ -129,7 +129,7 @@ final class ViewCatalogReader {
       return collection.fields();
     }
     if (name.equals("*")) {
-      return schema.header().getDeclaredFields().stream()
+      return schema.getHeader().getDeclaredFields().stream()
           .filter(federation.getRootGroup().fields()::contains)
           .toList();
     }
@@ -140,7 +140,7 @@ final class ViewCatalogReader {
     if (field.isHeaderField() && !federation.getGroup(field).isRoot()) {
       throw node.createError(
           "a materialized view holds only the header fields that are stored with "
-              + schema.header().getDeclaredFields().getFirst()
+              + schema.getHeader().getDeclaredFields().getFirst()
               + ", and "
               + field
               + " is at "
@@ -182,7 +182,7 @@ final class ViewCatalogReader {
         .getMap("expressions")
         .forEach(
             (name, node) -> {
-              if (!NAME.matcher(name).matches() || schema.header().findField(name) != null) {
+              if (!NAME.matcher(name).matches() || schema.getHeader().findField(name) != null) {
                 throw node.createError(
                     "an expression's name must match " + NAME + ", and not be a header field's");
               }

@@ -71,9 +71,9 @@ final class ViewParser {
 
   private void parseSelectItem(String name) {
     Fragment collection = schema.findCollection(name);
-    Field field = schema.header().findField(name);
+    Field field = schema.getHeader().findField(name);
     if (name.equals("*")) {
-      fields.addAll(schema.header().getDeclaredFields());
+      fields.addAll(schema.getHeader().getDeclaredFields());
     } else if (collection != null) {
       fields.addAll(collection.fields());
     } else if (field != null && !field.equals(Schema.VERSION_FIELD)) {
@@ -81,7 +81,7 @@ final class ViewParser {
     } else if (!name.equals(schema.identityName())) {
       List<String> names =
           Stream.of(
-                  schema.header().getDeclaredFields(),
+                  schema.getHeader().getDeclaredFields(),
                   schema.getCollections(),
                   List.of(schema.identityName()))
               .flatMap(List::stream)

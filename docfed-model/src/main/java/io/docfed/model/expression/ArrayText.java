@@ -56,7 +56,7 @@ public final class ArrayText {
     boolean isQuoted = text.charAt(index) == '"';
     index += isQuoted ? 1 : 0;
     StringBuilder element = new StringBuilder();
-    int keptLength = 0;
+    int retainedLength = 0;
     boolean hasEscape = false;
     while (index < text.length() - 1 && (isQuoted ? "\"" : ",{}\"").indexOf(peek()) < 0) {
       boolean isEscape = peek() == '\\';
@@ -65,12 +65,12 @@ public final class ArrayText {
       check(index < text.length() - 1);
       element.append(peek());
       if (isQuoted || isEscape || !Character.isWhitespace(peek())) {
-        keptLength = element.length();
+        retainedLength = element.length();
       }
       index++;
     }
-    check(isQuoted ? text.charAt(index++) == '"' : keptLength > 0);
-    String value = element.substring(0, keptLength);
+    check(isQuoted ? text.charAt(index++) == '"' : retainedLength > 0);
+    String value = element.substring(0, retainedLength);
     return !isQuoted && !hasEscape && value.equalsIgnoreCase("NULL") ? null : value;
   }
 

@@ -97,7 +97,7 @@ public final class Interpreter {
   }
 
   private static DocfedException deferUnknown(DocfedException failure) {
-    if (failure.code() != ErrorCode.SOURCE_UNREACHABLE) {
+    if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
       throw failure;
     }
     return failure;

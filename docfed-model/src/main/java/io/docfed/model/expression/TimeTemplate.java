@@ -160,8 +160,8 @@ final class TimeTemplate implements CompiledPattern {
     if (Ascii.isUpperCase(keyword.charAt(1))) {
       return word;
     }
-    int keptLength = Ascii.isUpperCase(keyword.charAt(0)) ? 1 : 0;
-    return word.substring(0, keptLength) + Ascii.toLowerCase(word.substring(keptLength));
+    int retainedLength = Ascii.isUpperCase(keyword.charAt(0)) ? 1 : 0;
+    return word.substring(0, retainedLength) + Ascii.toLowerCase(word.substring(retainedLength));
   }
 
   private static Map.Entry<String, NumberField> createField(

@@ -21,7 +21,7 @@ public final class ByteWriter {
   }
 
   /** Returns the backing array, valid up to {@link #size} and until the next write. */
-  public byte[] array() {
+  public byte[] getArray() {
     return array;
   }
 

@@ -38,7 +38,7 @@ public final class DocumentParser {
   private final DocumentValidator validator;
 
   public DocumentParser(Federation federation) {
-    schema = federation.schema();
+    schema = federation.getSchema();
     validator = new DocumentValidator(federation);
   }
 
@@ -88,10 +88,10 @@ public final class DocumentParser {
       throws IOException {
     checkToken(parser, JsonToken.START_OBJECT, "a document");
     DocumentId id = null;
-    @Nullable Object[] header = new Object[schema.header().fields().size()];
+    @Nullable Object[] header = new Object[schema.getHeader().fields().size()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken token = parser.nextToken();
-      Field field = schema.header().findField(name);
+      Field field = schema.getHeader().findField(name);
       if (field != null) {
         header[field.index()] = convertValue(name, field.type(), token, parser.getText());
       } else if (name.equals(schema.identityName())) {
@@ -99,7 +99,7 @@ public final class DocumentParser {
       } else {
         Fragment collection = schema.findCollection(name);
         if (collection == null) {
-          throw createUnknownFieldError(schema.header(), name);
+          throw createUnknownFieldError(schema.getHeader(), name);
         }
         readItems(parser, collection, itemConsumer);
       }

@@ -30,7 +30,7 @@ public final class DocumentValidator {
 
   /** Checks a whole header: each of its fields must have a source. */
   public void checkHeader(Row header) {
-    checkRequiredFields(federation.schema().header(), header);
+    checkRequiredFields(federation.getSchema().getHeader(), header);
     for (ViewGroup group : federation.getGroups()) {
       if (group.fragment().isHeader()) {
         checkHolder(group, header, header);
@@ -72,7 +72,7 @@ public final class DocumentValidator {
    */
   public void checkDocument(Document document) {
     checkHeader(document.getHeader());
-    for (Fragment collection : federation.schema().getCollections()) {
+    for (Fragment collection : federation.getSchema().getCollections()) {
       Object previousKey = null;
       for (Row item : document.getRows(collection)) {
         checkItem(collection, document.getHeader(), item);

@@ -28,7 +28,7 @@ public record Schema(
     return new Builder(name, identityName, identityType);
   }
 
-  public Fragment header() {
+  public Fragment getHeader() {
     return fragments.getFirst();
   }
 

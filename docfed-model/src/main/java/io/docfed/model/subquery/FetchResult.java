@@ -38,7 +38,7 @@ public final class FetchResult {
     this.dataOffset = dataOffset;
   }
 
-  public IdList ids() {
+  public IdList getIds() {
     return ids;
   }
 
@@ -111,10 +111,10 @@ public final class FetchResult {
     ByteWriter prefix = new ByteWriter();
     writeDescriptors(prefix);
     ByteWriter output = new ByteWriter(prefix.size() + getByteCount() + suffix.size());
-    output.writeBytes(prefix.array(), 0, prefix.size());
+    output.writeBytes(prefix.getArray(), 0, prefix.size());
     output.writeBytes(data, dataOffset, getByteCount());
-    output.writeBytes(suffix.array(), 0, suffix.size());
-    return output.array();
+    output.writeBytes(suffix.getArray(), 0, suffix.size());
+    return output.getArray();
   }
 
   private void writeDescriptors(ByteWriter output) {
@@ -205,7 +205,8 @@ public final class FetchResult {
     }
 
     public FetchResult build() {
-      return new FetchResult(ids.build(), fetch.projections().size(), descriptors, data.array(), 0);
+      return new FetchResult(
+          ids.build(), fetch.projections().size(), descriptors, data.getArray(), 0);
     }
   }
 }

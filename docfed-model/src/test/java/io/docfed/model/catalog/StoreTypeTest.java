@@ -33,7 +33,8 @@ class StoreTypeTest {
   void declaredPropertiesDecideWhetherShardsMayBeRanges(String type, boolean expected) {
     Federation federation = parseFederation(type);
     assertThat(
-            ShardRangeReader.supportsRanges(federation.schema(), federation.findSource("orders")))
+            ShardRangeReader.supportsRanges(
+                federation.getSchema(), federation.findSource("orders")))
         .isEqualTo(expected);
   }
 

@@ -36,7 +36,8 @@ class FederationLoaderTest {
     Federation federation = FederationLoader.load(Path.of("../examples/customs/federation.yaml"));
     assertThat(federation.getSources()).hasSize(33);
     assertThat(federation.getRootGroup().sources()).hasSize(30);
-    assertThat(federation.getRootGroup().fields()).isEqualTo(federation.schema().header().fields());
+    assertThat(federation.getRootGroup().fields())
+        .isEqualTo(federation.getSchema().getHeader().fields());
     assertThat(federation.findSource("port-07").getHeaderSelection()).hasToString("[port = 'P07']");
     Capabilities tariff = federation.findSource("tariff").capabilities();
     assertThat(tariff.scan()).isFalse();

@@ -106,7 +106,7 @@ class JsonValuesTest {
 
   private static String transcodeRow(
       Field field, ByteWriter encoded, boolean numbersAsStrings, int spareBytes) {
-    byte[] input = Arrays.copyOf(encoded.array(), encoded.size() + spareBytes);
+    byte[] input = Arrays.copyOf(encoded.getArray(), encoded.size() + spareBytes);
     Arrays.fill(input, encoded.size(), input.length, (byte) '"');
     ByteReader reader = new ByteReader(input, 0, encoded.size());
     ByteWriter json = new ByteWriter(spareBytes);

@@ -33,7 +33,8 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
   /** A listing that is this much cheaper than a bind join does not wait for the candidates. */
   private static final double PARALLEL_LISTING_GAIN = 2;
 
-  private record Choice(int driverIndex, double documentCount, double cost, double roundCost) {}
+  private record DriverChoice(
+      int driverIndex, double documentCount, double cost, double roundCost) {}
 
   /**
    * Plans the next window. Some operand must be able to list.
@@ -41,7 +42,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
    * @param previousCost the previous window's work on ids if it had too few matches, else 0
    */
   public WindowPlan plan(double previousCost) {
-    Choice choice = chooseDriver();
+    DriverChoice choice = chooseDriver();
     Estimate driver = operands.get(choice.driverIndex());
     double density = Math.max(MIN_SELECTIVITY, driver.getListDensity());
     double passRate = getMatchDensity(choice.driverIndex()) / density;
@@ -103,7 +104,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
     double count = Math.min(documentCount, MAX_WINDOW_IDS);
     SemijoinPlan filtering =
         SemijoinPlan.create(operands, -1, new Candidates(count, documentCount, false));
-    Choice listing = chooseDriver();
+    DriverChoice listing = chooseDriver();
     return new Estimate.Intersection(
         selectivity,
         filtering.roundCost(),
@@ -111,7 +112,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
         (filtering.cost() - filtering.roundCost()) / count);
   }
 
-  private Choice chooseDriver() {
+  private DriverChoice chooseDriver() {
     List<Integer> indexes = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
       if (operands.get(index).canList()) {
@@ -123,7 +124,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
           Comparator.comparingDouble(index -> operands.get(index).getListCost(documentCount)));
       indexes = indexes.subList(0, MAX_DRIVER_CHOICES);
     }
-    Choice best = new Choice(-1, documentCount, Double.POSITIVE_INFINITY, 0);
+    DriverChoice best = new DriverChoice(-1, documentCount, Double.POSITIVE_INFINITY, 0);
     for (int index : indexes) {
       Estimate driver = operands.get(index);
       double neededCount =
@@ -132,7 +133,7 @@ public record WindowPlanner(List<Estimate> operands, double documentCount, doubl
       double cost = driver.getListCost(neededCount) + filters.cost();
       if (cost < best.cost()) {
         best =
-            new Choice(
+            new DriverChoice(
                 index,
                 neededCount,
                 cost,

@@ -39,7 +39,11 @@ public final class FilterNormalizer {
     extractor = new FilterExtractor(parameters);
     identityField =
         new Field(
-            -1, 0, federation.schema().identityName(), federation.schema().identityType(), false);
+            -1,
+            0,
+            federation.getSchema().identityName(),
+            federation.getSchema().identityType(),
+            false);
   }
 
   public Condition normalize(Expression filter) {
@@ -148,7 +152,7 @@ public final class FilterNormalizer {
 
   private Condition toCondition(FieldFilter filter) {
     if (!filter.field().equals(identityField)) {
-      return new Condition.Match(Atom.of(federation.schema().header(), filter));
+      return new Condition.Match(Atom.of(federation.getSchema().getHeader(), filter));
     }
     return switch (filter) {
       case FieldFilter.In in ->

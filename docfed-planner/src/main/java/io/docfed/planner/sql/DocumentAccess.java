@@ -41,7 +41,7 @@ public final class DocumentAccess {
   public DocumentAccess(Schema schema, @Nullable String rowFilter, Set<String> hiddenNames) {
     this.schema = schema;
     Map<String, Field> fieldsByName = new HashMap<>();
-    schema.header().getDeclaredFields().forEach(field -> fieldsByName.put(field.name(), field));
+    schema.getHeader().getDeclaredFields().forEach(field -> fieldsByName.put(field.name(), field));
     for (Fragment collection : schema.getCollections()) {
       fieldsByName.put(collection.name(), collection.getKeyField());
       collection.fields().forEach(field -> fieldsByName.put(collection + "." + field, field));

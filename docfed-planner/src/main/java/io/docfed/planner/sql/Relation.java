@@ -46,7 +46,7 @@ final class Relation {
     columns.add(
         new OutputColumn.Scalar(schema.identityName(), new Identity(schema.identityType())));
     for (Field field :
-        (variable == null ? schema.header() : variable.collection()).getDeclaredFields()) {
+        (variable == null ? schema.getHeader() : variable.collection()).getDeclaredFields()) {
       if (access.isVisible(field)) {
         columns.add(
             new OutputColumn.Scalar(

@@ -42,7 +42,7 @@ class RowFilterRewriterTest {
   private static final Condition PRODUCT = createMatch(2, "product");
 
   private static Condition createMatch(int fragmentIndex, String fieldName) {
-    Fragment fragment = FEDERATION.schema().getFragment(fragmentIndex);
+    Fragment fragment = FEDERATION.getSchema().getFragment(fragmentIndex);
     Field field =
         fragment.fields().stream()
             .filter(own -> own.name().equals(fieldName))

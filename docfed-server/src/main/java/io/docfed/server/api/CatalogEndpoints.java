@@ -45,7 +45,7 @@ public final class CatalogEndpoints {
   }
 
   private void describeSchema(Exchange exchange) {
-    Schema schema = federation.schema();
+    Schema schema = federation.getSchema();
     DocumentAccess access = exchange.getPrincipal().policy().compile(schema);
     ObjectNode body = Json.createObject().put("type", schema.name());
     body.putObject("identity")

@@ -74,7 +74,7 @@ public final class MonitoringEndpoints {
       return READY;
     } catch (DocfedException e) {
       // See ViewRegistry.checkAllAreKnown.
-      return e.code() == ErrorCode.SOURCE_UNREACHABLE
+      return e.getCode() == ErrorCode.SOURCE_UNREACHABLE
           ? "federation file outdated"
           : "commit log unavailable";
     }

@@ -44,7 +44,7 @@ final class BufferedBody implements RequestBody {
   }
 
   byte[] getBytes() {
-    return bytes.size() == bytes.array().length ? bytes.array() : bytes.toByteArray();
+    return bytes.size() == bytes.getArray().length ? bytes.getArray() : bytes.toByteArray();
   }
 
   static void checkSize(long byteCount, int maxBytes) {

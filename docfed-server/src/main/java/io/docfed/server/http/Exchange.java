@@ -281,10 +281,10 @@ public final class Exchange implements JsonSink {
       return;
     }
     headers.clear();
-    setStatus(failure.code().getHttpStatus());
-    if (failure.code() == ErrorCode.OVERLOADED) {
+    setStatus(failure.getCode().getHttpStatus());
+    if (failure.getCode() == ErrorCode.OVERLOADED) {
       headers.set(HttpHeaderNames.RETRY_AFTER, "1");
-    } else if (failure.code() == ErrorCode.UNAUTHENTICATED) {
+    } else if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     ObjectNode response = Json.createObject();
@@ -294,9 +294,9 @@ public final class Exchange implements JsonSink {
     ObjectNode error =
         response
             .putObject("error")
-            .put("code", failure.code().name())
+            .put("code", failure.getCode().name())
             .put("message", failure.getMessage())
-            .putPOJO("unreachable_sources", failure.unreachableSources());
+            .putPOJO("unreachable_sources", failure.getUnreachableSources());
     if (failure instanceof SqlException positioned) {
       error.put("position", positioned.getPosition());
     }

@@ -24,7 +24,7 @@ public final class BufferPool {
   public void release(ByteWriter buffer) {
     buffer.setSize(0);
     synchronized (buffers) {
-      if (buffer.array().length <= MAX_RETAINED_BYTES && buffers.size() < MAX_RETAINED_COUNT) {
+      if (buffer.getArray().length <= MAX_RETAINED_BYTES && buffers.size() < MAX_RETAINED_COUNT) {
         buffers.addFirst(buffer);
       }
     }

@@ -59,7 +59,7 @@ public final class ClientOutput {
   /** Moves the content of the buffer to memory that the socket can send without another copy. */
   public static ByteBuf drainBuffer(Channel channel, ByteWriter buffer) {
     ByteBuf content =
-        channel.alloc().directBuffer(buffer.size()).writeBytes(buffer.array(), 0, buffer.size());
+        channel.alloc().directBuffer(buffer.size()).writeBytes(buffer.getArray(), 0, buffer.size());
     buffer.setSize(0);
     return content;
   }

@@ -76,7 +76,7 @@ final class BackendWriter {
 
   /** Overwrites four bytes that have not been sent yet. */
   void setInt(int position, int value) {
-    ByteBuffer.wrap(getBuffer().array()).putInt(position, value);
+    ByteBuffer.wrap(getBuffer().getArray()).putInt(position, value);
   }
 
   void writeEmpty(char type) {
@@ -121,7 +121,7 @@ final class BackendWriter {
       addByte('H')
           .addString(
               "Connect to another mediator, or restart this one with the current federation file.");
-    } else if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
+    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
       addByte('H').addString("SET allow_partial = on accepts an answer without these sources.");
     }
     addByte('\0').end();

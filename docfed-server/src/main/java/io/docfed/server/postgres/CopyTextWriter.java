@@ -127,7 +127,7 @@ final class CopyTextWriter implements RowWriter, JsonSink {
       isInsideQuotes = true;
     }
     ByteWriter output = writer.getBuffer();
-    byte[] bytes = field.array();
+    byte[] bytes = field.getArray();
     for (int i = 0; i < field.size(); i++) {
       int symbol = bytes[i];
       if (isCsv) {
@@ -146,7 +146,7 @@ final class CopyTextWriter implements RowWriter, JsonSink {
   }
 
   private boolean needsQuotes() {
-    byte[] bytes = field.array();
+    byte[] bytes = field.getArray();
     for (int i = 0; i < field.size(); i++) {
       byte symbol = bytes[i];
       if (symbol == options.delimiter()
@@ -160,6 +160,6 @@ final class CopyTextWriter implements RowWriter, JsonSink {
   }
 
   private boolean fieldEquals(byte[] expected) {
-    return Arrays.equals(field.array(), 0, field.size(), expected, 0, expected.length);
+    return Arrays.equals(field.getArray(), 0, field.size(), expected, 0, expected.length);
   }
 }

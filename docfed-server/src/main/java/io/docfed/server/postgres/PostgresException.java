@@ -41,7 +41,7 @@ public final class PostgresException extends DocfedException {
     if (failure instanceof PostgresException specific) {
       return specific.sqlState;
     }
-    return switch (failure.code()) {
+    return switch (failure.getCode()) {
       case INVALID_QUERY -> failure instanceof SqlException ? SYNTAX_ERROR : "22000";
       case UNSUPPORTED_QUERY -> "0A000";
       case INVALID_REQUEST -> INVALID_PARAMETER_VALUE;

@@ -157,7 +157,7 @@ final class Session {
                     "unsupported message type " + (int) message.getType()));
       }
     } catch (DocfedException e) {
-      if (e.code() == ErrorCode.UNAUTHENTICATED) {
+      if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
         terminate(e);
         return;
       }
@@ -371,8 +371,8 @@ final class Session {
         return "RELEASE";
       }
       case Command.RollbackToSavepoint(String name) -> {
-        long keptPortalCount = transaction.rollBackToSavepoint(name);
-        portals.removeIf(open -> open.sequenceNumber >= keptPortalCount);
+        long retainedPortalCount = transaction.rollBackToSavepoint(name);
+        portals.removeIf(open -> open.sequenceNumber >= retainedPortalCount);
         return "ROLLBACK";
       }
       case Command.OpenCursor(String name, PreparedStatement query) -> {

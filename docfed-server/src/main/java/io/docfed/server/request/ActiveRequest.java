@@ -183,7 +183,7 @@ public final class ActiveRequest {
   /** The part of {@link #recordFailure} that never blocks. {@link #awaitFailureAudit} follows. */
   public DocfedException enqueueFailure(Throwable failure) {
     DocfedException safe = RequestTracker.toClientError(failure, id);
-    failureCode = safe.code();
+    failureCode = safe.getCode();
     if (!descriptionAudited && !refusalAudited) {
       refusalAudited = true;
       auditBarrier =
@@ -206,7 +206,7 @@ public final class ActiveRequest {
     if (auditFailure == null) {
       return error;
     }
-    failureCode = auditFailure.code();
+    failureCode = auditFailure.getCode();
     // A 503 would claim that no earlier attempt of the amendment can commit either.
     return operation == Operation.AMENDMENT
         ? new DocfedException(ErrorCode.OVERLOADED, auditFailure.getMessage())

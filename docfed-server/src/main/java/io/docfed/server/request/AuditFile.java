@@ -221,7 +221,7 @@ final class AuditFile implements AutoCloseable {
 
   private void discardLines(int byteCount) {
     synchronized (lines) {
-      System.arraycopy(lines.array(), byteCount, lines.array(), 0, lines.size() - byteCount);
+      System.arraycopy(lines.getArray(), byteCount, lines.getArray(), 0, lines.size() - byteCount);
       lines.setSize(lines.size() - byteCount);
     }
   }

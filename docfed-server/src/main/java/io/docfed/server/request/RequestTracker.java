@@ -92,7 +92,7 @@ public final class RequestTracker {
 
   /** Hides an unexpected failure from the client, and logs it under the query id instead. */
   public static DocfedException toClientError(Throwable failure, long queryId) {
-    if (failure instanceof DocfedException known && known.code() != ErrorCode.INTERNAL) {
+    if (failure instanceof DocfedException known && known.getCode() != ErrorCode.INTERNAL) {
       return known;
     }
     LOG.error("internal error in query_id={}", QueryId.format(queryId), failure);

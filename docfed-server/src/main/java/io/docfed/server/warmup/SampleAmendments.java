@@ -21,7 +21,7 @@ final class SampleAmendments {
 
   /** {@code documents} are in descending order, from the largest id. */
   SampleAmendments(Federation federation, List<JsonNode> documents) {
-    schema = federation.schema();
+    schema = federation.getSchema();
     writableGroups =
         federation.getGroups().stream()
             .filter(group -> group.sources().stream().noneMatch(Source::readOnly))

@@ -66,7 +66,7 @@ final class SampleQueries {
       filter.append(drawConjunct(group, document, parameters, usedFields));
     }
     filter.append(')');
-    String identity = "d." + quote(federation.schema().identityName());
+    String identity = "d." + quote(federation.getSchema().identityName());
     boolean isCount = isRare();
     if (isCount
         || federation.getMaterializedViews().stream()
@@ -78,7 +78,7 @@ final class SampleQueries {
           .append(" >= $")
           .append(parameters.add(firstId).size());
     }
-    String source = " FROM " + quote(federation.schema().name()) + " d WHERE " + filter;
+    String source = " FROM " + quote(federation.getSchema().name()) + " d WHERE " + filter;
     List<Field> orderFields =
         List.copyOf(federation.getRootGroup().sources().getFirst().capabilities().topKFields());
     String order =

@@ -90,7 +90,7 @@ public final class WarmUp {
 
   /** Returns null if the federation is small. */
   private @Nullable Sample fetchSample(LoopbackClient client) throws IOException {
-    Schema schema = federation.schema();
+    Schema schema = federation.getSchema();
     ObjectNode boundQuery =
         SampleQueries.createNewestQuery(
             schema, SampleQueries.quote(schema.identityName()), 1, MIN_DOCUMENT_COUNT - 1);

@@ -64,7 +64,7 @@ final class QuorumWrite {
 
   private synchronized void recordFailure(DocfedException failure) {
     lastFailure = failure;
-    if (failure.code() == ErrorCode.INVALID_REQUEST) {
+    if (failure.getCode() == ErrorCode.INVALID_REQUEST) {
       quorumReached.completeExceptionally(replicaSet.toShardFailure(failure));
     }
     countOutcome();

@@ -108,7 +108,7 @@ final class Replica {
           @Override
           public void onFailure(DocfedException failure) {
             mirrorPermits.release();
-            if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
+            if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
               recordRefusal();
             }
           }

@@ -32,7 +32,7 @@ final class ReplicaSet extends ReplicaGroup {
 
   @Override
   DocfedException toShardFailure(DocfedException failure) {
-    return failure.code() == ErrorCode.SOURCE_UNREACHABLE
+    return failure.getCode() == ErrorCode.SOURCE_UNREACHABLE
         ? DocfedException.createSourceUnreachable(
             List.of(shard.source().name()), failure.getMessage())
         : failure;

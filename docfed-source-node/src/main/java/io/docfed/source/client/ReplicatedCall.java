@@ -192,8 +192,8 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
 
     @Override
     public void onFailure(DocfedException failure) {
-      if (isReplicaSpecific(failure.code())) {
-        if (failure.code() == ErrorCode.SOURCE_UNREACHABLE) {
+      if (isReplicaSpecific(failure.getCode())) {
+        if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
           replica.recordRefusal();
         }
         tryNextReplica();

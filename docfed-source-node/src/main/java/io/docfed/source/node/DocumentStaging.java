@@ -48,7 +48,8 @@ final class DocumentStaging {
   private static final String IMAGE_PREFIX = "image/";
 
   /** The images are empty for an insert, whose import id is the staging id. */
-  private record Staged(String stagingId, DocumentId id, long snapshot, List<StagedImage> images) {}
+  private record StagedDocument(
+      String stagingId, DocumentId id, long snapshot, List<StagedImage> images) {}
 
   private final Schema schema;
   private final Source source;
@@ -57,7 +58,8 @@ final class DocumentStaging {
   private final VersionedStore versions;
 
   /** By {@link Commit.Amendment#uploadId}. A result is empty if nothing could be staged. */
-  private final Map<Long, CompletableFuture<Optional<Staged>>> stagings = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<Optional<StagedDocument>>> stagings =
+      new ConcurrentHashMap<>();
 
   DocumentStaging(
       Schema schema, Source source, Path directory, Store store, VersionedStore versions) {
@@ -79,11 +81,11 @@ final class DocumentStaging {
    */
   boolean tryPrepare(
       long uploadId, DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
-    CompletableFuture<Optional<Staged>> result = new CompletableFuture<>();
+    CompletableFuture<Optional<StagedDocument>> result = new CompletableFuture<>();
     if (stagings.putIfAbsent(uploadId, result) != null) {
       return false;
     }
-    Optional<Staged> staged = Optional.empty();
+    Optional<StagedDocument> staged = Optional.empty();
     try {
       staged = stage(id, snapshot, changes);
     } finally {
@@ -97,8 +99,8 @@ final class DocumentStaging {
 
   /** Applies a chunked commit in one write, or returns false if it must be applied row by row. */
   boolean tryCommit(Commit.Amendment commit, JournalUpdate update) {
-    CompletableFuture<Optional<Staged>> prepared = stagings.remove(commit.uploadId());
-    Optional<Staged> result = prepared == null ? Optional.empty() : prepared.join();
+    CompletableFuture<Optional<StagedDocument>> prepared = stagings.remove(commit.uploadId());
+    Optional<StagedDocument> result = prepared == null ? Optional.empty() : prepared.join();
     if (result.isEmpty() && versions.getPartialCommit() == 0) {
       result =
           stage(
@@ -109,7 +111,7 @@ final class DocumentStaging {
     if (result.isEmpty()) {
       return false;
     }
-    Staged staged = result.get();
+    StagedDocument staged = result.get();
     List<String> deletes = new ArrayList<>(update.deletes());
     deletes.add(MARKER_PREFIX + staged.stagingId());
     JournalUpdate wholeUpdate = new JournalUpdate(update.puts(), deletes);
@@ -133,12 +135,14 @@ final class DocumentStaging {
                 .ifPresent(staged -> discard(staged.stagingId())));
   }
 
-  private Optional<Staged> stage(DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
+  private Optional<StagedDocument> stage(
+      DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
     if (!store.hasWholeDocumentWrites()) {
       return Optional.empty();
     }
     long storedRowCount = countRows(id, snapshot);
-    Staged staged = new Staged(UUID.randomUUID().toString(), id, snapshot, new ArrayList<>());
+    StagedDocument staged =
+        new StagedDocument(UUID.randomUUID().toString(), id, snapshot, new ArrayList<>());
     versions.writeJournal(
         new JournalUpdate(Map.of(MARKER_PREFIX + staged.stagingId(), new byte[0]), List.of()));
     boolean isComplete = false;
@@ -167,12 +171,13 @@ final class DocumentStaging {
             new Subquery.Fetch(IdList.of(id), projections, null, 1),
             snapshot,
             Deadline.createUnlimited());
-    return result.ids().isEmpty()
+    return result.getIds().isEmpty()
         ? 0
         : IntStream.range(0, projections.size()).mapToLong(i -> result.getTotalCount(0, i)).sum();
   }
 
-  private boolean stageInserts(Staged staged, Iterable<DocumentChange> changes) throws IOException {
+  private boolean stageInserts(StagedDocument staged, Iterable<DocumentChange> changes)
+      throws IOException {
     try (RowSpool spool = new RowSpool(directory, schema.fragments().size());
         BulkLoad load = store.beginLoad(staged.stagingId())) {
       for (DocumentChange change : changes) {
@@ -195,7 +200,7 @@ final class DocumentStaging {
   }
 
   private boolean stageDeletes(
-      Staged staged, Iterable<DocumentChange> changes, long storedRowCount) {
+      StagedDocument staged, Iterable<DocumentChange> changes, long storedRowCount) {
     long rowCount = 0;
     for (DocumentChange change : changes) {
       if (change.rows().stream().anyMatch(row -> row.after() != null)) {

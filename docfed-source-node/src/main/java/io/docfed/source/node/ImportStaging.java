@@ -69,7 +69,7 @@ final class ImportStaging {
     }
   }
 
-  private static final class Unfinished {
+  private static final class UnfinishedImport {
     final Map<Long, Load> loads = new ConcurrentHashMap<>();
     final AtomicLong documentCount = new AtomicLong();
     final LongAdder checksum = new LongAdder();
@@ -83,7 +83,7 @@ final class ImportStaging {
   private final Shard shard;
   private final Store store;
   private final VersionedStore versions;
-  private final Map<String, Unfinished> unfinished = new ConcurrentHashMap<>();
+  private final Map<String, UnfinishedImport> unfinished = new ConcurrentHashMap<>();
   private final Map<String, ImportDigest> finished = new ConcurrentHashMap<>();
 
   /** Held while an import is generated or discarded, so that a retry waits for the last attempt. */
@@ -111,7 +111,7 @@ final class ImportStaging {
     abandoned.forEach(this::deleteStaged);
   }
 
-  private synchronized Unfinished begin(String importId) {
+  private synchronized UnfinishedImport begin(String importId) {
     if (shard.source().readOnly()) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST, "source " + shard.source() + " is read-only");
@@ -120,10 +120,10 @@ final class ImportStaging {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST, "import id " + importId + " is invalid or used");
     }
-    Unfinished staged = unfinished.get(importId);
+    UnfinishedImport staged = unfinished.get(importId);
     if (staged == null) {
       versions.writeJournal(new JournalUpdate(Map.of(PREFIX + importId, UNFINISHED), List.of()));
-      staged = new Unfinished();
+      staged = new UnfinishedImport();
       unfinished.put(importId, staged);
     }
     staged.activityNanos = System.nanoTime();
@@ -131,7 +131,7 @@ final class ImportStaging {
   }
 
   void addChunk(LoadChunk chunk) {
-    Unfinished staged = begin(chunk.importId());
+    UnfinishedImport staged = begin(chunk.importId());
     if (chunk.sequence() == 0) {
       staged.loads.put(
           chunk.loadId(), new Load(schema, shard.source(), store.beginLoad(chunk.importId())));
@@ -163,7 +163,7 @@ final class ImportStaging {
    */
   ImportDigest generate(String importId, GeneratedImport generatedImport, LongConsumer progress) {
     synchronized (generationLock) {
-      Unfinished staged = unfinished.get(importId);
+      UnfinishedImport staged = unfinished.get(importId);
       ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
       if (digest != null && digest.checksum() != 0) {
         return digest;
@@ -175,7 +175,7 @@ final class ImportStaging {
 
   private ImportDigest runGenerator(
       String importId, GeneratedImport generatedImport, LongConsumer progress) {
-    Unfinished staged = begin(importId);
+    UnfinishedImport staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
     // The threads divide the shard's own range, outside which they would have nothing to do.
     long documentCount = generator.countDocuments(generatedImport.parameters());
@@ -244,7 +244,7 @@ final class ImportStaging {
     if (earlier != null && earlier.documentCount() == expectedDocumentCount) {
       return;
     }
-    Unfinished staged = begin(importId);
+    UnfinishedImport staged = begin(importId);
     if (staged.documentCount.get() != expectedDocumentCount) {
       throw reportIncomplete(importId);
     }
@@ -289,7 +289,7 @@ final class ImportStaging {
   }
 
   private synchronized void discardStaged(String importId) {
-    Unfinished staged = unfinished.remove(importId);
+    UnfinishedImport staged = unfinished.remove(importId);
     if (staged != null) {
       closeLoads(staged);
     }
@@ -321,7 +321,7 @@ final class ImportStaging {
     unfinished.values().forEach(ImportStaging::closeLoads);
   }
 
-  private static void closeLoads(Unfinished staged) {
+  private static void closeLoads(UnfinishedImport staged) {
     for (Load load : staged.loads.values()) {
       synchronized (load) {
         load.nextSequence = -1;

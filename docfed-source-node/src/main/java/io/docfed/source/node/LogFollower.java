@@ -78,7 +78,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     try {
       reopenStore();
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
       enterRecovery(e.getMessage());
@@ -120,8 +120,8 @@ final class LogFollower implements Runnable, AutoCloseable {
   private void handleFailure(DocfedException failure) {
     if (failure instanceof LogDivergedException) {
       enterRecovery(failure.getMessage());
-    } else if (failure.code() == ErrorCode.COMMIT_LOG_UNAVAILABLE
-        || failure.code() == ErrorCode.TIMEOUT) {
+    } else if (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE
+        || failure.getCode() == ErrorCode.TIMEOUT) {
       LOG.debug("The commit log is unavailable: {}", failure.getMessage());
     } else {
       // Whether the write reached the store is unknown, so its state is read again.

@@ -16,17 +16,18 @@ import org.slf4j.LoggerFactory;
 final class NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(NodeState.class);
 
-  record Current(State state, String reason) {}
+  record StateAndReason(State state, String reason) {}
 
   final CompletableFuture<IOException> failure = new CompletableFuture<>();
 
   private final String nodeName;
   private final CommitWaiters waiters = new CommitWaiters(this);
-  private volatile Current current =
-      new Current(State.RECOVERING, "it has not reached the commit log yet");
+  private volatile StateAndReason current =
+      new StateAndReason(State.RECOVERING, "it has not reached the commit log yet");
 
   /** The state to report once the node has caught up. It does not decide what the node answers. */
-  private volatile Current activation = new Current(State.RECOVERING, "it is activating its views");
+  private volatile StateAndReason activation =
+      new StateAndReason(State.RECOVERING, "it is activating its views");
 
   private volatile @Nullable Visibility visibility;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
@@ -37,15 +38,15 @@ final class NodeState {
     this.nodeName = nodeName;
   }
 
-  Current getCurrent() {
-    Current observed = current;
+  StateAndReason getCurrent() {
+    StateAndReason observed = current;
     return observed.state() == State.READY && !activation.reason().isEmpty()
         ? activation
         : observed;
   }
 
   synchronized void reportActivation(State state, String reason) {
-    Current next = new Current(state, reason);
+    StateAndReason next = new StateAndReason(state, reason);
     if (!next.equals(activation)) {
       activation = next;
       if (isReady()) {
@@ -96,7 +97,7 @@ final class NodeState {
 
   /** Changes the state, unless the node has stopped. */
   synchronized void enter(State state, String reason) {
-    Current next = new Current(state, reason);
+    StateAndReason next = new StateAndReason(state, reason);
     if (!isStopped() && !next.equals(current)) {
       current = next;
       LOG.info("Node {}", describe(getCurrent()));
@@ -115,13 +116,13 @@ final class NodeState {
   }
 
   void checkReady() {
-    Current observed = current;
+    StateAndReason observed = current;
     if (observed.state() != State.READY) {
       throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(observed));
     }
   }
 
-  private String describe(Current observed) {
+  private String describe(StateAndReason observed) {
     String state = observed.state().name().toLowerCase(Locale.ROOT);
     return nodeName
         + " is "
@@ -173,7 +174,7 @@ final class NodeState {
   }
 
   DocfedException explainMissingCommit(long number) {
-    Current observed = current;
+    StateAndReason observed = current;
     return new DocfedException(
         ErrorCode.SOURCE_UNREACHABLE,
         observed.state() != State.READY

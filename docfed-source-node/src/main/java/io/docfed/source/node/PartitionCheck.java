@@ -150,7 +150,7 @@ final class PartitionCheck {
   }
 
   String describe(IdConflicts conflicts) {
-    return conflicts.describe(federation.schema().identityName());
+    return conflicts.describe(federation.getSchema().identityName());
   }
 
   /** Returns the ids that were checked so far, times the shards that they were compared with. */
@@ -229,7 +229,7 @@ final class PartitionCheck {
       } catch (DocfedException e) {
         // A row without a valid id fails a scan, but no lookup.
         if (!(e.getCause() instanceof DocfedException cause)
-            || cause.code() != ErrorCode.SOURCE_ERROR) {
+            || cause.getCode() != ErrorCode.SOURCE_ERROR) {
           throw e;
         }
       }

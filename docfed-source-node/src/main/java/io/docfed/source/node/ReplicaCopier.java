@@ -67,7 +67,7 @@ final class ReplicaCopier {
         return null;
       } catch (DocfedException e) {
         boolean isPermanent =
-            e.code() == ErrorCode.INVALID_REQUEST || e.code() == ErrorCode.SOURCE_ERROR;
+            e.getCode() == ErrorCode.INVALID_REQUEST || e.getCode() == ErrorCode.SOURCE_ERROR;
         failures.add(name + (isPermanent ? " (" + e.getMessage() + ")" : ""));
         LOG.debug("Copying node {} failed: {}", name, e.getMessage());
       }

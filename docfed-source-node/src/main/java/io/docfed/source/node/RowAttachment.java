@@ -41,8 +41,8 @@ final class RowAttachment {
 
   /** Throws failure unless it is the log's rejection of an import. */
   static void throwUnlessRejection(DocfedException failure) {
-    if (failure.code() != ErrorCode.ALREADY_EXISTS
-        && failure.code() != ErrorCode.VERSION_CONFLICT) {
+    if (failure.getCode() != ErrorCode.ALREADY_EXISTS
+        && failure.getCode() != ErrorCode.VERSION_CONFLICT) {
       throw failure;
     }
   }

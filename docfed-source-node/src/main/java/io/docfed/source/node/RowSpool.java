@@ -69,10 +69,10 @@ final class RowSpool implements Closeable {
     buffer.setSize(start + HEADER_BYTES);
     row.write(buffer);
     int length = buffer.size() - start - HEADER_BYTES;
-    ByteBuffer.wrap(buffer.array(), start, HEADER_BYTES)
+    ByteBuffer.wrap(buffer.getArray(), start, HEADER_BYTES)
         .order(ByteOrder.nativeOrder())
         .putInt(length)
-        .putInt(computeChecksum(buffer.array(), start + HEADER_BYTES, length));
+        .putInt(computeChecksum(buffer.getArray(), start + HEADER_BYTES, length));
     if (buffer.size() >= BUFFER_BYTES) {
       flush();
     }
@@ -113,7 +113,7 @@ final class RowSpool implements Closeable {
   }
 
   private void flush() throws IOException {
-    Channels.newOutputStream(channel).write(buffer.array(), 0, buffer.size());
+    Channels.newOutputStream(channel).write(buffer.getArray(), 0, buffer.size());
     flushedBytes += buffer.size();
     buffer.setSize(0);
   }

@@ -77,7 +77,7 @@ public final class SourceNode implements AutoCloseable {
                 log,
                 new PartitionCheck(federation, shard, topology, transport, storage)),
             new ViewPoll.Client(topology, transport, SourceViews.of(shard.source())));
-    subqueries = new SubqueryService(federation.schema(), shard.source(), state, storage);
+    subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
@@ -113,7 +113,7 @@ public final class SourceNode implements AutoCloseable {
       throws IOException {
     Topology.Node node = topology.getNode(nodeName);
     Shard shard = getShard(federation, node);
-    ShardStorage storage = new ShardStorage(federation.schema(), shard, directory);
+    ShardStorage storage = new ShardStorage(federation.getSchema(), shard, directory);
     Transport transport =
         new Transport(
             credentials, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
@@ -170,7 +170,7 @@ public final class SourceNode implements AutoCloseable {
   }
 
   public SourceNodeStatus getStatus() {
-    NodeState.Current current = state.getCurrent();
+    NodeState.StateAndReason current = state.getCurrent();
     ShardData data = storage.peekData();
     return new SourceNodeStatus(
         current.state(),

@@ -46,7 +46,7 @@ final class SubqueryBatcher implements AutoCloseable {
     void fail(Throwable failure);
   }
 
-  private record Added(Request request, Supplier<? extends Optional<?>> result) {}
+  private record BatchEntry(Request request, Supplier<? extends Optional<?>> result) {}
 
   private final ShardStorage storage;
   private final Queue<Request> queue = new ArrayDeque<>();
@@ -128,7 +128,7 @@ final class SubqueryBatcher implements AutoCloseable {
   /** Returns whether the batch was full. */
   private boolean runBatch() {
     long startNanos = System.nanoTime();
-    List<Added> added = new ArrayList<>();
+    List<BatchEntry> added = new ArrayList<>();
     boolean isFull;
     try {
       isFull = storage.call(data -> fillAndExecute(data, added));
@@ -140,7 +140,7 @@ final class SubqueryBatcher implements AutoCloseable {
       return false;
     }
     long shareNanos = (System.nanoTime() - startNanos) / Math.max(1, added.size());
-    for (Added entry : added) {
+    for (BatchEntry entry : added) {
       try {
         entry
             .result()
@@ -155,7 +155,7 @@ final class SubqueryBatcher implements AutoCloseable {
     return isFull;
   }
 
-  private boolean fillAndExecute(ShardData data, List<Added> added) {
+  private boolean fillAndExecute(ShardData data, List<BatchEntry> added) {
     BatchingStore.Batch batch = ((BatchingStore) data.store).beginBatch();
     for (Request request; !batch.isFull() && (request = takeRequest()) != null; ) {
       try {
@@ -163,7 +163,7 @@ final class SubqueryBatcher implements AutoCloseable {
         if (result == null) {
           request.runUnbatched();
         } else {
-          added.add(new Added(request, result));
+          added.add(new BatchEntry(request, result));
         }
       } catch (RuntimeException | Error failure) {
         request.fail(failure);

@@ -131,7 +131,7 @@ final class SubqueryScheduler implements AutoCloseable {
       task.run(Deadline.after(INLINE_TIMEOUT));
       inlineCount.increment();
     } catch (RuntimeException | Error failure) {
-      if (failure instanceof DocfedException expected && expected.code() == ErrorCode.TIMEOUT) {
+      if (failure instanceof DocfedException expected && expected.getCode() == ErrorCode.TIMEOUT) {
         return false;
       }
       task.fail(failure);

@@ -232,8 +232,8 @@ final class TransferService implements AutoCloseable {
     /** Sends documents up to the first that one fetch did not hold whole, and returns the rest. */
     private IdList sendPage(IdList ids) {
       FetchResult result = execute(new Subquery.Fetch(ids, projections, null, EXPORT_FETCH_BYTES));
-      for (int documentIndex = 0; documentIndex < result.ids().size(); documentIndex++) {
-        DocumentId id = result.ids().get(documentIndex);
+      for (int documentIndex = 0; documentIndex < result.getIds().size(); documentIndex++) {
+        DocumentId id = result.getIds().get(documentIndex);
         encoder.beginDocument(id);
         boolean isContinued = false;
         for (int i = 0; i < projections.size(); i++) {

@@ -86,7 +86,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
     List<String> initialNames =
         ViewRegistry.resolveInitialSources(log, federation, metadata, lifetime);
     SourceViews own = SourceViews.of(source);
-    SourceViews registered = ViewRegistry.findViews(federation.schema(), source, metadata);
+    SourceViews registered = ViewRegistry.findViews(federation.getSchema(), source, metadata);
     boolean isWider = registered != null && !registered.coversViews(own);
     boolean needsAttachment = RowAttachment.isNeeded(source, initialNames);
     Snapshot snapshot = log.readSnapshot(lifetime);

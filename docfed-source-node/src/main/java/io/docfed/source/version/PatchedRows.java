@@ -78,7 +78,8 @@ final class PatchedRows extends AbstractIterator<Row> {
         store.fetch(
             new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, MAX_WINDOW_BYTES),
             options);
-    List<Row> storedRows = stored.ids().isEmpty() ? List.of() : stored.readRows(0, 0, projection);
+    List<Row> storedRows =
+        stored.getIds().isEmpty() ? List.of() : stored.readRows(0, 0, projection);
     // A count that overlaps a write is unreliable, so a full window is never taken for the last.
     boolean hasMore =
         !storedRows.isEmpty()

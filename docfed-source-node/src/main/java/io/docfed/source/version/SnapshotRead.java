@@ -193,9 +193,9 @@ final class SnapshotRead {
       return stored;
     }
     FetchResult.Builder result = new FetchResult.Builder(fetch, stored.getByteCount() + 1024);
-    for (DocumentId id : stored.ids().union(changedIds)) {
+    for (DocumentId id : stored.getIds().union(changedIds)) {
       result.addDocument(id);
-      int storedIndex = changedIds.contains(id) ? NOT_STORED : stored.ids().indexOf(id);
+      int storedIndex = changedIds.contains(id) ? NOT_STORED : stored.getIds().indexOf(id);
       for (int i = 0; i < fetch.projections().size(); i++) {
         RowProjection projection = fetch.projections().get(i);
         if (storedIndex == NOT_STORED) {

@@ -56,7 +56,7 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
   /** Returns whether the federation has the source, with views that cover the encoded ones. */
   public static boolean areKnown(Federation federation, byte[] encoded) {
     Source source = federation.findSource(decodeSourceName(encoded));
-    SourceViews decoded = decode(federation.schema(), encoded);
+    SourceViews decoded = decode(federation.getSchema(), encoded);
     return source != null && decoded != null && of(source).coversViews(decoded);
   }
 

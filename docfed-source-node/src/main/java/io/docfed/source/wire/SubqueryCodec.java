@@ -180,7 +180,7 @@ public final class SubqueryCodec {
           new Subquery.Find(
               readSelection(),
               new Order(
-                  input.readBoolean() ? readField(schema.header()) : null, input.readBoolean()),
+                  input.readBoolean() ? readField(schema.getHeader()) : null, input.readBoolean()),
               input.readVarInt(),
               readList(this::readNextOutput));
       case FETCH -> readFetch();
@@ -249,7 +249,7 @@ public final class SubqueryCodec {
   private Output readNextOutput() {
     int tag = input.readByte();
     if (tag == HEADER_VALUE) {
-      return new Output.HeaderValue(readField(schema.header()));
+      return new Output.HeaderValue(readField(schema.getHeader()));
     }
     checkArgument(tag == ITEM_COUNT || tag == ITEM_SUM, "unknown output tag %s", tag);
     Atom atom = readNextAtom();

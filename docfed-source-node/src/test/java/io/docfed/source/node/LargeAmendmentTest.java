@@ -160,7 +160,7 @@ class LargeAmendmentTest {
                     fetch,
                     new SourceClient.CallOptions(snapshot, deadline, false, 0)))
             .result();
-    return result.ids().isEmpty() ? List.of() : result.readRows(0, 0, projection);
+    return result.getIds().isEmpty() ? List.of() : result.readRows(0, 0, projection);
   }
 
   private void restartNode() throws Exception {

@@ -99,7 +99,7 @@ class SourceNodeTest {
         .hasMessageContaining(reason)
         .isInstanceOfSatisfying(
             DocfedException.class,
-            failure -> assertThat(failure.unreachableSources()).containsExactly("shop"));
+            failure -> assertThat(failure.getUnreachableSources()).containsExactly("shop"));
   }
 
   /** Leaves the only node stopped, with a store that lacks the last missingCount amendments. */
@@ -204,7 +204,8 @@ class SourceNodeTest {
     Subquery.Fetch fetch =
         new Subquery.Fetch(
             IdList.of(DocumentId.of(1)),
-            List.of(RowProjection.of(Orders.SCHEMA.header(), Orders.SCHEMA.header().fields())),
+            List.of(
+                RowProjection.of(Orders.SCHEMA.getHeader(), Orders.SCHEMA.getHeader().fields())),
             null,
             1 << 20);
     byte[] expected = SubqueryCodec.encodeResult(cluster.execute(fetch));

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * position.
  */
 public final class MemoryStore implements Store {
-  private record Stored(Document document, long importPosition) {}
+  private record StoredDocument(Document document, long importPosition) {}
 
   /** Runs in a read before each document is examined. */
   public volatile Consumer<ReadOptions> readHook = _ -> {};
@@ -60,7 +60,7 @@ public final class MemoryStore implements Store {
 
   public volatile List<String> unmappedNames = List.of();
 
-  private final NavigableMap<DocumentId, Stored> documents = new ConcurrentSkipListMap<>();
+  private final NavigableMap<DocumentId, StoredDocument> documents = new ConcurrentSkipListMap<>();
   private final NavigableMap<String, byte[]> journal = new ConcurrentSkipListMap<>();
   private final Map<String, List<Document>> staged = new ConcurrentHashMap<>();
   private volatile long position;
@@ -75,7 +75,7 @@ public final class MemoryStore implements Store {
   }
 
   public @Nullable Document findDocument(DocumentId id) {
-    Stored stored = documents.get(id);
+    StoredDocument stored = documents.get(id);
     return stored == null ? null : stored.document();
   }
 
@@ -97,7 +97,7 @@ public final class MemoryStore implements Store {
     Iterable<DocumentId> ids = selection.ids() == null ? documents.keySet() : selection.ids();
     for (DocumentId id : ids) {
       readHook.accept(options);
-      Stored stored = documents.get(id);
+      StoredDocument stored = documents.get(id);
       if (stored != null
           && stored.importPosition() <= options.maxImportPosition()
           && !options.excludedIds().contains(id)
@@ -205,7 +205,8 @@ public final class MemoryStore implements Store {
               document ->
                   documents.put(
                       document.id(),
-                      new Stored(assignVersion(document, write.position()), write.position())));
+                      new StoredDocument(
+                          assignVersion(document, write.position()), write.position())));
     }
     journal.putAll(write.journalPuts());
     write.journalDeletes().forEach(journal::remove);
@@ -241,7 +242,8 @@ public final class MemoryStore implements Store {
       }
     }
     Document changed = new Document(change.id(), List.of(header, List.copyOf(items.values())));
-    documents.compute(change.id(), (_, _) -> changed.isEmpty() ? null : new Stored(changed, 0));
+    documents.compute(
+        change.id(), (_, _) -> changed.isEmpty() ? null : new StoredDocument(changed, 0));
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class Orders {
           .addField("code", DataType.VARCHAR, false)
           .addField("price", DataType.BIGINT, true)
           .build();
-  public static final Fragment HEADER = SCHEMA.header();
+  public static final Fragment HEADER = SCHEMA.getHeader();
   public static final Fragment ITEMS = SCHEMA.getCollection("items");
   public static final Field REGION = HEADER.getField("region");
   public static final Field TOTAL = HEADER.getField("total");
@@ -181,7 +181,7 @@ public final class Orders {
         }
       }
     } else if (result instanceof FetchResult fetched && subquery instanceof Subquery.Fetch fetch) {
-      for (int i = 0; i < fetched.ids().size(); i++) {
+      for (int i = 0; i < fetched.getIds().size(); i++) {
         for (int j = 0; j < fetch.projections().size(); j++) {
           int totalCount = fetched.getTotalCount(i, j);
           if (totalCount > 0) {
@@ -191,7 +191,7 @@ public final class Orders {
                     : (Object) (totalCount > fetched.getRowCount(i, j));
             parts.add(
                 List.of(
-                    fetched.ids().get(i),
+                    fetched.getIds().get(i),
                     fetched.readRows(i, j, fetch.projections().get(j)),
                     remainder));
           }

@@ -28,6 +28,7 @@ public final class StoredValueException extends DocfedException {
 
   /** Returns this error without the data, and with the log or command that shows it. */
   public DocfedException redact(String dataLocation) {
-    return new DocfedException(code(), redactedMessage + " (" + dataLocation + " shows the data)");
+    return new DocfedException(
+        getCode(), redactedMessage + " (" + dataLocation + " shows the data)");
   }
 }

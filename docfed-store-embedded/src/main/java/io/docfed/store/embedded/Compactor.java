@@ -180,12 +180,12 @@ final class Compactor implements AutoCloseable {
     }
   }
 
-  private interface Replacement {
+  private interface SegmentReplacer {
     void replaceSegments(List<SegmentView> inputs) throws IOException;
   }
 
-  private void replaceRepeatedly(UnaryOperator<List<SegmentView>> policy, Replacement replacement)
-      throws IOException {
+  private void replaceRepeatedly(
+      UnaryOperator<List<SegmentView>> policy, SegmentReplacer replacement) throws IOException {
     while (!closed) {
       List<SegmentView> inputs = claimInputs(policy);
       if (inputs.isEmpty()) {

@@ -22,7 +22,7 @@ class LargeSegmentTest {
   @Test
   void answersRandomSubqueriesLikeTheReference() {
     Schema schema = TestCatalog.createSchema(DataType.BIGINT);
-    Source source = TestCatalog.createSource(schema, List.of(schema.header()));
+    Source source = TestCatalog.createSource(schema, List.of(schema.getHeader()));
     RandomStoreWorkload workload =
         new RandomStoreWorkload(
             new RandomDocuments(schema, source, new Random(1), 10_000, 1),

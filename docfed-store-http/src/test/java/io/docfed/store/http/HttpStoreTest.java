@@ -59,7 +59,7 @@ class HttpStoreTest extends LicencesFixture {
                   null,
                   1000),
               LATEST);
-      assertThat(result.ids()).containsExactly(DocumentId.of("a/..?b c"));
+      assertThat(result.getIds()).containsExactly(DocumentId.of("a/..?b c"));
       assertThat(result.readRows(0, 0, projection))
           .containsExactly(Row.of(2L, "REVOKED", (1L << 53) + 1));
     }
@@ -148,7 +148,7 @@ class HttpStoreTest extends LicencesFixture {
                         Selection.of(), ReadOptions.createLatest(Deadline.afterMillis(60_000))))
             .hasMessageContaining("pause that outlasts the timeout")
             .isInstanceOfSatisfying(
-                DocfedException.class, e -> assertThat(e.code()).isEqualTo(code));
+                DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(code));
       }
     }
     assertThat(service.listCalls()).hasSize(1);

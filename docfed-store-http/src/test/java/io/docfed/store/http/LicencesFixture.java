@@ -56,7 +56,8 @@ abstract class LicencesFixture {
   void assertCountFails(ErrorCode code, String message) {
     assertThatThrownBy(() -> count(Selection.of()))
         .hasMessageContaining(message)
-        .isInstanceOfSatisfying(DocfedException.class, e -> assertThat(e.code()).isEqualTo(code));
+        .isInstanceOfSatisfying(
+            DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(code));
   }
 
   Store openStore() {

@@ -79,9 +79,9 @@ class TimeZoneTest {
 
   private long countMatches(String option, String instant) {
     Federation federation = createFederation(option);
-    Fragment header = federation.schema().header();
+    Fragment header = federation.getSchema().getHeader();
     long time = (Long) ValueParser.parse("instant", DataType.TIMESTAMP, instant);
-    try (Store store = new HttpStore(federation.schema(), federation.getShards().getFirst())) {
+    try (Store store = new HttpStore(federation.getSchema(), federation.getShards().getFirst())) {
       return store.count(
           Selection.of(
               Atom.of(header, new FieldFilter.Range(header.getField("placed_at"), time, time))),
@@ -92,7 +92,7 @@ class TimeZoneTest {
   private List<String> checkSource(String option, boolean scansValues) {
     Federation federation = createFederation(option);
     return new HttpStoreProvider()
-        .checkSource(federation.schema(), federation.getShards().getFirst(), scansValues);
+        .checkSource(federation.getSchema(), federation.getShards().getFirst(), scansValues);
   }
 
   private Federation createFederation(String option) {

@@ -151,7 +151,7 @@ final class Database implements AutoCloseable {
     try {
       var _ = work.run(connection);
     } catch (SQLException e) {
-      if (translateError(settings, e).code() == ErrorCode.SOURCE_UNREACHABLE) {
+      if (translateError(settings, e).getCode() == ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
       error = e;

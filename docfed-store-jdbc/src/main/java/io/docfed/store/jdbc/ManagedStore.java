@@ -244,7 +244,7 @@ final class ManagedStore extends PostgresStore {
           binding ->
               writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
         throw e;
       }
       writer.commit(

@@ -97,7 +97,7 @@ final class ManagedTables {
       try {
         return action.apply(used);
       } catch (DocfedException e) {
-        if (e.code() != ErrorCode.SOURCE_ERROR || !(e.getCause() instanceof SQLException)) {
+        if (e.getCode() != ErrorCode.SOURCE_ERROR || !(e.getCause() instanceof SQLException)) {
           throw e;
         }
         refreshBinding();

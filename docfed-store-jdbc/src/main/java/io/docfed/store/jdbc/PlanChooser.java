@@ -25,9 +25,9 @@ final class PlanChooser {
    *
    * @param expectedMicros {@link Long#MAX_VALUE} if the mode has never been measured
    */
-  record Choice(boolean isGeneric, boolean isTimed, long expectedMicros) {}
+  record PlanChoice(boolean isGeneric, boolean isTimed, long expectedMicros) {}
 
-  private static final class Mean {
+  private static final class RunningMean {
     long totalMicros = Long.MAX_VALUE;
     int sampleCount;
 
@@ -45,8 +45,8 @@ final class PlanChooser {
   }
 
   private final boolean hasOnePlan;
-  private final Mean generic = new Mean();
-  private final Mean custom = new Mean();
+  private final RunningMean generic = new RunningMean();
+  private final RunningMean custom = new RunningMean();
   private long executionCount;
   private long lastTrial;
 
@@ -55,19 +55,19 @@ final class PlanChooser {
   }
 
   /** Returns null, and counts nothing, if the execution is expected to take more than maxMicros. */
-  synchronized @Nullable Choice tryChoosePlan(long maxMicros) {
+  synchronized @Nullable PlanChoice tryChoosePlan(long maxMicros) {
     boolean comparesPlans =
         !hasOnePlan && custom.isKnown() && custom.totalMicros <= MAX_TRIAL_MICROS;
     boolean prefersGeneric =
         hasOnePlan || (comparesPlans && generic.totalMicros <= custom.totalMicros);
     boolean isTrial = comparesPlans && shouldRunTrial(prefersGeneric);
-    Mean mean = prefersGeneric == isTrial ? custom : generic;
+    RunningMean mean = prefersGeneric == isTrial ? custom : generic;
     if (mean.totalMicros > maxMicros) {
       return null;
     }
     executionCount++;
     lastTrial = isTrial ? executionCount : lastTrial;
-    return new Choice(
+    return new PlanChoice(
         prefersGeneric != isTrial,
         isTrial || !mean.isKnown() || executionCount % SAMPLE_INTERVAL == 0,
         mean.totalMicros);
@@ -85,7 +85,7 @@ final class PlanChooser {
     return executionCount - lastTrial >= TRIAL_INTERVAL * slowdown;
   }
 
-  synchronized void recordTime(Choice choice, long micros) {
+  synchronized void recordTime(PlanChoice choice, long micros) {
     (choice.isGeneric() ? generic : custom).addSample(Math.max(0, micros));
   }
 }

@@ -120,7 +120,7 @@ final class ReadOnlyStore extends PostgresStore {
                 connection -> readInTransaction(connection, current, options, read, check));
       } catch (DocfedException e) {
         // If a table has changed, binding it again either adapts or names the field that broke.
-        if (e.code() != ErrorCode.SOURCE_ERROR
+        if (e.getCode() != ErrorCode.SOURCE_ERROR
             || database
                 .call(options.deadline(), settings::readCatalogVersion)
                 .equals(current.version())) {

@@ -60,14 +60,14 @@ final class ReadPipeline {
   private static final class Entry<T> {
     final ReadStatement<T> statement;
     final PlanChooser chooser;
-    final PlanChooser.Choice choice;
+    final PlanChooser.PlanChoice choice;
 
     /** The statement's position in its batch. */
     int index;
 
     Optional<T> result = Optional.empty();
 
-    Entry(ReadStatement<T> statement, PlanChooser chooser, PlanChooser.Choice choice) {
+    Entry(ReadStatement<T> statement, PlanChooser chooser, PlanChooser.PlanChoice choice) {
       this.statement = statement;
       this.chooser = chooser;
       this.choice = choice;
@@ -92,7 +92,7 @@ final class ReadPipeline {
     <T> @Nullable Supplier<Optional<T>> tryAdd(ReadStatement<T> statement) {
       int addedBytes = statement.sql().estimateBytes();
       PlanChooser chooser = findChooser(statement);
-      PlanChooser.Choice choice =
+      PlanChooser.PlanChoice choice =
           addedBytes > MAX_BATCH_BYTES ? null : chooser.tryChoosePlan(MAX_SHARED_MICROS);
       if (choice == null) {
         return null;
@@ -199,9 +199,9 @@ final class ReadPipeline {
   /** Puts a statement that sets the mode and reads the clock wherever either is needed. */
   private List<Sql> listStatements(List<Entry<?>> entries, boolean isShared) {
     List<Sql> statements = new ArrayList<>();
-    PlanChooser.Choice previous = null;
+    PlanChooser.PlanChoice previous = null;
     for (Entry<?> entry : entries) {
-      PlanChooser.Choice choice = entry.choice;
+      PlanChooser.PlanChoice choice = entry.choice;
       if (previous == null
           || previous.isTimed()
           || choice.isTimed()

@@ -124,7 +124,7 @@ final class WriterSession implements AutoCloseable {
           commits
               ? Database.translateError(settings, e)
               : Database.translateWriteError(settings, e);
-      if (error.code() == ErrorCode.SOURCE_UNREACHABLE) {
+      if (error.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
         failure = error;
       }
       throw error;

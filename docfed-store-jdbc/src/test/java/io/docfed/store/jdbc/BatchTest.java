@@ -128,7 +128,7 @@ class BatchTest extends ReadOnlyFixture {
     int executionCount = 100_000;
     long totalMicros = 0;
     for (int i = 0; i < executionCount; i++) {
-      PlanChooser.Choice choice = Objects.requireNonNull(chooser.tryChoosePlan(Long.MAX_VALUE));
+      PlanChooser.PlanChoice choice = Objects.requireNonNull(chooser.tryChoosePlan(Long.MAX_VALUE));
       long micros = choice.isGeneric() ? genericMicros : customMicros;
       totalMicros += micros;
       if (choice.isTimed()) {

@@ -37,7 +37,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
     Federation federation =
         FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
 
-    Schema schema = federation.schema();
+    Schema schema = federation.getSchema();
     assertThat(schema.name() + " " + schema.identityName()).isEqualTo("sales_orders order_no");
     assertThat(schema.getCollection("lines").fields())
         .map(Field::name)

@@ -79,7 +79,7 @@ class MappingTest extends ReadOnlyFixture {
         assertThat(findIds(store, Selection.of().withIds(probedIds)))
             .isEqualTo(ids.intersect(probedIds));
         RowProjection projection =
-            RowProjection.of(source.schema.header(), List.of(source.getField("v")));
+            RowProjection.of(source.schema.getHeader(), List.of(source.getField("v")));
         assertThat(
                 store
                     .fetch(
@@ -217,7 +217,7 @@ class MappingTest extends ReadOnlyFixture {
         table ->
             new PostgresStoreProvider()
                 .checkSource(
-                    federation.schema(),
+                    federation.getSchema(),
                     SERVER.configureShard(
                         federation.getSources().getFirst(),
                         database,

@@ -49,7 +49,7 @@ class OwnerTransactionTest extends ReadOnlyFixture {
   @Test
   void countsItemsInTheSnapshotOfTheHeader() throws Exception {
     RowProjection header =
-        RowProjection.of(source.schema.header(), List.of(source.getField("total")));
+        RowProjection.of(source.schema.getHeader(), List.of(source.getField("total")));
     Subquery.Fetch fetch =
         new Subquery.Fetch(
             IdList.of(DocumentId.of(1)),
@@ -70,7 +70,8 @@ class OwnerTransactionTest extends ReadOnlyFixture {
         "UPDATE orders SET total = NULL; INSERT INTO orders VALUES (2, 3); INSERT INTO stored_lines VALUES (2, 1)");
     Selection selection =
         Selection.of(
-            Atom.of(source.schema.header(), source.createRange("total", "3", "3")), Atom.of(lines));
+            Atom.of(source.schema.getHeader(), source.createRange("total", "3", "3")),
+            Atom.of(lines));
     assertFails(
         () ->
             readDuringCommit(
@@ -89,7 +90,7 @@ class OwnerTransactionTest extends ReadOnlyFixture {
         "CREATE ROLE %1$s; GRANT SELECT ON lines TO %1$s; GRANT SELECT %2$s ON orders TO %1$s; ALTER DATABASE %3$s SET role = %1$s"
             .formatted(role, hasTablePrivilege ? "" : "(id, total)", source.database));
     Selection selection =
-        Selection.of(Atom.of(source.schema.header(), source.createRange("total", "3", "3")));
+        Selection.of(Atom.of(source.schema.getHeader(), source.createRange("total", "3", "3")));
     long count =
         readDuringCommit(
             "SET ROLE NONE; TRUNCATE orders; INSERT INTO orders VALUES (1, 3)",

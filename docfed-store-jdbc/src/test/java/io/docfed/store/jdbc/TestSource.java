@@ -43,7 +43,7 @@ final class TestSource {
     Federation federation =
         FederationLoader.parse(
             "{document: orders, %s, sources: {shop: {view: \"%s\"}}}".formatted(schemaYaml, view));
-    schema = federation.schema();
+    schema = federation.getSchema();
     source = federation.getSources().getFirst();
   }
 
@@ -66,7 +66,7 @@ final class TestSource {
   }
 
   Field getField(String name) {
-    return schema.header().getField(name);
+    return schema.getHeader().getField(name);
   }
 
   Object parseValue(String fieldName, String text) {
@@ -79,7 +79,7 @@ final class TestSource {
   }
 
   List<String> findIds(Store store, FieldFilter... filters) {
-    return findIds(store, Selection.of(Atom.of(schema.header(), filters)));
+    return findIds(store, Selection.of(Atom.of(schema.getHeader(), filters)));
   }
 
   List<String> findIds(Store store, Selection selection) {
@@ -114,7 +114,7 @@ final class TestSource {
   static void assertFails(Runnable action, ErrorCode code, String... messageParts) {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code))
+            DocfedException.class, e -> assertThat(e.getCode()).as(e.getMessage()).isEqualTo(code))
         .hasMessageContainingAll(messageParts);
   }
 }

@@ -55,7 +55,7 @@ class ValueCheckTest extends ReadOnlyFixture {
     Subquery.Fetch fetch =
         new Subquery.Fetch(
             IdList.of(DocumentId.of(1)),
-            List.of(RowProjection.of(source.schema.header(), List.of(source.getField("v")))),
+            List.of(RowProjection.of(source.schema.getHeader(), List.of(source.getField("v")))),
             null,
             1000);
     try (Store store = source.openReadOnly(storeOptions)) {
@@ -97,7 +97,7 @@ class ValueCheckTest extends ReadOnlyFixture {
       String constant,
       String expected) {
     TestSource source = createSource(columnType, fieldType, values);
-    Atom atom = Atom.of(source.schema.header(), source.createRange("v", constant, constant));
+    Atom atom = Atom.of(source.schema.getHeader(), source.createRange("v", constant, constant));
     Selection selection = Selection.of(atom);
     Subquery.Fetch fetch =
         new Subquery.Fetch(
@@ -273,7 +273,7 @@ class ValueCheckTest extends ReadOnlyFixture {
 
   private static void assertChangeIsReported(TestSource source, String sql, String expected) {
     Selection selection =
-        Selection.of(Atom.of(source.schema.header(), source.createRange("v", "1", "1")));
+        Selection.of(Atom.of(source.schema.getHeader(), source.createRange("v", "1", "1")));
     try (Store store = source.openReadOnly("")) {
       assertThat(store.count(selection, LATEST)).isEqualTo(1);
       source.execute(sql);

@@ -65,7 +65,7 @@ class ZoneMapTest {
   /** Returns the first bounds that are not the whole range. */
   private IdRange awaitBounds(Store store, String day) throws InterruptedException {
     Selection selection =
-        Selection.of(Atom.of(source.schema.header(), source.createRange("placed", day, day)));
+        Selection.of(Atom.of(source.schema.getHeader(), source.createRange("placed", day, day)));
     Deadline deadline = Deadline.after(Duration.ofSeconds(30));
     while (true) {
       IdRange bounds = store.getBounds(selection, TestSource.LATEST);

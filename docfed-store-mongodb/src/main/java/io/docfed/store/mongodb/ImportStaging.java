@@ -204,7 +204,7 @@ final class ImportStaging {
                               database.getCollection(name).deleteMany(Filters.eq(LOAD, loadId))));
         }
       } catch (DocfedException e) {
-        if (e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+        if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
           throw e;
         }
       }

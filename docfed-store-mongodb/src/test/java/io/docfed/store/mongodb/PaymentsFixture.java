@@ -115,6 +115,7 @@ abstract class PaymentsFixture {
   static void assertFails(Runnable action, ErrorCode code, String message) {
     assertThatThrownBy(action::run)
         .hasMessageContaining(message)
-        .isInstanceOfSatisfying(DocfedException.class, e -> assertThat(e.code()).isEqualTo(code));
+        .isInstanceOfSatisfying(
+            DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(code));
   }
 }

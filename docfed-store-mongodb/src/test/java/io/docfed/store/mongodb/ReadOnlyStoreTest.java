@@ -80,7 +80,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
         FederationLoader.parse(
             "{document: payments, identity: {id: BIGINT}, fields: {v: '%s'}, sources: {tested: {view: 'SELECT id, v FROM payments', read_only: true}}}"
                 .formatted(type));
-    Fragment header = federation.schema().header();
+    Fragment header = federation.getSchema().getHeader();
     Field field = header.getField("v");
     long value = (Long) ValueParser.parse("v", field.type(), constant);
     Selection selection =
@@ -93,7 +93,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
     insert("{id: 1, v: %s}".formatted(valid));
     try (Store store =
         server.openStore(
-            federation.schema(), federation.getSources().getFirst(), database, Map.of())) {
+            federation.getSchema(), federation.getSources().getFirst(), database, Map.of())) {
       assertThat(store.count(selection, LATEST)).isEqualTo(1);
       insert("{id: 2, v: %s}".formatted(invalid));
       assertFails(
@@ -237,7 +237,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
     insert("{id: 2, state: 'b', due: 20260302}");
     insert("{id: 3, state: 'c', due: 20260303}");
     insert("{id: 4, state: 'b', due: 20251231}");
-    Fragment header = federation.schema().header();
+    Fragment header = federation.getSchema().getHeader();
     Selection selection =
         Selection.of(
             Atom.of(
@@ -249,7 +249,7 @@ class ReadOnlyStoreTest extends PaymentsFixture {
                     Long.MAX_VALUE)));
     try (Store store =
         server.openStore(
-            federation.schema(), federation.getSources().getFirst(), database, options)) {
+            federation.getSchema(), federation.getSources().getFirst(), database, options)) {
       FindResult found =
           store.find(
               new Subquery.Find(

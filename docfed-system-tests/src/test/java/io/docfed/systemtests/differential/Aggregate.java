@@ -13,7 +13,7 @@ record Aggregate(String sql, ValueType type, Function<List<Bindings>, Object> ev
   static final Aggregate COUNT_ALL =
       new Aggregate("count(*)", ValueType.SMALL_INTEGER, rows -> BigDecimal.valueOf(rows.size()));
 
-  static Aggregate draw(Draws draws, Term argument) {
+  static Aggregate draw(RandomChoices draws, Term argument) {
     ValueType type = argument.type();
     int choice = draws.drawInt(0, 9);
     if (choice < 2) {

@@ -26,10 +26,10 @@ final class DifferentialRun implements AutoCloseable {
   private static final int MAXIMUM_MISMATCH_COUNT = 5;
   private static final int QUERIES_PER_ANALYST = 5;
 
-  private final Draws draws;
+  private final RandomChoices draws;
 
   /** Separate from {@link #draws}, so that a seed has the same queries with and without views. */
-  private final Draws viewDraws;
+  private final RandomChoices viewDraws;
 
   private final RandomSchema schema;
   private final RandomLayout layout;
@@ -44,7 +44,7 @@ final class DifferentialRun implements AutoCloseable {
    * round-robin.
    */
   DifferentialRun(long seed, List<DatabaseServer> databases) throws Exception {
-    draws = new Draws(seed);
+    draws = new RandomChoices(seed);
     schema = RandomSchema.draw(draws, draws.drawOneOf(30, 300, 300, 3000));
     layout = new RandomLayout(schema, draws);
     config = layout.drawFederation();
@@ -55,7 +55,7 @@ final class DifferentialRun implements AutoCloseable {
         databases.get(index).attachSource(config, source);
       }
     }
-    viewDraws = new Draws(~seed);
+    viewDraws = new RandomChoices(~seed);
     ObjectNode settings = Json.createObject();
     if (seed % 2 != 0) {
       config.set(

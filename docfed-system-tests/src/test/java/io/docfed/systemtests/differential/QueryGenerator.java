@@ -29,13 +29,13 @@ final class QueryGenerator {
   }
 
   private final RandomSchema schema;
-  private final Draws draws;
+  private final RandomChoices draws;
   private final TermGenerator terms;
   private final Term identity;
 
   private final Term commonFilter;
 
-  private QueryGenerator(RandomSchema schema, Term commonFilter, Draws draws) {
+  private QueryGenerator(RandomSchema schema, Term commonFilter, RandomChoices draws) {
     this.commonFilter = commonFilter;
     this.schema = schema;
     this.draws = draws;
@@ -44,7 +44,7 @@ final class QueryGenerator {
   }
 
   /** Draws a query that often has {@code commonFilter} as a conjunct, as real traffic does. */
-  static RandomQuery drawQuery(RandomSchema schema, Term commonFilter, Draws draws) {
+  static RandomQuery drawQuery(RandomSchema schema, Term commonFilter, RandomChoices draws) {
     QueryGenerator generator = new QueryGenerator(schema, commonFilter, draws);
     return switch (draws.drawInt(0, 9)) {
       case 0 -> generator.drawRowQuery(generator.drawJoin());

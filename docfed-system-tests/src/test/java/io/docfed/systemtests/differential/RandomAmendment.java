@@ -16,7 +16,7 @@ import java.util.TreeMap;
 record RandomAmendment(Map<String, Object> changes, Map<String, Object> result) {
   /** Draws an amendment of {@code current}, which is null if the document does not exist. */
   static RandomAmendment draw(
-      RandomSchema schema, Draws draws, Object id, Map<String, Object> current) {
+      RandomSchema schema, RandomChoices draws, Object id, Map<String, Object> current) {
     if (current == null) {
       Map<String, Object> document = schema.drawDocument(draws, id);
       return new RandomAmendment(Map.of("create", document), new HashMap<>(document));

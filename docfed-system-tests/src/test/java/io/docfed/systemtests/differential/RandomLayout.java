@@ -25,23 +25,23 @@ final class RandomLayout {
       List<Column> fields, List<String> collections, Selection documents, Selection items) {}
 
   private final RandomSchema schema;
-  private final Draws draws;
+  private final RandomChoices draws;
   private final List<Column> rootFields;
   private final Map<String, SourceView> views = new TreeMap<>();
 
-  RandomLayout(RandomSchema schema, Draws draws) {
+  RandomLayout(RandomSchema schema, RandomChoices draws) {
     this.schema = schema;
     this.draws = draws;
     List<Column> header = schema.header();
     int rootSize = draws.drawBernoulli(50) ? header.size() : draws.drawInt(1, header.size() - 1);
     rootFields = header.subList(0, rootSize);
     List<String> withRoot = new ArrayList<>();
-    List<String> withRest = new ArrayList<>();
+    List<String> withRemainder = new ArrayList<>();
     List<String> shared = new ArrayList<>();
     for (String collection : schema.collections().keySet()) {
       switch (draws.drawInt(0, 5)) {
         case 0 -> withRoot.add(collection);
-        case 1 -> withRest.add(collection);
+        case 1 -> withRemainder.add(collection);
         case 2 -> shared.add(collection);
         default -> {
           Column column = schema.collections().get(collection).get(draws.drawOneOf(0, 1, 1));
@@ -56,16 +56,16 @@ final class RandomLayout {
     for (Selection documents : drawPartition("", header.getFirst(), draws.drawOneOf(1, 2, 3, 4))) {
       addView("root", new SourceView(rootFields, withRoot, documents, Selection.ALL));
     }
-    List<Column> rest = header.subList(rootSize, header.size());
-    boolean canPartitionRest =
-        !rest.isEmpty()
-            && !rest.getFirst().nullable()
-            && rest.getFirst().type() != ValueType.BOOLEAN;
+    List<Column> remainder = header.subList(rootSize, header.size());
+    boolean canPartitionRemainder =
+        !remainder.isEmpty()
+            && !remainder.getFirst().nullable()
+            && remainder.getFirst().type() != ValueType.BOOLEAN;
     for (Selection documents :
-        canPartitionRest
-            ? drawPartition("", rest.getFirst(), draws.drawOneOf(1, 2))
+        canPartitionRemainder
+            ? drawPartition("", remainder.getFirst(), draws.drawOneOf(1, 2))
             : List.of(Selection.ALL)) {
-      addView("rest", new SourceView(rest, withRest, documents, Selection.ALL));
+      addView("rest", new SourceView(remainder, withRemainder, documents, Selection.ALL));
     }
     addView("shared", new SourceView(List.of(), shared, Selection.ALL, Selection.ALL));
   }

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  * @param collections the first column of each is its key, and the second is required
  */
 record RandomSchema(Column identity, List<Column> header, Map<String, List<Column>> collections) {
-  static RandomSchema draw(Draws draws, int idCount) {
+  static RandomSchema draw(RandomChoices draws, int idCount) {
     Map<String, List<Column>> collections = new TreeMap<>();
     for (int index = draws.drawInt(1, 3); index > 0; index--) {
       ValueType keyType =
@@ -32,7 +32,7 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
         drawIdentity(draws, idCount), drawColumns(draws, "h", draws.drawInt(3, 7)), collections);
   }
 
-  private static List<Column> drawColumns(Draws draws, String prefix, int count) {
+  private static List<Column> drawColumns(RandomChoices draws, String prefix, int count) {
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       ValueType type =
@@ -50,7 +50,7 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
   }
 
   /** Draws text ids, dense numbers, clusters of numbers, or numbers spread over the whole range. */
-  private static Column drawIdentity(Draws draws, int idCount) {
+  private static Column drawIdentity(RandomChoices draws, int idCount) {
     Set<Object> ids = new TreeSet<>(ValueType.ORDER);
     if (draws.drawBernoulli(25)) {
       List<Object> parts = ValueType.VARCHAR.getStorableValues().stream().skip(1).toList();
@@ -78,7 +78,7 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
     return new Column("id", ValueType.BIGINT, false, draws.shuffleCopy(ids));
   }
 
-  Map<String, Object> drawDocument(Draws draws, Object id) {
+  Map<String, Object> drawDocument(RandomChoices draws, Object id) {
     Map<String, Object> document = drawRow(draws, header);
     document.put("id", id);
     collections.forEach(
@@ -93,13 +93,13 @@ record RandomSchema(Column identity, List<Column> header, Map<String, List<Colum
     return document;
   }
 
-  static Map<String, Object> drawRow(Draws draws, List<Column> columns) {
+  static Map<String, Object> drawRow(RandomChoices draws, List<Column> columns) {
     Map<String, Object> row = new LinkedHashMap<>();
     columns.forEach(column -> row.put(column.name(), column.drawValue(draws)));
     return row;
   }
 
-  String drawCollection(Draws draws) {
+  String drawCollection(RandomChoices draws) {
     return draws.drawFrom(List.copyOf(collections.keySet()));
   }
 

@@ -12,14 +12,14 @@ import java.util.stream.Stream;
 /** Random materialized views of a schema, and conditions on their expressions. */
 final class RandomViews {
   private final RandomSchema schema;
-  private final Draws draws;
+  private final RandomChoices draws;
   private final List<Column> rootFields;
   private final List<List<Summand>> expressions = new ArrayList<>();
 
   /** One term, as a view declares it and as a query writes it. */
   private record Summand(boolean negated, String declaration, String subquery) {}
 
-  RandomViews(RandomSchema schema, List<Column> rootFields, Draws draws) {
+  RandomViews(RandomSchema schema, List<Column> rootFields, RandomChoices draws) {
     this.schema = schema;
     this.rootFields = rootFields;
     this.draws = draws;

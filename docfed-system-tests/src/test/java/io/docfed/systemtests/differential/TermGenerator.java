@@ -24,11 +24,11 @@ final class TermGenerator {
           "\ufffd%", "");
 
   private final RandomSchema schema;
-  private final Draws draws;
+  private final RandomChoices draws;
   private final List<Object> parameters = new ArrayList<>();
   private int aliasCount;
 
-  TermGenerator(RandomSchema schema, Draws draws) {
+  TermGenerator(RandomSchema schema, RandomChoices draws) {
     this.schema = schema;
     this.draws = draws;
   }

@@ -85,7 +85,7 @@ enum ValueType {
   }
 
   /** Draws a constant for a query: sometimes one that no field of this type holds or can hold. */
-  Object drawConstant(Draws draws) {
+  Object drawConstant(RandomChoices draws) {
     return unstorable.isEmpty() || draws.drawBernoulli(75)
         ? draws.drawFrom(getStorableValues())
         : parser.apply(draws.drawOneOf(unstorable.split("\\|", -1)));

@@ -45,7 +45,7 @@ class ViewCoverageDifferentialTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void viewsNeverChangeRows(long seed, @TempDir Path directory) throws IOException {
-    Draws draws = new Draws(seed);
+    RandomChoices draws = new RandomChoices(seed);
     RandomSchema schema = RandomSchema.draw(draws, draws.drawOneOf(60, 300, 1500));
     RandomLayout layout = new RandomLayout(schema, draws);
     ObjectNode config = layout.drawFederation();
@@ -109,17 +109,18 @@ class ViewCoverageDifferentialTest {
         InMemoryFederation.createRequest(query.sql(), parameters, pageSize, false, useViews), user);
   }
 
-  private static Principal drawRestrictedUser(RandomSchema schema, Draws draws) {
+  private static Principal drawRestrictedUser(RandomSchema schema, RandomChoices draws) {
     String rowFilter = new TermGenerator(schema, draws).drawPolicyFilter().sql();
     return new Principal(
         "analyst", Role.ANALYST, new AccessPolicy(rowFilter.replaceAll("\\bd\\.", ""), Set.of()));
   }
 
   /** Returns the name of the state. That of a lagging or damaged view changes with every read. */
-  private static String drawCoverage(SimulatedViews views, List<DocumentId> ids, Draws draws) {
+  private static String drawCoverage(
+      SimulatedViews views, List<DocumentId> ids, RandomChoices draws) {
     String state =
         draws.drawOneOf("complete", "complete", "half built", "lagging", "damaged", "dead");
-    Draws readDraws = new Draws(draws.drawNonNegativeLong());
+    RandomChoices readDraws = new RandomChoices(draws.drawNonNegativeLong());
     int firstBuiltSlice = draws.drawInt(1, SLICE_COUNT);
     views.sliceStates =
         switch (state) {

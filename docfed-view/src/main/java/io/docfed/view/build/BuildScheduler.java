@@ -247,7 +247,7 @@ public final class BuildScheduler implements AutoCloseable {
     try {
       for (StoredView view : views) {
         long fingerprint = factory.getFingerprint(view);
-        for (SliceTransfer.Offer offer :
+        for (SliceTransfer.PeerSlice offer :
             transfer.listOffers(view.getDefinition().name(), fingerprint)) {
           IdRange range = claimWaitingCopy(view, offer, deadline);
           if (range != null) {
@@ -267,7 +267,7 @@ public final class BuildScheduler implements AutoCloseable {
   }
 
   private synchronized @Nullable IdRange claimWaitingCopy(
-      StoredView view, SliceTransfer.Offer offer, Deadline deadline) {
+      StoredView view, SliceTransfer.PeerSlice offer, Deadline deadline) {
     running.remove(deadline);
     return queue.stream()
         .filter(
@@ -304,9 +304,9 @@ public final class BuildScheduler implements AutoCloseable {
   private void obtainSlice(BuildTask task, Deadline deadline)
       throws IOException, InterruptedException {
     long fingerprint = factory.getFingerprint(task.view());
-    List<SliceTransfer.Offer> offers =
+    List<SliceTransfer.PeerSlice> offers =
         transfer.listOffers(task.view().getDefinition().name(), fingerprint);
-    for (SliceTransfer.Offer offer : offers) {
+    for (SliceTransfer.PeerSlice offer : offers) {
       IdRange range = claimCopy(task, offer, deadline);
       if (range != null) {
         factory.copySlice(task.view(), offer, new SliceDescriptor(range, fingerprint), deadline);
@@ -335,16 +335,16 @@ public final class BuildScheduler implements AutoCloseable {
    * Returns null if the copy would mostly hold other documents.
    */
   private synchronized @Nullable IdRange claimCopy(
-      BuildTask task, SliceTransfer.Offer offer, Deadline deadline) {
+      BuildTask task, SliceTransfer.PeerSlice offer, Deadline deadline) {
     if (offer.sliceName() == null || !IdRanges.overlap(task.range(), offer.range())) {
       return null;
     }
-    List<IdRange> taken =
+    List<IdRange> claimed =
         new ArrayList<>(Lists.transform(task.view().listSlices(), Slice::getRange));
     running.values().stream()
         .filter(other -> other.view().equals(task.view()) && !other.equals(running.get(deadline)))
-        .forEach(other -> taken.add(other.range()));
-    for (IdRange free : IdRanges.subtract(assignedRange.intersect(offer.range()), taken)) {
+        .forEach(other -> claimed.add(other.range()));
+    for (IdRange free : IdRanges.subtract(assignedRange.intersect(offer.range()), claimed)) {
 
       if (IdRanges.overlap(free, task.range())
           && task.distribution().hasMostOf(free, offer.range())

@@ -83,7 +83,7 @@ public final class DocumentBatch implements Iterable<Document> {
           try {
             return batch.readShard(read, new IdBatch(ids, Map.of(), false));
           } catch (DocfedException e) {
-            if (e.code() != ErrorCode.SOURCE_UNREACHABLE || !holdsHeader(read)) {
+            if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE || !holdsHeader(read)) {
               throw e;
             }
             batch.rowResponses.removeIf(
@@ -110,7 +110,9 @@ public final class DocumentBatch implements Iterable<Document> {
             .filter(rows -> holdsHeader(rows.read()))
             .map(
                 rows ->
-                    rows.result().ids().select(index -> rows.result().getTotalCount(index, 0) > 0))
+                    rows.result()
+                        .getIds()
+                        .select(index -> rows.result().getTotalCount(index, 0) > 0))
             .toList());
   }
 
@@ -124,8 +126,8 @@ public final class DocumentBatch implements Iterable<Document> {
       if (!read.aggregates().isEmpty()) {
         readSums(read, chunk);
       }
-      for (IdList rest = chunk; !rest.isEmpty() && !read.projections().isEmpty(); ) {
-        rest = readRows(read, rest);
+      for (IdList remainder = chunk; !remainder.isEmpty() && !read.projections().isEmpty(); ) {
+        remainder = readRows(read, remainder);
       }
     }
     return shardIds;
@@ -177,17 +179,17 @@ public final class DocumentBatch implements Iterable<Document> {
     FetchResult result =
         calls.call(read.shard(), new Subquery.Fetch(chunk, projections, null, MAX_FETCH_BYTES));
     for (int index = 0;
-        result.getByteCount() >= MAX_FETCH_BYTES && index < result.ids().size();
+        result.getByteCount() >= MAX_FETCH_BYTES && index < result.getIds().size();
         index++) {
       for (int block = 0; block < projections.size(); block++) {
         if (result.getRowCount(index, block)
             < Math.min(result.getTotalCount(index, block), projections.get(block).maxRows())) {
           rowResponses.add(new Rows(read, result, index + 1));
-          return chunk.within(IdRange.above(result.ids().get(index)));
+          return chunk.within(IdRange.above(result.getIds().get(index)));
         }
       }
     }
-    rowResponses.add(new Rows(read, result, result.ids().size()));
+    rowResponses.add(new Rows(read, result, result.getIds().size()));
     return IdList.EMPTY;
   }
 
@@ -197,7 +199,7 @@ public final class DocumentBatch implements Iterable<Document> {
     for (Rows rows : rowResponses) {
       int idIndex = 0;
       for (int index = 0; index < rows.documentCount(); index++) {
-        idIndex = ids.advance(idIndex, rows.result().ids(), index);
+        idIndex = ids.advance(idIndex, rows.result().getIds(), index);
         parts[idIndex] = new Part(rows, index, parts[idIndex]);
       }
     }

@@ -50,7 +50,7 @@ public final class IdDistribution {
                         .anyMatch(view -> !view.excludedPartitions().contains(source)))
             .flatMap(source -> federation.getShards(source).stream())
             .toList();
-    int sampleSize = federation.schema().identityType().isText() ? SAMPLE_SIZE : 1;
+    int sampleSize = federation.getSchema().identityType().isText() ? SAMPLE_SIZE : 1;
     AtomicReference<@Nullable DocfedException> failure = new AtomicReference<>();
     List<Optional<StatisticsResult>> samples =
         calls.mapConcurrently(

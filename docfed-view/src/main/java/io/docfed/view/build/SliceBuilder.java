@@ -27,7 +27,7 @@ final class SliceBuilder {
   private static final int MAX_SIZE_FACTOR = 2;
 
   /** A failure keeps what was read if that is at least this part of the smallest planned size. */
-  private static final int MIN_KEPT_DIVISOR = 8;
+  private static final int MIN_RETAINED_DIVISOR = 8;
 
   private final ReadPlan plan;
   private final SourceCalls calls;
@@ -87,7 +87,7 @@ final class SliceBuilder {
         batch = calls.options().deadline().await(pending.remove());
       } catch (DocfedException e) {
         if (lastId == null
-            || documentCount < settings.minSliceSize() / MIN_KEPT_DIVISOR
+            || documentCount < settings.minSliceSize() / MIN_RETAINED_DIVISOR
             || calls.options().deadline().isExpired()) {
           throw e;
         }

@@ -71,7 +71,7 @@ public final class SliceFactory {
 
   /** Copies a peer's slice, which then answers for the descriptor's part of its range. */
   void copySlice(
-      StoredView view, SliceTransfer.Offer offer, SliceDescriptor descriptor, Deadline deadline)
+      StoredView view, SliceTransfer.PeerSlice offer, SliceDescriptor descriptor, Deadline deadline)
       throws IOException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createUnstarted();
     Path directory = view.createSlicePath();

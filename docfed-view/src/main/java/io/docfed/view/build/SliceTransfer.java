@@ -41,7 +41,7 @@ public final class SliceTransfer {
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
 
   /** A range that a peer holds as the named slice, or is building if the name is null. */
-  record Offer(Peer peer, IdRange range, @Nullable String sliceName) {}
+  record PeerSlice(Peer peer, IdRange range, @Nullable String sliceName) {}
 
   private final List<Peer> peers;
 
@@ -99,7 +99,7 @@ public final class SliceTransfer {
   }
 
   /** Asks all peers concurrently. One that does not answer offers nothing. */
-  List<Offer> listOffers(String viewName, long fingerprint) {
+  List<PeerSlice> listOffers(String viewName, long fingerprint) {
     ByteWriter request = new ByteWriter();
     request.writeString(viewName);
     request.writeSignedVarLong(fingerprint);
@@ -114,14 +114,14 @@ public final class SliceTransfer {
         .toList();
   }
 
-  private static List<Offer> listOffers(Peer peer, byte[] request) {
-    List<Offer> offers = new ArrayList<>();
+  private static List<PeerSlice> listOffers(Peer peer, byte[] request) {
+    List<PeerSlice> offers = new ArrayList<>();
     try {
       ByteReader input =
           new ByteReader(
               peer.call(Lane.INTERACTIVE, LIST_METHOD, request, Deadline.after(LIST_TIMEOUT)));
       while (input.remaining() > 0) {
-        offers.add(new Offer(peer, IdRange.read(input), (String) Values.read(input)));
+        offers.add(new PeerSlice(peer, IdRange.read(input), (String) Values.read(input)));
       }
     } catch (DocfedException e) {
       LOG.debug("{} offers no slices", peer.getNode().name(), e);
@@ -130,7 +130,7 @@ public final class SliceTransfer {
   }
 
   /** Writes the offered slice's files durably into a new directory. */
-  static void copyFiles(String viewName, Offer offer, Path directory, Deadline deadline)
+  static void copyFiles(String viewName, PeerSlice offer, Path directory, Deadline deadline)
       throws IOException, InterruptedException {
     ByteWriter request = new ByteWriter();
     request.writeString(viewName);

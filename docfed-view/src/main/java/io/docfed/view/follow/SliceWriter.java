@@ -222,7 +222,7 @@ final class SliceWriter {
     RowProjection projection = RowProjection.of(stored.fragment(), stored.fields());
     FetchResult result =
         readLatest(new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, FETCH_BYTES));
-    return result.ids().isEmpty() ? List.of() : result.readRows(0, 0, projection);
+    return result.getIds().isEmpty() ? List.of() : result.readRows(0, 0, projection);
   }
 
   private <R> R readLatest(Subquery<R> subquery) {

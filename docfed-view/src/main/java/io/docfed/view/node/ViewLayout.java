@@ -58,7 +58,7 @@ public record ViewLayout(List<DocumentId> boundaries) {
   static void rebalance(
       ViewEnvironment environment, IdDistribution distribution, int shardCount, Deadline deadline) {
     ViewLayout proposed =
-        compute(distribution, shardCount, environment.federation().schema().identityType());
+        compute(distribution, shardCount, environment.federation().getSchema().identityType());
     if (proposed.improves(environment.log().readMetadata(deadline), distribution)) {
       environment
           .log()

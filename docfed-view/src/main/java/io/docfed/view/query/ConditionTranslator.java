@@ -60,7 +60,7 @@ final class ConditionTranslator {
 
   /** Returns the atom on the view's own header, which has the derived fields too. */
   static Atom translateAtom(MaterializedView view, Atom atom) {
-    return atom.fragment().isHeader() ? new Atom(view.schema().header(), atom.filters()) : atom;
+    return atom.fragment().isHeader() ? new Atom(view.schema().getHeader(), atom.filters()) : atom;
   }
 
   /** Returns the equivalent condition without parameters, or null if the view lacks a field. */
@@ -118,7 +118,8 @@ final class ConditionTranslator {
           && StoredExpressionMatcher.areEquivalent(aggregate.items(), atom)) {
         return new Condition.Match(
             Atom.of(
-                view.schema().header(), new FieldFilter.Range(aggregate.countField(), min, max)));
+                view.schema().getHeader(),
+                new FieldFilter.Range(aggregate.countField(), min, max)));
       }
     }
     return null;
@@ -138,7 +139,8 @@ final class ConditionTranslator {
   }
 
   private boolean holds(Expression expression) {
-    return Conditions.listFields(new Condition.Residual(expression), federation.schema()).stream()
+    return Conditions.listFields(new Condition.Residual(expression), federation.getSchema())
+        .stream()
         .allMatch(view::holds);
   }
 

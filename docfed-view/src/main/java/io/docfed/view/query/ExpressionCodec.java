@@ -95,7 +95,7 @@ final class ExpressionCodec {
       case LITERAL -> new Expression.Literal(SqlValueCodec.read(input), readType(input));
       case IDENTITY -> new Expression.Identity(schema.identityType());
       case HEADER_FIELD ->
-          new Expression.HeaderField(schema.header().fields().get(input.readVarInt()));
+          new Expression.HeaderField(schema.getHeader().fields().get(input.readVarInt()));
       case ITEM_FIELD -> {
         Variable variable = readVariable(schema, input);
         yield new Expression.ItemField(

@@ -85,10 +85,10 @@ final class FieldOrderRace {
     List<Scan.Position> ranked = List.of();
     for (long budget = 0; ; windowSize = Math.min(windowSize * GROWTH_FACTOR, Subquery.MAX_IDS)) {
       budget += windowSize * LISTED_IDS_PER_CANDIDATE;
-      for (long rest = windowSize * LISTED_IDS_PER_CANDIDATE;
-          rest > 0 && listing.expectedCount() <= (double) budget * MAX_OVERESTIMATE;
-          rest -= Subquery.MAX_IDS) {
-        int count = (int) Math.min(rest, Subquery.MAX_IDS);
+      for (long remainder = windowSize * LISTED_IDS_PER_CANDIDATE;
+          remainder > 0 && listing.expectedCount() <= (double) budget * MAX_OVERESTIMATE;
+          remainder -= Subquery.MAX_IDS) {
+        int count = (int) Math.min(remainder, Subquery.MAX_IDS);
         List<Scan.Position> batch = stream.get().next(count, count);
         ranked = Positions.merge(ranked, rank(batch), order, limit);
         if (batch.size() < count) {

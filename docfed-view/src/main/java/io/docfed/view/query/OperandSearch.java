@@ -50,7 +50,8 @@ final class OperandSearch implements PagedSearch {
     boolean asksPartitions =
         !choice.holdsOutput()
             || choice.remaining().stream()
-                .flatMap(conjunct -> Conditions.listFields(conjunct, federation.schema()).stream())
+                .flatMap(
+                    conjunct -> Conditions.listFields(conjunct, federation.getSchema()).stream())
                 .flatMap(field -> federation.getGroup(field).sources().stream())
                 .anyMatch(source -> !source.getHeaderSelection().isEmpty());
     List<Condition> conjuncts = new ArrayList<>(choice.remaining());

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>In an order by a field, the last of the best matches so far bounds that field in the next
  * slices, whose zone maps then rule most of them out.
  */
-final class PageCollector implements SliceVisitor.Work {
+final class PageCollector implements SliceVisitor.SliceTask {
   private final Order order;
   private final int limit;
   private final @Nullable Field rangeField;

@@ -62,7 +62,7 @@ final class ShardedSearch implements PagedSearch {
     int shape = canStopEarly ? FanOutHistory.getShape(view, restricted) : 0;
     int roundEnd = canStopEarly && history.expectsFirstShardToFillPage(shape) ? 1 : shards.size();
     List<Scan.Position> matches = List.of();
-    Uncovered uncovered = new Uncovered();
+    UncoveredIds uncovered = new UncoveredIds();
     for (int start = 0; start < shards.size() && matches.size() < limit; roundEnd = shards.size()) {
       int missingCount = limit - matches.size();
       List<ViewResponse<List<Scan.Position>>> responses =
@@ -93,7 +93,7 @@ final class ShardedSearch implements PagedSearch {
   /** In an order by identity, only the ids before the end of a full page can change it. */
   private List<Scan.Position> addUncoveredMatches(
       List<Scan.Position> coveredMatches,
-      Uncovered uncovered,
+      UncoveredIds uncovered,
       Condition restriction,
       Order order,
       Scan.@Nullable Position after,
@@ -124,7 +124,7 @@ final class ShardedSearch implements PagedSearch {
   @Override
   public void aggregate(Condition restriction, AggregateRequest request) {
     Condition restricted = Conditions.and(condition, restriction);
-    Uncovered uncovered = new Uncovered();
+    UncoveredIds uncovered = new UncoveredIds();
     List<ViewDirectory.ViewShard> shards = listShards(restricted, IdRange.ALL);
     Deque<IdRange> pendingRanges = new ArrayDeque<>();
     while (!shards.isEmpty() || !pendingRanges.isEmpty()) {
@@ -136,10 +136,10 @@ final class ShardedSearch implements PagedSearch {
                   new ViewOperation.Aggregate(
                       dropIdsOutside(restricted, range), rowFilter, request.grouping()))) {
         GroupTotals.report(request.grouping(), response.result().rows(), request.sink());
-        List<IdRange> pending = Uncovered.joinAdjacent(response.result().pendingRanges());
+        List<IdRange> pending = UncoveredIds.joinAdjacent(response.result().pendingRanges());
         pendingRanges.addAll(pending);
         // The call for a pending range reports the uncovered ids in it again.
-        IdList uncoveredIds = Uncovered.subtractRanges(response.uncoveredIds(), pending);
+        IdList uncoveredIds = UncoveredIds.subtractRanges(response.uncoveredIds(), pending);
         uncovered.add(
             new ViewResponse<>(response.result(), response.uncoveredRanges(), uncoveredIds));
       }
@@ -155,7 +155,7 @@ final class ShardedSearch implements PagedSearch {
   public PlanStep explain(Condition restriction, Order order) {
     Condition restricted = Conditions.and(condition, restriction);
     List<ViewDirectory.ViewShard> shards = listShards(restricted, IdRange.ALL);
-    Uncovered uncovered = new Uncovered();
+    UncoveredIds uncovered = new UncoveredIds();
     client.probeCoverage(view, shards).forEach(uncovered::add);
     List<PlanStep> steps = new ArrayList<>();
     for (IdRange range : uncovered.listRanges()) {

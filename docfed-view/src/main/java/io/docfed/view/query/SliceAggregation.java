@@ -21,7 +21,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the partial aggregates of one call, slice by slice. */
-final class SliceAggregation implements SliceVisitor.Work {
+final class SliceAggregation implements SliceVisitor.SliceTask {
   private static final int MAX_WINDOW_SIZE = 32_768;
 
   /** Bounds one window of a wide grouping, in which every document may start a group. */
@@ -70,12 +70,12 @@ final class SliceAggregation implements SliceVisitor.Work {
   @Override
   public void visit(PinnedSlice slice) {
     GroupTotals totals = new GroupTotals(grouping);
-    IdRange rest = slice.getRange();
-    while (rest != null && collector.hasCapacity(totals)) {
+    IdRange remainder = slice.getRange();
+    while (remainder != null && collector.hasCapacity(totals)) {
       visitor.beginPart(this);
-      rest = addWindow(slice, rest, totals);
+      remainder = addWindow(slice, remainder, totals);
     }
-    collector.addSlice(slice.getRange(), totals, rest);
+    collector.addSlice(slice.getRange(), totals, remainder);
   }
 
   /** Adds the first matches of the range, and returns the rest of it, or null if there is none. */
@@ -116,19 +116,19 @@ final class SliceAggregation implements SliceVisitor.Work {
         slice.execute(
             new Subquery.Fetch(ids, List.of(projection), null, MAX_FETCH_BYTES), deadline);
     List<Row> headers = new ArrayList<>(ids.size());
-    while (headers.size() < result.ids().size() && result.getRowCount(headers.size(), 0) > 0) {
+    while (headers.size() < result.getIds().size() && result.getRowCount(headers.size(), 0) > 0) {
       headers.add(
           RowCodec.read(
               result.openBlock(headers.size(), 0), projection.getFragment(), projection.fields()));
     }
     int count = headers.size();
-    IdList fetchedIds = result.ids().slice(0, count);
+    IdList fetchedIds = result.getIds().slice(0, count);
     totals.addDocuments(
         outputs.stream().map(output -> readColumn(slice, fetchedIds, headers, output)).toList(),
         count);
     context.recordProcessedIds(count);
-    if (count < result.ids().size()) {
-      return range.intersect(IdRange.atLeast(result.ids().get(count)));
+    if (count < result.getIds().size()) {
+      return range.intersect(IdRange.atLeast(result.getIds().get(count)));
     }
     return ids.size() < windowSize ? null : range.intersect(IdRange.above(ids.getLast()));
   }

@@ -74,7 +74,7 @@ final class SliceFederation {
   }
 
   Fragment getHeader() {
-    return federation.schema().header();
+    return federation.getSchema().getHeader();
   }
 
   DocumentSearch openSearch(PinnedSlice slice, Expression rowFilter, QueryContext context) {

@@ -47,7 +47,7 @@ final class SliceVisitor {
   private boolean isSplit;
 
   /** Work on one slice at a time, from several threads. */
-  interface Work {
+  interface SliceTask {
     /** Has no effect unless it completes. */
     void visit(PinnedSlice slice);
 
@@ -76,7 +76,7 @@ final class SliceVisitor {
     return context;
   }
 
-  void visitAll(Work work) {
+  void visitAll(SliceTask work) {
     try {
       visitRemaining(work);
     } finally {
@@ -87,7 +87,7 @@ final class SliceVisitor {
     helpers.forEach(context.getDeadline()::await);
   }
 
-  private void visitRemaining(Work work) {
+  private void visitRemaining(SliceTask work) {
     while (!work.isDone()) {
       beginPart(work);
       PinnedSlice slice = remainingSlices.poll();
@@ -112,7 +112,7 @@ final class SliceVisitor {
   }
 
   /** Runs before each slice. Work that takes long in one slice also calls it between its parts. */
-  void beginPart(Work work) {
+  void beginPart(SliceTask work) {
     context.getDeadline().check();
     if (!Thread.currentThread().equals(caller)) {
       return;
@@ -137,13 +137,13 @@ final class SliceVisitor {
    * sources would never evaluate, and they raise it again otherwise. So does a value that a partial
    * subquery has left unknown.
    */
-  private void visit(PinnedSlice slice, Work work) {
+  private void visit(PinnedSlice slice, SliceTask work) {
     try {
       work.visit(slice);
     } catch (SliceUnavailableException _) {
       addFailure(slice);
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.INVALID_QUERY && e.code() != ErrorCode.SOURCE_UNREACHABLE) {
+      if (e.getCode() != ErrorCode.INVALID_QUERY && e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
         throw e;
       }
       addFailure(slice);
@@ -160,6 +160,6 @@ final class SliceVisitor {
         : new ViewResponse<>(
             result,
             Stream.concat(read.uncoveredRanges().stream(), failedRanges.stream()).toList(),
-            Uncovered.subtractRanges(read.uncoveredIds(), failedRanges));
+            UncoveredIds.subtractRanges(read.uncoveredIds(), failedRanges));
   }
 }

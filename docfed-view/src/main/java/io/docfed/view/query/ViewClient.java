@@ -201,7 +201,7 @@ final class ViewClient {
           return ViewCodec.decodeResponse(operation, payload);
         } catch (DocfedException e) {
           // The sources would only deepen an overload.
-          if (e.code() == ErrorCode.TIMEOUT || e.code() == ErrorCode.OVERLOADED) {
+          if (e.getCode() == ErrorCode.TIMEOUT || e.getCode() == ErrorCode.OVERLOADED) {
             throw e;
           }
         }

@@ -49,7 +49,7 @@ record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.C
                         fetch.ids().within(range), projections, null, fetch.maxBytes())));
     return () -> {
       List<FetchResult> results = new ArrayList<>();
-      Uncovered uncovered = new Uncovered();
+      UncoveredIds uncovered = new UncoveredIds();
       for (ViewResponse<List<FetchResult>> response : responses.get()) {
         results.addAll(response.result());
         uncovered.add(response);

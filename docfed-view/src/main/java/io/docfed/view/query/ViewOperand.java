@@ -52,11 +52,12 @@ final class ViewOperand implements SearchOperator {
     int limit = Math.clamp(targetCount, 1, Subquery.MAX_IDS);
     List<Scan.Position> page =
         search.findPage(new Condition.IdWithin(range), new Order(null, descending), null, limit);
-    IdRange rest =
+    IdRange remainder =
         page.size() < limit
             ? null
             : range.intersect(Conditions.getRangeAfter(page.getLast().id(), descending));
-    return new Window(Positions.collectIds(page), rest == null || rest.isEmpty() ? null : rest);
+    return new Window(
+        Positions.collectIds(page), remainder == null || remainder.isEmpty() ? null : remainder);
   }
 
   @Override

@@ -53,7 +53,7 @@ public final class ViewPlanner implements ViewAccess {
     definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
     locationProjection =
         RowProjection.of(
-            federation.schema().header(),
+            federation.getSchema().getHeader(),
             federation.getRootGroup().fields().stream()
                 .filter(federation.getPartitioningFields()::contains)
                 .toList());
@@ -77,7 +77,7 @@ public final class ViewPlanner implements ViewAccess {
     try {
       return new ViewCopy(new ViewClient(this, snapshot, context, null), view)
           .startFetch(fetch).get().results().stream()
-              .filter(result -> !result.ids().isEmpty())
+              .filter(result -> !result.getIds().isEmpty())
               .flatMap(result -> result.readRows(0, 0, locationProjection).stream())
               .findFirst()
               .orElse(null);

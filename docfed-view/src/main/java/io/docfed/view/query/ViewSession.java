@@ -38,7 +38,7 @@ final class ViewSession implements ViewAccess.Session {
   private final ViewClient client;
 
   /** What a search must deliver besides ids. See {@link Request#checksExistence}. */
-  private record Needs(List<Field> outputFields, boolean checksExistence) {}
+  private record OutputRequirements(List<Field> outputFields, boolean checksExistence) {}
 
   ViewSession(ViewPlanner planner, BindJoin bindJoin, FederatedSearch sources, Snapshot snapshot) {
     this.planner = planner;
@@ -59,7 +59,7 @@ final class ViewSession implements ViewAccess.Session {
 
   @Override
   public IdList filter(Condition condition, IdList ids) {
-    return planSearch(condition, new Needs(List.of(), true)).filter(ids);
+    return planSearch(condition, new OutputRequirements(List.of(), true)).filter(ids);
   }
 
   @Override
@@ -108,7 +108,7 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   private void aggregate(Condition condition, AggregateRequest request) {
-    planSearch(condition, new Needs(request.grouping().listFields(), true))
+    planSearch(condition, new OutputRequirements(request.grouping().listFields(), true))
         .aggregate(Condition.All.TRUE, request);
   }
 
@@ -146,11 +146,12 @@ final class ViewSession implements ViewAccess.Session {
     }
     return planSearch(
         condition,
-        new Needs(orderField == null ? List.of() : List.of(orderField), request.checksExistence()));
+        new OutputRequirements(
+            orderField == null ? List.of() : List.of(orderField), request.checksExistence()));
   }
 
   /** The partitions that no view may copy are searched beside the views. */
-  private PagedSearch planSearch(Condition condition, Needs needs) {
+  private PagedSearch planSearch(Condition condition, OutputRequirements needs) {
     List<MaterializedView> views = federation.getMaterializedViews();
     List<Source> excluded = views.getFirst().excludedPartitions();
     if (excluded.isEmpty()) {
@@ -182,13 +183,13 @@ final class ViewSession implements ViewAccess.Session {
     return Condition.allOf(
         filters.stream()
             .<Condition>map(
-                filter -> new Condition.Match(Atom.of(federation.schema().header(), filter)))
+                filter -> new Condition.Match(Atom.of(federation.getSchema().getHeader(), filter)))
             .toList());
   }
 
   /** Returns a {@link SourceSearch} for the whole condition if none of the views helps. */
   private PagedSearch planCopiedSearch(
-      Condition condition, Needs needs, List<MaterializedView> views) {
+      Condition condition, OutputRequirements needs, List<MaterializedView> views) {
     ViewChoice choice =
         condition.equals(Condition.Any.FALSE) ? null : chooseView(condition, needs, views);
     if (choice == null) {
@@ -196,10 +197,10 @@ final class ViewSession implements ViewAccess.Session {
     }
     Condition covered =
         choice.remaining().isEmpty() ? condition : Condition.allOf(choice.covered());
-    Needs viewNeeds =
+    OutputRequirements viewNeeds =
         choice.countGaps() == 0
             ? needs
-            : new Needs(choice.holdsOutput() ? needs.outputFields() : List.of(), true);
+            : new OutputRequirements(choice.holdsOutput() ? needs.outputFields() : List.of(), true);
     Condition translated = Condition.allOf(choice.translated());
     PagedSearch viewSearch =
         new ShardedSearch(
@@ -216,7 +217,10 @@ final class ViewSession implements ViewAccess.Session {
 
   /** What one view does not cover goes to the next best, and finally to the sources. */
   private PagedSearch planFallback(
-      Condition condition, Needs needs, List<MaterializedView> views, MaterializedView usedView) {
+      Condition condition,
+      OutputRequirements needs,
+      List<MaterializedView> views,
+      MaterializedView usedView) {
     PagedSearch search =
         planCopiedSearch(
             condition, needs, views.stream().filter(view -> !view.equals(usedView)).toList());
@@ -226,7 +230,7 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   private @Nullable ViewChoice chooseView(
-      Condition condition, Needs needs, List<MaterializedView> views) {
+      Condition condition, OutputRequirements needs, List<MaterializedView> views) {
     ViewChoice best = null;
     for (MaterializedView view : views) {
       ViewChoice choice =

@@ -57,7 +57,8 @@ final class ViewTrace {
         ? groups.rows().size()
         : ((List<?>) result)
             .stream()
-                .mapToLong(element -> element instanceof FetchResult rows ? rows.ids().size() : 1)
+                .mapToLong(
+                    element -> element instanceof FetchResult rows ? rows.getIds().size() : 1)
                 .sum();
   }
 }

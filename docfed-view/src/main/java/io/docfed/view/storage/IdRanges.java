@@ -22,23 +22,23 @@ public final class IdRanges {
 
   /** Returns the parts of {@code range} outside all of {@code removed}, in ascending order. */
   public static List<IdRange> subtract(IdRange range, List<IdRange> removed) {
-    List<IdRange> rest = new ArrayList<>();
+    List<IdRange> remainder = new ArrayList<>();
     IdRange above = range;
     for (IdRange next : removed.stream().sorted(BY_START).toList()) {
       if (!overlap(above, next)) {
         continue;
       }
       if (next.start() != null && overlap(above, IdRange.below(next.start()))) {
-        rest.add(above.intersect(IdRange.below(next.start())));
+        remainder.add(above.intersect(IdRange.below(next.start())));
       }
       if (next.end() == null) {
-        return rest;
+        return remainder;
       }
       above = above.intersect(IdRange.atLeast(next.end()));
     }
     if (!above.isEmpty()) {
-      rest.add(above);
+      remainder.add(above);
     }
-    return rest;
+    return remainder;
   }
 }

@@ -27,7 +27,7 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
     try {
       return slice.execute(subquery, version, deadline);
     } catch (DocfedException e) {
-      if (e.code() != ErrorCode.SNAPSHOT_EXPIRED) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
         throw e;
       }
       throw new SliceUnavailableException("the snapshot has expired in " + slice, e);

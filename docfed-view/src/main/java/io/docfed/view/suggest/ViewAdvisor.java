@@ -69,7 +69,7 @@ public final class ViewAdvisor {
 
   public ViewAdvisor(Federation federation) {
     this.federation = federation;
-    schema = federation.schema();
+    schema = federation.getSchema();
     text = new DefinitionText(schema);
     DocumentAccess access = DocumentAccess.createUnrestricted(schema);
     statements =

@@ -92,7 +92,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     for (Shard shard : federation.getShards()) {
       stores.add(
           new EmbeddedStoreProvider()
-              .open(federation.schema(), shard, directory.resolve(shard.getName()), false));
+              .open(federation.getSchema(), shard, directory.resolve(shard.getName()), false));
       versions.add(new VersionedStore(shard.source(), stores.getLast(), false));
     }
   }

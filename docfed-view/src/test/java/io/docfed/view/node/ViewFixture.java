@@ -203,7 +203,7 @@ abstract class ViewFixture {
       for (int block = 0; block < projections.size(); block++) {
         rows.set(
             projections.get(block).getFragment().index(),
-            result.readRows(result.ids().indexOf(id), block, projections.get(block)));
+            result.readRows(result.getIds().indexOf(id), block, projections.get(block)));
       }
       documents.put(id, new Document(id, rows));
     }

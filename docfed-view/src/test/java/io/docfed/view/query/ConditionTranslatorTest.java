@@ -61,6 +61,6 @@ class ConditionTranslatorTest {
   }
 
   private static Expression analyzeFilter(String filter) {
-    return new DocumentAccess(FEDERATION.schema(), filter, Set.of()).getRowFilter();
+    return new DocumentAccess(FEDERATION.getSchema(), filter, Set.of()).getRowFilter();
   }
 }

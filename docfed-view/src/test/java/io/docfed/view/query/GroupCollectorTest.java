@@ -24,8 +24,8 @@ class GroupCollectorTest {
               sources:
                 shop: {view: "SELECT id, remark FROM orders"}
               """)
-          .schema()
-          .header()
+          .getSchema()
+          .getHeader()
           .fields()
           .getLast();
 

@@ -52,7 +52,7 @@ class UncoveredAdmissionTest {
     PagedSearch first = createSearch(() -> assertThat(readPage(second)).isEmpty());
     assertThatThrownBy(() -> readPage(first))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+            DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED));
     assertThat(readPage(second)).isEmpty();
   }
 }

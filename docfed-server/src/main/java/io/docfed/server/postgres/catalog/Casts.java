@@ -122,7 +122,7 @@ final class Casts {
 
   Operand cast(Operand operand, TypeContext node) {
     String name =
-        Names.parseObjectName(node.path())
+        Identifiers.parseObjectName(node.path())
             + (node.suffix == null ? "" : " " + Ascii.toLowerCase(node.suffix.getText()));
     PostgresType type = PostgresType.findByName(name);
     if (type != null && node.array != null) {

@@ -151,7 +151,7 @@ final class CatalogFunctions {
               TEXT,
               arguments,
               List.of(TEXT),
-              values -> Names.quoteIfNeeded((String) values.getFirst()));
+              values -> Identifiers.quoteIfNeeded((String) values.getFirst()));
       case "quote_literal/1" ->
           compilation.mapOperand(
               TEXT, casts.cast(arguments.getFirst(), TEXT), value -> quoteLiteral((String) value));

@@ -76,7 +76,7 @@ final class ExpressionCompiler {
   Operand compileOutput(ExpressionContext node) {
     Operand output = compile(node);
     boolean isString =
-        Names.unwrap(node) instanceof LiteralContext literal && literal.STRING() != null;
+        Identifiers.unwrap(node) instanceof LiteralContext literal && literal.STRING() != null;
     return output.type() == UNKNOWN && (isString || output.parameterIndex() >= 0)
         ? casts.cast(output, TEXT)
         : output;
@@ -87,16 +87,16 @@ final class ExpressionCompiler {
   }
 
   Operand compile(ParserRuleContext expression) {
-    return switch (Names.unwrap(expression)) {
+    return switch (Identifiers.unwrap(expression)) {
       case LiteralContext literal -> compileLiteral(literal.getStart());
       case ParameterContext parameter -> compilation.compileParameter(parameter.getText());
-      case ColumnContext column -> compileColumn(Names.parsePath(column.path()));
+      case ColumnContext column -> compileColumn(Identifiers.parsePath(column.path()));
       case CallContext call -> compileCall(call);
       case CaseContext choice -> compileCase(choice);
       case CastContext cast -> casts.cast(compile(cast.value()), cast.type());
       case CastCallContext cast -> casts.cast(compile(cast.expression()), cast.type());
       case CollateContext collate ->
-          Set.of("default", "C", "POSIX").contains(Names.parseObjectName(collate.path()))
+          Set.of("default", "C", "POSIX").contains(Identifiers.parseObjectName(collate.path()))
               ? compile(collate.value())
               : compilation.createRefusal("a collation other than \"C\"");
       case SubqueryContext subquery -> compileSubquery(subquery);
@@ -158,7 +158,7 @@ final class ExpressionCompiler {
   }
 
   private Operand compileColumn(List<String> path) {
-    Scope.Slot slot = scope.findSlot(Names.findQualifier(path), path.getLast(), compilation);
+    Scope.Slot slot = scope.findSlot(Identifiers.findQualifier(path), path.getLast(), compilation);
     if (slot != null) {
       return compileSlot(slot);
     } else if (path.size() == 1 && CatalogFunctions.hasNoParentheses(path.getLast())) {
@@ -170,7 +170,7 @@ final class ExpressionCompiler {
   }
 
   private Operand compileCall(CallContext call) {
-    String name = Names.parseObjectName(call.path());
+    String name = Identifiers.parseObjectName(call.path());
     ArgumentsContext list = call.arguments();
     if (call.window() != null || Aggregation.isAggregate(name)) {
       if (aggregation == null) {

@@ -78,12 +78,12 @@ final class FromCompiler {
   private Operand compileUsing(ColumnNamesContext names, RowSource left, RowSource right) {
     List<Operand> equalities = new ArrayList<>();
     for (NameContext name : names.name()) {
-      Scope.Slot kept = getJoinColumn(left, Names.parseName(name));
-      Scope.Slot merged = getJoinColumn(right, Names.parseName(name));
+      Scope.Slot retained = getJoinColumn(left, Identifiers.parseName(name));
+      Scope.Slot merged = getJoinColumn(right, Identifiers.parseName(name));
       scope.mergedSlots.add(merged);
       equalities.add(
           new Operators(compilation)
-              .compileBinary("=", compiler.compileSlot(kept), compiler.compileSlot(merged)));
+              .compileBinary("=", compiler.compileSlot(retained), compiler.compileSlot(merged)));
     }
     return compilation.createOperand(BOOL, () -> equalities.stream().allMatch(Operand::isTrue));
   }
@@ -103,7 +103,7 @@ final class FromCompiler {
   }
 
   private void addFilters(RowSource source, ExpressionContext condition) {
-    if (Names.unwrap(condition) instanceof LogicalContext logical && logical.AND() != null) {
+    if (Identifiers.unwrap(condition) instanceof LogicalContext logical && logical.AND() != null) {
       logical.expression().forEach(conjunct -> addFilters(source, conjunct));
       return;
     }
@@ -123,11 +123,11 @@ final class FromCompiler {
         yield addTable("", derived.alias(), query, isLateral);
       }
       case TableContext table -> {
-        List<String> path = Names.parsePath(table.path());
+        List<String> path = Identifiers.parsePath(table.path());
         yield addTable(path.getLast(), table.alias(), resolveTable(path), false);
       }
       case TableFunctionContext call -> {
-        String name = Names.parseObjectName(call.path());
+        String name = Identifiers.parseObjectName(call.path());
         Relation result =
             TableFunctions.compileCall(
                 compilation, name, compiler.compileAll(call.expressions()), call.alias());
@@ -168,7 +168,7 @@ final class FromCompiler {
             ? new RowSource.Scan(compilation, defaultAlias, relation, isLateral)
             : new RowSource.Scan(
                 compilation,
-                Names.parseName(alias.name()),
+                Identifiers.parseName(alias.name()),
                 relation.renameColumns(alias.columnNames()),
                 isLateral);
     scope.bindings.addAll(scan.bindings);

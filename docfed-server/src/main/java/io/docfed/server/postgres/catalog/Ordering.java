@@ -65,7 +65,7 @@ final class Ordering {
 
   /** Returns the index of the output column that a key denotes by position or name, or -1. */
   static int findOutputColumn(ExpressionContext key, List<String> columnNames) {
-    ParserRuleContext node = Names.unwrap(key);
+    ParserRuleContext node = Identifiers.unwrap(key);
     if (node instanceof LiteralContext literal && literal.NUMBER() != null) {
       Integer position = Ints.tryParse(literal.getText());
       if (position == null || position < 1 || position > columnNames.size()) {
@@ -75,7 +75,7 @@ final class Ordering {
       return position - 1;
     }
     return node instanceof ColumnContext column && column.path().label().isEmpty()
-        ? columnNames.indexOf(Names.parseName(column.path()))
+        ? columnNames.indexOf(Identifiers.parseName(column.path()))
         : -1;
   }
 }

@@ -47,7 +47,7 @@ final class QueryCompiler {
           new QueryCompiler(compilation, scope)
               .compileQuery(table.query(), query.RECURSIVE() == null ? null : table)
               .renameColumns(table.columnNames());
-      scope.commonTables.put(Names.parseName(table.name()), () -> definition);
+      scope.commonTables.put(Identifiers.parseName(table.name()), () -> definition);
     }
     if (query.union().isEmpty() && query.term().select() != null) {
       return applyLimit(
@@ -127,7 +127,7 @@ final class QueryCompiler {
 
   private void defineWorkingTable(CommonTableContext table, List<Column> columns) {
     scope.commonTables.put(
-        Names.parseName(table.name()),
+        Identifiers.parseName(table.name()),
         () -> {
           readsWorkingTable = true;
           return new Relation(columns, () -> workingTable).renameColumns(table.columnNames());

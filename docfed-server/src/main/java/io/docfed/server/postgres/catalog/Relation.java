@@ -19,7 +19,7 @@ record Relation(List<Column> columns, Supplier<List<List<@Nullable Object>>> row
     }
     List<Column> renamed = new ArrayList<>(columns);
     for (int i = 0; i < names.name().size(); i++) {
-      renamed.set(i, new Column(Names.parseName(names.name(i)), columns.get(i).type()));
+      renamed.set(i, new Column(Identifiers.parseName(names.name(i)), columns.get(i).type()));
     }
     return new Relation(renamed, rows);
   }

@@ -84,14 +84,15 @@ final class SelectCompiler {
   private void addItem(ItemContext item) {
     if (item.star == null) {
       outputs.add(compileOutput(item.expression()));
-      names.add(Names.deriveColumnName(item));
+      names.add(Identifiers.deriveColumnName(item));
       return;
     } else if (item.path() == null && !scope.mergedSlots.isEmpty()) {
       throw Compilation.createUnsupported("* with USING");
     }
     List<Scope.Slot> slots =
         compilation.retain(
-            scope.listSlots(item.path() == null ? null : Names.parsePath(item.path()).getLast()));
+            scope.listSlots(
+                item.path() == null ? null : Identifiers.parsePath(item.path()).getLast()));
     if (slots.isEmpty()) {
       throw Compilation.createInvalid(
           SqlValues.quote(item.getText()) + " matches no table in FROM");
@@ -103,8 +104,8 @@ final class SelectCompiler {
   }
 
   private Operand compileOutput(ExpressionContext expression) {
-    if (Names.unwrap(expression) instanceof CallContext call
-        && Names.parseObjectName(call.path()).equals("unnest")
+    if (Identifiers.unwrap(expression) instanceof CallContext call
+        && Identifiers.parseObjectName(call.path()).equals("unnest")
         && call.arguments() != null
         && call.arguments().getChildCount() == 1
         && select.groupBy == null) {
@@ -137,7 +138,7 @@ final class SelectCompiler {
     int index = Ordering.findOutputColumn(key, names);
     boolean isOutput =
         index >= 0
-            && (Names.unwrap(key) instanceof LiteralContext
+            && (Identifiers.unwrap(key) instanceof LiteralContext
                 || scope.listSlots(null).stream()
                     .noneMatch(slot -> slot.getColumn().name().equals(names.get(index))));
     return isOutput

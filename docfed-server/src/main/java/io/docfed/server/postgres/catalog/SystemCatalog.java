@@ -316,7 +316,7 @@ public final class SystemCatalog {
    */
   @Nullable Long findObject(PostgresType referenceType, String text) {
     if (referenceType != REGTYPE) {
-      return findObject(referenceType, Names.parsePath(text));
+      return findObject(referenceType, Identifiers.parsePath(text));
     }
     PostgresType type =
         PostgresType.findByName(
@@ -337,7 +337,7 @@ public final class SystemCatalog {
     }
     return tables.get().stream()
         .filter(table -> table.name().equals(path.getLast()))
-        .filter(_ -> path.size() == 1 || SCHEMA.equals(Names.findQualifier(path)))
+        .filter(_ -> path.size() == 1 || SCHEMA.equals(Identifiers.findQualifier(path)))
         .map(Table::oid)
         .findFirst()
         .orElse(null);
@@ -370,7 +370,7 @@ public final class SystemCatalog {
     }
     return tables.get().stream()
         .filter(table -> table.oid() == oid)
-        .map(table -> Names.quoteIfNeeded(table.name()))
+        .map(table -> Identifiers.quoteIfNeeded(table.name()))
         .findFirst()
         .orElse(null);
   }

@@ -36,7 +36,9 @@ record SystemTable(String schema, String name, long oid, List<Column> columns) {
   /** Returns the table that a name with an optional schema denotes, or null. */
   static @Nullable SystemTable find(List<String> path) {
     return TABLES_BY_PATH.get(
-        List.of(Objects.requireNonNullElse(Names.findQualifier(path), PG_CATALOG), path.getLast()));
+        List.of(
+            Objects.requireNonNullElse(Identifiers.findQualifier(path), PG_CATALOG),
+            path.getLast()));
   }
 
   static @Nullable SystemTable findByOid(long oid) {

@@ -26,7 +26,7 @@ final class TableFunctions {
   static Relation compileCall(
       Compilation compilation, String name, List<Operand> arguments, @Nullable AliasContext alias) {
     compilation.usesSystemObject |= name.startsWith("pg_");
-    String columnName = alias == null ? name : Names.parseName(alias.name());
+    String columnName = alias == null ? name : Identifiers.parseName(alias.name());
     if (name.equals("pg_get_keywords") && arguments.isEmpty()) {
       Operand words =
           compilation.createOperand(

@@ -175,7 +175,7 @@ public final class RandomStoreWorkload {
   /** Omits what the contract leaves open: empty blocks, and the exact total after a key. */
   private static List<Block> listBlocks(Subquery.Fetch fetch, FetchResult result) {
     List<Block> blocks = new ArrayList<>();
-    for (int i = 0; i < result.ids().size(); i++) {
+    for (int i = 0; i < result.getIds().size(); i++) {
       for (int j = 0; j < fetch.projections().size(); j++) {
         int totalCount =
             Math.min(
@@ -184,7 +184,7 @@ public final class RandomStoreWorkload {
         if (totalCount > 0) {
           blocks.add(
               new Block(
-                  result.ids().get(i),
+                  result.getIds().get(i),
                   j,
                   result.readRows(i, j, fetch.projections().get(j)),
                   totalCount));

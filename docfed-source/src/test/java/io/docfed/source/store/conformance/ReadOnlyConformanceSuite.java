@@ -53,7 +53,7 @@ public abstract class ReadOnlyConformanceSuite {
         makeReadOnly(
             whole,
             List.of(
-                FieldFilter.In.of(schema.header().getField("region"), "value-0", "value-2"),
+                FieldFilter.In.of(schema.getHeader().getField("region"), "value-0", "value-2"),
                 FieldFilter.In.of(schema.getCollection("tags").getField("active"), 1L)));
     assertThat(checkSource(schema, whole, source, 4)).isBetween(50L, 200L);
   }

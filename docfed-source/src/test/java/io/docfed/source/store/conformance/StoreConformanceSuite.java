@@ -170,7 +170,8 @@ public abstract class StoreConformanceSuite {
       }
       assertThatThrownBy(() -> stage(store, "import", staged))
           .isInstanceOfSatisfying(
-              DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_REQUEST))
+              DocfedException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST))
           .hasMessageContaining(documents.getId(1).toString());
     }
   }
@@ -188,7 +189,7 @@ public abstract class StoreConformanceSuite {
                       Selection.of(Atom.of(schema.getCollection("lines"))),
                       ReadOptions.createLatest(cancelled)))
           .isInstanceOfSatisfying(
-              DocfedException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TIMEOUT));
+              DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.TIMEOUT));
     }
   }
 

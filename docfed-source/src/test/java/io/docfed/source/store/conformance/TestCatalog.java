@@ -43,7 +43,7 @@ public final class TestCatalog {
    * stored sums.
    */
   public static Source createSource(Schema schema, List<Fragment> fragments) {
-    Fragment header = schema.header();
+    Fragment header = schema.getHeader();
     Fragment lines = schema.getCollection("lines");
     List<Field> fields =
         fragments.stream().flatMap(fragment -> fragment.fields().stream()).toList();

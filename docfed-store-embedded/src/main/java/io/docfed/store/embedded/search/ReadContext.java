@@ -68,13 +68,13 @@ public final class ReadContext {
       excludedOrdinals = Arrays.copyOf(found, source.findOrdinals(ids, 0, ids.size(), found, 0));
       excludingSource = source;
     }
-    int keptCount = 0;
+    int retainedCount = 0;
     for (int i = 0; i < count; i++) {
       if (Arrays.binarySearch(excludedOrdinals, ordinals[i]) < 0) {
-        ordinals[keptCount++] = ordinals[i];
+        ordinals[retainedCount++] = ordinals[i];
       }
     }
-    return keptCount;
+    return retainedCount;
   }
 
   /**

@@ -46,7 +46,7 @@ public final class Searcher {
             ? Hits.EMPTY
             : order.field() == null
                 ? findByIdentity(sources, order.descending(), limit)
-                : new TopKSearch(state.schema().schema().header(), sources, order, limit)
+                : new TopKSearch(state.schema().schema().getHeader(), sources, order, limit)
                     .find(selection);
     List<Column> columns = new ArrayList<>(outputs.size());
     for (Output output : outputs) {
@@ -149,7 +149,7 @@ public final class Searcher {
     PreparedAtom atom =
         new PreparedAtom(
             switch (output) {
-              case Output.HeaderValue _ -> Atom.of(state.schema().schema().header());
+              case Output.HeaderValue _ -> Atom.of(state.schema().schema().getHeader());
               case Output.ItemCount count -> count.atom();
               case Output.ItemSum sum -> sum.atom();
             },

@@ -78,16 +78,16 @@ final class ByteStringSet {
         order,
         (left, right) ->
             Arrays.compareUnsigned(
-                bytes.array(),
+                bytes.getArray(),
                 offsets.getInt(left),
                 offsets.getInt(left + 1),
-                bytes.array(),
+                bytes.getArray(),
                 offsets.getInt(right),
                 offsets.getInt(right + 1)));
     int[] codes = new int[size()];
     for (int code = 0; code < order.length; code++) {
       codes[order[code]] = code;
-      table.set(code, bytes.array(), offsets.getInt(order[code]), getLength(order[code]));
+      table.set(code, bytes.getArray(), offsets.getInt(order[code]), getLength(order[code]));
     }
     return codes;
   }
@@ -102,7 +102,7 @@ final class ByteStringSet {
     while (slots[slot] != 0
         && ((int) (slots[slot] >> Integer.SIZE) != hash
             || !Arrays.equals(
-                bytes.array(),
+                bytes.getArray(),
                 offsets.getInt((int) slots[slot] - 1),
                 offsets.getInt((int) slots[slot]),
                 array,

@@ -182,17 +182,17 @@ final class DocumentSpool implements AutoCloseable {
   private void endChunk() throws IOException {
     int length = buffer.size() - chunkStart;
     maxChunkLength = Math.max(maxChunkLength, length);
-    ByteBuffer.wrap(buffer.array(), chunkStart - HEADER_BYTES, HEADER_BYTES)
+    ByteBuffer.wrap(buffer.getArray(), chunkStart - HEADER_BYTES, HEADER_BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(length)
-        .putInt(SegmentFile.computeChecksum(buffer.array(), chunkStart, length));
+        .putInt(SegmentFile.computeChecksum(buffer.getArray(), chunkStart, length));
     if (buffer.size() >= BUFFER_BYTES) {
       flush();
     }
   }
 
   private void flush() throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(buffer.array(), 0, buffer.size());
+    ByteBuffer bytes = ByteBuffer.wrap(buffer.getArray(), 0, buffer.size());
     while (bytes.hasRemaining()) {
       channel.write(bytes);
     }

@@ -15,7 +15,7 @@ final class PostingIndex {
   private static final int MAX_MERGED_LISTS = 1 << 17;
 
   /** A larger table computes its keys twice, so that a build needs little heap. */
-  private static final long MAX_KEPT_KEY_COUNT = Runtime.getRuntime().maxMemory() / 128;
+  private static final long MAX_RETAINED_KEY_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
   private final KeyMapping[] parts;
   private final int rowCount;
@@ -36,7 +36,7 @@ final class PostingIndex {
   void build() {
     KeyMapping.DigitWriter[] writers = new KeyMapping.DigitWriter[parts.length];
     Arrays.setAll(writers, i -> parts[i].build(rowCount));
-    boolean keepsKeys = rowCount <= MAX_KEPT_KEY_COUNT;
+    boolean keepsKeys = rowCount <= MAX_RETAINED_KEY_COUNT;
     int[] keys = new int[keepsKeys ? rowCount : KeyMapping.BATCH_SIZE];
     int[] positions = new int[keyCount + 1];
     for (int start = 0; start < rowCount; start += KeyMapping.BATCH_SIZE) {

@@ -119,7 +119,7 @@ public final class SegmentReindexer {
     for (long offset = start; offset < end; offset += COPY_BYTES) {
       buffer.setSize(0);
       segment.getData().memory().appendTo(buffer, offset, (int) Math.min(COPY_BYTES, end - offset));
-      target.putBytes(targetOffset + offset - start, buffer.array(), 0, buffer.size());
+      target.putBytes(targetOffset + offset - start, buffer.getArray(), 0, buffer.size());
     }
   }
 

@@ -86,7 +86,7 @@ final class StringTable {
   String getString(int code) {
     ByteWriter output = new ByteWriter(getLength(code) + Long.BYTES);
     appendTo(output, code);
-    return new String(output.array(), 0, output.size(), StandardCharsets.UTF_8);
+    return new String(output.getArray(), 0, output.size(), StandardCharsets.UTF_8);
   }
 
   /** Returns the key's code, or -1. */

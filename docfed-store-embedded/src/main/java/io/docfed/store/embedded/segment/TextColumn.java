@@ -56,7 +56,7 @@ final class TextColumn implements StoredColumn {
       return null;
     }
     ByteWriter bytes = readBytes(row);
-    return new String(bytes.array(), 0, bytes.size(), StandardCharsets.UTF_8);
+    return new String(bytes.getArray(), 0, bytes.size(), StandardCharsets.UTF_8);
   }
 
   @Override
@@ -100,7 +100,7 @@ final class TextColumn implements StoredColumn {
   @Override
   public long getIndexValue(int row) {
     ByteWriter bytes = readBytes(row);
-    return Utf8Key.computeHash(bytes.array(), 0, bytes.size());
+    return Utf8Key.computeHash(bytes.getArray(), 0, bytes.size());
   }
 
   /**

@@ -44,12 +44,12 @@ class DerivedIndexTest {
           .addField("amount", DataType.BIGINT, false)
           .addField("issued", DataType.BIGINT, false)
           .build();
-  private final Field state = schema.header().getField("state");
-  private final Field kind = schema.header().getField("kind");
-  private final Field country = schema.header().getField("country");
-  private final Field product = schema.header().getField("product");
-  private final Field amount = schema.header().getField("amount");
-  private final Field issued = schema.header().getField("issued");
+  private final Field state = schema.getHeader().getField("state");
+  private final Field kind = schema.getHeader().getField("kind");
+  private final Field country = schema.getHeader().getField("country");
+  private final Field product = schema.getHeader().getField("product");
+  private final Field amount = schema.getHeader().getField("amount");
+  private final Field issued = schema.getHeader().getField("issued");
   private final List<Row> rows = new ArrayList<>();
 
   @TempDir Path directory;
@@ -163,7 +163,7 @@ class DerivedIndexTest {
         schema,
         new Source(
             "tested",
-            List.of(FragmentView.of(schema.header())),
+            List.of(FragmentView.of(schema.getHeader())),
             new Capabilities(filters, Set.of(), false, false, 1000, scan, Set.of()),
             false,
             1,
@@ -186,7 +186,7 @@ class DerivedIndexTest {
                 random.nextLong(1_000_000),
                 id + random.nextLong(3000)));
         writer.beginDocument(DocumentId.of(id), 0);
-        RowCodec.write(writer.beginRow(0), schema.header().fields(), rows.getLast());
+        RowCodec.write(writer.beginRow(0), schema.getHeader().fields(), rows.getLast());
         writer.endDocument();
       }
       return writer.finish().getFirst();

@@ -36,8 +36,8 @@ public record Sql(String text, List<Parameter> parameters) {
       int end = template.indexOf("{}", start);
       sql.text.append(template, start, end);
       start = end + 2;
-      if (part instanceof Sql piece) {
-        sql.append(piece);
+      if (part instanceof Sql fragment) {
+        sql.append(fragment);
       } else {
         sql.text.append(part);
       }

@@ -26,11 +26,11 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes identifiers. */
-final class Names {
+final class Identifiers {
   private static final Set<String> KEYWORDS =
       Set.copyOf(Lists.transform(SqlScript.listKeywords(), Ascii::toLowerCase));
 
-  private Names() {}
+  private Identifiers() {}
 
   /** Returns an identifier, folded to lower case unless it is quoted. */
   static String parseName(ParserRuleContext node) {
@@ -38,7 +38,9 @@ final class Names {
   }
 
   static List<String> parsePath(PathContext path) {
-    return path.getRuleContexts(ParserRuleContext.class).stream().map(Names::parseName).toList();
+    return path.getRuleContexts(ParserRuleContext.class).stream()
+        .map(Identifiers::parseName)
+        .toList();
   }
 
   /** Parses a name with optional qualifiers from a string, as a cast to regclass does. */

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * Starts a cluster's stopped nodes. Unless {@link #disableRollback} was called, {@link #close} or
  * an interrupt stops every node that did not run before, also those that another command has added.
  */
-public final class Startup implements AutoCloseable {
+public final class ClusterStartup implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final Set<String> initiallyRunningNames;
@@ -30,7 +30,7 @@ public final class Startup implements AutoCloseable {
    * A failure before {@link #markLoaded} also deletes a new cluster that has no commit, so that the
    * command can be repeated.
    */
-  public Startup(LocalCluster cluster) {
+  public ClusterStartup(LocalCluster cluster) {
     this.cluster = cluster;
     isNew = cluster.isNew();
     initiallyRunningNames =

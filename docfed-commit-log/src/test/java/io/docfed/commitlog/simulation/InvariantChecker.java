@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** The invariants, checked as the simulation runs against the first version of each commit. */
-final class Checker {
-  private record Observed(CommitRecord record, long time) {
+final class InvariantChecker {
+  private record ObservedCommit(CommitRecord record, long time) {
     CommitRecord.Amendment getAmendment() {
       return (CommitRecord.Amendment) record.body();
     }
@@ -24,13 +24,13 @@ final class Checker {
   private final SimulatedEnvironment environment;
   private final Set<Long> electedTerms = new HashSet<>();
   private final Map<Integer, SimulatedDisk.Entry> entries = new HashMap<>();
-  private final List<Observed> commits = new ArrayList<>();
-  private final Map<String, Observed> commitsById = new HashMap<>();
+  private final List<ObservedCommit> commits = new ArrayList<>();
+  private final Map<String, ObservedCommit> commitsById = new HashMap<>();
   private final Map<String, Long> abortTimes = new HashMap<>();
   private long lastVisibleNumber;
   private long horizon;
 
-  Checker(SimulatedEnvironment environment) {
+  InvariantChecker(SimulatedEnvironment environment) {
     this.environment = environment;
   }
 
@@ -66,7 +66,8 @@ final class Checker {
   void recordState(Archive archive) {
     LogPosition position = archive.getState().getPosition();
     if (position.number() > commits.size()) {
-      Observed commit = new Observed(archive.readRecord(commits.size() + 1L), environment.now);
+      ObservedCommit commit =
+          new ObservedCommit(archive.readRecord(commits.size() + 1L), environment.now);
       commits.add(commit);
       String amendmentId = commit.getAmendment().info().amendmentId();
       require(commitsById.put(amendmentId, commit) == null, "%s committed twice", amendmentId);
@@ -118,7 +119,7 @@ final class Checker {
   }
 
   private void checkAbortIsFinal(String amendmentId) {
-    Observed commit = commitsById.get(amendmentId);
+    ObservedCommit commit = commitsById.get(amendmentId);
     require(
         commit == null
             || Long.parseLong(commit.getAmendment().info().reason())
@@ -127,7 +128,7 @@ final class Checker {
         amendmentId);
   }
 
-  private Observed getCommit(long number) {
+  private ObservedCommit getCommit(long number) {
     return commits.get((int) number - 1);
   }
 }

@@ -8,10 +8,10 @@ import java.util.Random;
 import java.util.SplittableRandom;
 
 /** Random choices from one seed. */
-final class Draws {
+final class RandomChoices {
   private final Random random;
 
-  Draws(long seed) {
+  RandomChoices(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
   }
 

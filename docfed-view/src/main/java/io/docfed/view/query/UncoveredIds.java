@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The ids for which the responses of one round, or of several, give no answer. */
-final class Uncovered {
+final class UncoveredIds {
   private static final Comparator<IdRange> START_ORDER =
       Comparator.comparing(IdRange::start, Comparator.nullsFirst(Comparator.naturalOrder()));
 
