@@ -30,6 +30,7 @@ import io.docfed.server.request.AuditLog;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.server.warmup.StartupProbe;
 import io.docfed.server.warmup.WarmUp;
 import io.docfed.view.node.ViewMonitor;
 import io.netty.handler.ssl.SslContext;
@@ -111,6 +112,7 @@ public final class ClientServer implements AutoCloseable {
         new WarmUp(
             federation,
             options.warmUpTime(),
+            new StartupProbe(cluster, views, options.warmUpTime().multipliedBy(2)),
             tokenHash ->
                 createWarmUpProtocol(
                     mediator, new Authenticator(tokenHash, accounts, null, clock)));

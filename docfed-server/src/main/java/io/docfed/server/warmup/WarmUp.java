@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,10 @@ public final class WarmUp {
   /** A smaller federation starts at once. No costly search reads more documents than this. */
   static final int MIN_DOCUMENT_COUNT = 20_000;
 
+  /** While other nodes start, the warm-up lasts up to this many times its duration. */
+  private static final int MAX_DURATION_FACTOR = 12;
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
   private static final int SAMPLE_SIZE = 200;
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
 
@@ -46,14 +52,29 @@ public final class WarmUp {
 
   private final Federation federation;
   private final Duration duration;
+  private final BooleanSupplier isClusterStarting;
   private final Function<String, HttpProtocol> protocolFactory;
 
-  /** The newest documents at a snapshot, and the id that bounds costly searches. */
-  private record Sample(List<JsonNode> documents, JsonNode firstId, long snapshot) {}
+  /**
+   * The newest documents at a snapshot, and the id that bounds costly searches.
+   *
+   * @param isDelayed whether an earlier attempt to read it failed
+   */
+  private record Sample(
+      List<JsonNode> documents, JsonNode firstId, long snapshot, boolean isDelayed) {}
 
-  /** {@code protocolFactory} takes the hash of an administrator's token, and must not write. */
+  /**
+   * Creates a warm-up that can run any number of times.
+   *
+   * @param duration counts from the last time that {@code isClusterStarting} was true
+   * @param protocolFactory takes the hash of an administrator's token, and must not write
+   */
   public WarmUp(
-      Federation federation, Duration duration, Function<String, HttpProtocol> protocolFactory) {
+      Federation federation,
+      Duration duration,
+      BooleanSupplier isClusterStarting,
+      Function<String, HttpProtocol> protocolFactory) {
+    this.isClusterStarting = isClusterStarting;
     this.federation = federation;
     this.duration = duration;
     this.protocolFactory = protocolFactory;
@@ -64,11 +85,12 @@ public final class WarmUp {
     if (duration.isZero()) {
       return 0;
     }
-    Deadline deadline = Deadline.after(duration);
+    Deadline deadline = Deadline.after(duration.multipliedBy(MAX_DURATION_FACTOR));
+    Deadline earliestEnd = Deadline.after(duration);
     AtomicLong successCount = new AtomicLong();
     try (LoopbackClient client = new LoopbackClient(protocolFactory);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Sample sample = fetchSample(client);
+      Sample sample = awaitSample(client, deadline);
       if (sample != null) {
         SampleQueries queries = new SampleQueries(federation, sample.documents(), sample.firstId());
         for (int i = 0; i < CONCURRENCY; i++) {
@@ -77,9 +99,14 @@ public final class WarmUp {
                   successCount.addAndGet(
                       sendQueries(client, queries, sample.snapshot(), deadline)));
         }
-        int amendmentCount =
-            sendAmendments(client, new SampleAmendments(federation, sample.documents()), deadline);
-        LOG.info("Warmed up with {} dry-run amendments", amendmentCount);
+        SampleAmendments amendments = new SampleAmendments(federation, sample.documents());
+        executor.execute(
+            () ->
+                LOG.info(
+                    "Warmed up with {} dry-run amendments",
+                    sendAmendments(client, amendments, deadline)));
+        awaitEnd(sample.isDelayed() ? Deadline.after(duration) : earliestEnd, deadline);
+        deadline.cancel();
       }
     } catch (IOException e) {
       LOG.info("No warm-up, because its first queries failed: {}", e.toString());
@@ -88,40 +115,73 @@ public final class WarmUp {
     return successCount.get();
   }
 
+  private void awaitEnd(Deadline earliestEnd, Deadline latestEnd) {
+    for (Deadline end = earliestEnd; !end.isExpired() && !latestEnd.isExpired(); ) {
+      if (isClusterStarting.getAsBoolean()) {
+        end = Deadline.after(duration);
+      }
+      LockSupport.parkNanos(Math.min(PROBE_INTERVAL.toNanos(), end.getRemainingNanos()));
+    }
+  }
+
+  /** Like {@link #fetchSample}, but retries while other nodes are starting. */
+  private @Nullable Sample awaitSample(LoopbackClient client, Deadline deadline)
+      throws IOException {
+    // The cluster may have become ready between a failure and the probe, so one more attempt
+    // follows.
+    boolean mayRetry = true;
+    for (boolean isRetry = false; ; isRetry = true) {
+      try {
+        return fetchSample(client, isRetry);
+      } catch (IOException e) {
+        if (!mayRetry || deadline.isExpired()) {
+          throw e;
+        }
+        mayRetry = isClusterStarting.getAsBoolean();
+        LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
+      }
+    }
+  }
+
   /** Returns null if the federation is small. */
-  private @Nullable Sample fetchSample(LoopbackClient client) throws IOException {
+  private @Nullable Sample fetchSample(LoopbackClient client, boolean isRetry) throws IOException {
     Schema schema = federation.getSchema();
     ObjectNode boundQuery =
         SampleQueries.createNewestQuery(
             schema, SampleQueries.quote(schema.identityName()), 1, MIN_DOCUMENT_COUNT - 1);
-    JsonNode firstId =
-        client.fetchAnswer(boundQuery, duration).path("rows").path(0).path(schema.identityName());
-    if (firstId.isMissingNode()) {
+    JsonNode bound = client.fetchAnswer(boundQuery, duration);
+    JsonNode firstId = bound.path("rows").path(0).path(schema.identityName());
+    if (firstId.isMissingNode() && bound.path("complete").asBoolean()) {
       return null;
     }
     JsonNode answer =
-        client.fetchAnswer(SampleQueries.createNewestQuery(schema, "*", SAMPLE_SIZE, 0), duration);
+        firstId.isMissingNode()
+            ? bound
+            : client.fetchAnswer(
+                SampleQueries.createNewestQuery(schema, "*", SAMPLE_SIZE, 0), duration);
     List<JsonNode> documents = answer.path("rows").valueStream().toList();
-    return documents.isEmpty()
-        ? null
-        : new Sample(documents, firstId, answer.path("snapshot").asLong());
+    if (documents.isEmpty()) {
+      throw new IOException("the sample needs the sources " + answer.path("unreachable_sources"));
+    }
+    return new Sample(documents, firstId, answer.path("snapshot").asLong(), isRetry);
   }
 
   private static long sendQueries(
       LoopbackClient client, SampleQueries queries, long snapshot, Deadline deadline) {
     long successCount = 0;
-    boolean readsOlderSnapshots = snapshot > MAX_SNAPSHOT_LAG;
+    int olderFailureCount = 0;
     for (int index = 0; !deadline.isExpired(); index++) {
       ObjectNode query = queries.drawQuery();
-      if (readsOlderSnapshots && index % 2 == 1) {
+      if (snapshot > MAX_SNAPSHOT_LAG && index % (2L << olderFailureCount) == 1) {
         query.put("snapshot", snapshot - index % MAX_SNAPSHOT_LAG);
       }
       try {
         client.sendQuery(query, QUERY_TIMEOUT, index % 3 == 0 ? "identity" : "zstd");
         successCount++;
       } catch (IOException e) {
-        // An older snapshot may have expired, or may precede the views.
-        readsOlderSnapshots &= !query.has("snapshot");
+        // An older snapshot may have expired, or may precede the views. Each failure halves
+        // their share.
+        olderFailureCount += query.has("snapshot") ? 1 : 0;
         LOG.debug("A search of the warm-up failed", e);
       }
     }
@@ -132,7 +192,7 @@ public final class WarmUp {
       LoopbackClient client, SampleAmendments amendments, Deadline deadline) {
     int successCount = 0;
     for (int index = 0;
-        index < AMENDMENT_COUNT && !amendments.isEmpty() && !deadline.isExpired();
+        successCount < AMENDMENT_COUNT && !amendments.isEmpty() && !deadline.isExpired();
         index++) {
       try {
         client.sendAmendment(amendments.createAmendment(index), QUERY_TIMEOUT);

@@ -123,6 +123,18 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   }
 
   @Override
+  public List<Optional<Duration>> listNodeReadyTimes() {
+    return peers.stream()
+        .map(
+            peer ->
+                statuses
+                    .getOrDefault(peer, Optional.empty())
+                    .filter(ViewHostStatus::isReady)
+                    .map(ViewHostStatus::readyTime))
+        .toList();
+  }
+
+  @Override
   public List<ViewShard> listShards(String viewName) {
     return shardsByView.getOrDefault(viewName, NO_SHARDS);
   }

@@ -2,6 +2,8 @@ package io.docfed.view.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
@@ -44,6 +46,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +79,10 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Whether the log is known to contain the position of every stored slice. */
+
+  /** Starts with the first status that is ready. */
+  private final Supplier<Stopwatch> readyStopwatch = Suppliers.memoize(Stopwatch::createStarted);
+
   private volatile boolean isVerified;
 
   private volatile @Nullable ViewLayout layout;
@@ -148,8 +155,12 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   public ViewHostStatus getStatus() {
     ViewLayout current = layout;
     IdRange range = current == null ? IdRange.ALL : current.getRange(assignment.shardIndex());
+    boolean isReady = isReady();
     return new ViewHostStatus(
-        isReady(), current, views.values().stream().map(view -> getStatus(view, range)).toList());
+        isReady,
+        current,
+        views.values().stream().map(view -> getStatus(view, range)).toList(),
+        isReady ? readyStopwatch.get().elapsed() : Duration.ZERO);
   }
 
   private ViewStatus getStatus(StoredView view, IdRange range) {

@@ -6,6 +6,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isReady whether the stored slices have been opened and have caught up with the log
  * @param layout null until the node has received it
+ * @param readyTime how long the host has been ready
  */
-public record ViewHostStatus(boolean isReady, @Nullable ViewLayout layout, List<ViewStatus> views) {
+public record ViewHostStatus(
+    boolean isReady, @Nullable ViewLayout layout, List<ViewStatus> views, Duration readyTime) {
   /** The RPC method, which takes no request. */
   static final int METHOD = 300;
 
@@ -25,7 +28,8 @@ public record ViewHostStatus(boolean isReady, @Nullable ViewLayout layout, List<
     return new ViewHostStatus(
         input.readBoolean(),
         input.readBoolean() ? ViewLayout.read(input) : null,
-        Codecs.readList(input, ViewStatus::read));
+        Codecs.readList(input, ViewStatus::read),
+        Duration.ofMillis(input.remaining() > 0 ? input.readVarLong() : Long.MAX_VALUE));
   }
 
   public Optional<ViewStatus> findView(String name) {
@@ -39,5 +43,6 @@ public record ViewHostStatus(boolean isReady, @Nullable ViewLayout layout, List<
       layout.write(output);
     }
     Codecs.writeList(output, views, ViewStatus::write);
+    output.writeVarLong(readyTime.toMillis());
   }
 }

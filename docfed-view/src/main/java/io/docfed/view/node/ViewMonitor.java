@@ -1,7 +1,9 @@
 package io.docfed.view.node;
 
 import io.docfed.rpc.Topology;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,11 @@ public interface ViewMonitor {
         public List<Replica> listReplicas() {
           return List.of();
         }
+
+        @Override
+        public List<Optional<Duration>> listNodeReadyTimes() {
+          return List.of();
+        }
       };
 
   /** Returns whether the mediator's stored views answer, and it has asked each view node once. */
@@ -29,4 +36,7 @@ public interface ViewMonitor {
 
   /** Returns the mediator's own replicas, and those of the view nodes. The list never changes. */
   List<Replica> listReplicas();
+
+  /** Returns how long each view node has been ready, or empty for one that is not. */
+  List<Optional<Duration>> listNodeReadyTimes();
 }
