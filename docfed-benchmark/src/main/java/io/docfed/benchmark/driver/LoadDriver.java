@@ -8,11 +8,10 @@ import io.docfed.benchmark.check.CheckResult;
 import io.docfed.benchmark.check.Json;
 import io.docfed.benchmark.check.ReferenceEvaluator;
 import io.docfed.benchmark.customs.CustomsGenerator;
+import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.Amendment;
-import io.docfed.benchmark.workload.AmendmentGenerator;
-import io.docfed.benchmark.workload.SearchGenerator;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +40,9 @@ public final class LoadDriver {
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RESOLUTION_BACKOFF = Duration.ofMillis(200);
   private static final int RESOLUTION_THREAD_COUNT = 32;
+  private static final Duration MOCK_RUN_DURATION = Duration.ofSeconds(3);
+  private static final double MOCK_RUN_RATE = 2000;
+  private static final int MOCK_RUN_CONNECTION_COUNT = 16;
 
   private final Workload workload;
   private final BlockingClient client;
@@ -52,14 +55,7 @@ public final class LoadDriver {
   public LoadDriver(
       Target target, LoadSettings settings, CustomsGenerator data, AmendmentJournal journal)
       throws IOException {
-    workload =
-        new Workload(
-            target,
-            settings,
-            data,
-            new SearchGenerator(data, settings.uniformParameters()),
-            new AmendmentGenerator(data.getDossierCount(), journal.getLastUsedId()),
-            journal);
+    workload = Workload.create(target, settings, data, journal);
     client = new BlockingClient(target, RESOLUTION_TIMEOUT);
     random = new SplittableRandom(settings.trafficSeed());
     resolveAmendments();
@@ -67,6 +63,38 @@ public final class LoadDriver {
     if (settings.sampling().samplesPerClass() > 0
         || !Objects.equals(settings.amendmentRate(), 0.0)) {
       checkDataSet();
+    }
+  }
+
+  /**
+   * Runs the traffic against a {@link MockMediator} for a few seconds, and discards the results.
+   * Otherwise the latencies of a run's first seconds are those of the driver's uncompiled code.
+   */
+  public void warmUpDriver() throws IOException, InterruptedException {
+    LoadSettings real = workload.settings();
+    LoadSettings settings =
+        new LoadSettings(
+            MOCK_RUN_DURATION,
+            Objects.equals(real.amendmentRate(), 0.0) ? real.amendmentRate() : null,
+            MOCK_RUN_CONNECTION_COUNT,
+            1,
+            real.mix(),
+            real.uniformParameters(),
+            real.useViews(),
+            real.compression(),
+            Duration.ofSeconds(1),
+            real.trafficSeed(),
+            new LoadSettings.HugeFetches(0, 0, 0, 1),
+            new LoadSettings.Burst(1, Duration.ZERO, Duration.ZERO),
+            new LoadSettings.Sampling(0, 0, 0, Duration.ZERO));
+    try (MockMediator mediator = new MockMediator(workload.data(), real.compression());
+        AmendmentJournal journal = new AmendmentJournal(workload.data(), null)) {
+      Target target =
+          new Target(List.of(mediator.getUri()), List.of("mock"), new CpuMeter(Map.of(), Set.of()));
+      Workload mock = Workload.create(target, settings, workload.data(), journal);
+      var _ =
+          sendTraffic(
+              mock, MOCK_RUN_RATE, Duration.ZERO, new RunChecks(mock), new SplittableRandom(0));
     }
   }
 
@@ -82,13 +110,14 @@ public final class LoadDriver {
         rate,
         warmUp);
     RunChecks checks = new RunChecks(workload);
-    RunRecorder recorder = sendTraffic(rate, warmUp, checks);
+    RunRecorder recorder = sendTraffic(workload, rate, warmUp, checks, random);
     List<CheckResult> results = checks.finishChecks();
     resolveAmendments();
     return recorder.buildReport(rate, checks.verifySamples(), results);
   }
 
-  private RunRecorder sendTraffic(double rate, Duration warmUp, RunChecks checks)
+  private static RunRecorder sendTraffic(
+      Workload workload, double rate, Duration warmUp, RunChecks checks, SplittableRandom random)
       throws IOException, InterruptedException {
     LoadSettings settings = workload.settings();
     boolean hasEpoll = Epoll.isAvailable();

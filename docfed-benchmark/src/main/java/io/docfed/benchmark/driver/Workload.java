@@ -12,4 +12,15 @@ record Workload(
     CustomsGenerator data,
     SearchGenerator searches,
     AmendmentGenerator amendments,
-    AmendmentJournal journal) {}
+    AmendmentJournal journal) {
+  static Workload create(
+      Target target, LoadSettings settings, CustomsGenerator data, AmendmentJournal journal) {
+    return new Workload(
+        target,
+        settings,
+        data,
+        new SearchGenerator(data, settings.uniformParameters()),
+        new AmendmentGenerator(data.getDossierCount(), journal.getLastUsedId()),
+        journal);
+  }
+}

@@ -93,6 +93,19 @@ class LoadDriverTest {
   }
 
   @Test
+  void driverWarmUpReachesNeitherTheClusterNorTheJournal() throws Exception {
+    AtomicInteger searchCount = new AtomicInteger();
+    searchBehavior = _ -> searchCount.incrementAndGet();
+    AmendmentJournal journal = new AmendmentJournal(DATA, null);
+
+    createDriver(DATA, journal, 10).warmUpDriver();
+
+    assertThat(searchCount).hasValue(0);
+    assertThat(seenAmendmentIds).isEmpty();
+    assertThat(journal.listCommits()).isEmpty();
+  }
+
+  @Test
   void everyKindOfFailureIsAMissAtTheTimeout() throws Exception {
     List<Behavior> failures =
         List.of(
@@ -186,6 +199,11 @@ class LoadDriverTest {
   private RunReport runTraffic(
       CustomsGenerator data, AmendmentJournal journal, double amendmentRate)
       throws IOException, InterruptedException {
+    return createDriver(data, journal, amendmentRate).runTraffic(50, Duration.ZERO);
+  }
+
+  private LoadDriver createDriver(
+      CustomsGenerator data, AmendmentJournal journal, double amendmentRate) throws IOException {
     Target target =
         new Target(
             List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
@@ -206,7 +224,7 @@ class LoadDriverTest {
             new LoadSettings.HugeFetches(0, 0, 0, 1),
             new LoadSettings.Burst(1, Duration.ZERO, Duration.ZERO),
             new LoadSettings.Sampling(10, 0, 0, Duration.ofMinutes(1)));
-    return new LoadDriver(target, settings, data, journal).runTraffic(50, Duration.ZERO);
+    return new LoadDriver(target, settings, data, journal);
   }
 
   private static void sendResponse(HttpExchange exchange, int status, String body)

@@ -135,7 +135,9 @@ public final class BenchCommand implements Callable<Integer> {
             + target.mediators());
     RunReport headline;
     try (AmendmentJournal journal = new AmendmentJournal(data, getJournalFile())) {
-      headline = runAllRates(new LoadDriver(target, settings, data, journal));
+      LoadDriver driver = new LoadDriver(target, settings, data, journal);
+      driver.warmUpDriver();
+      headline = runAllRates(driver);
       int unknownCount = journal.listUnknownAmendments().size();
       if (unknownCount > 0) {
         System.err.println(
