@@ -169,6 +169,27 @@ class ViewQueryTest {
     executeAndCompare(sql);
   }
 
+  /** The residuals pass most, some and few of the candidates. The last reads long values. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code <> 'c5'",
+        "day % 3 = 0",
+        "day % 45 = 0 AND id <> day + 1",
+        "remark LIKE '%5x%'"
+      })
+  void fillsPagesUnderResidualOnHeaderFields(String residual) throws IOException {
+    start(FEDERATION, residual.contains("remark") ? 40_000 : 0);
+    federation.stoppedSources.addAll(List.of("r0", "r1", "r2", "r3", "shop", "lab"));
+    for (String filter : List.of("day > 3", "(total < 3 OR " + FAILED + ")")) {
+      String from = " FROM orders d WHERE " + residual + " AND " + filter;
+      for (String order : List.of("id", "id DESC", "total DESC, id DESC", "day")) {
+        executeAndCompare("SELECT id" + from + " ORDER BY " + order + " LIMIT 7");
+      }
+      executeAndCompare("SELECT count(*), sum(total)" + from);
+    }
+  }
+
   @Test
   void readsPageInOneSearchCallAndOneFetchRound() throws IOException {
     start();

@@ -73,7 +73,7 @@ final class FederatedReader implements DocumentReader {
    * that reads only fetched fields is applied again.
    */
   private Predicate<FetchedDocument> createRecheck(Expression filter, Projection projection) {
-    if (runner.getFederation().getSources().stream().noneMatch(Source::readOnly)) {
+    if (!runner.getFederation().hasReadOnlySource()) {
       return _ -> true;
     }
     Expression fetchedConjuncts =
@@ -186,6 +186,9 @@ final class FederatedReader implements DocumentReader {
   @Override
   public void recordUnversionedSources(Projection projection) {
     Federation federation = runner.getFederation();
+    if (!runner.getFederation().hasReadOnlySource()) {
+      return;
+    }
     List<ViewGroup> groups = new ArrayList<>(List.of(federation.getRootGroup()));
     projection.headerFields().forEach(field -> groups.add(federation.getGroup(field)));
     projection.collections().forEach(items -> groups.add(federation.getGroup(items.collection())));

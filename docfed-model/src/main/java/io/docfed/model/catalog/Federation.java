@@ -28,6 +28,7 @@ public final class Federation {
   private final Set<Field> partitioningFields = new LinkedHashSet<>();
   private final ViewCatalog viewCatalog;
   private final List<String> removedSourceNames;
+  private final boolean hasReadOnlySource;
 
   /** Creates a federation without materialized views. */
   public Federation(Schema schema, List<Source> sources) {
@@ -43,6 +44,7 @@ public final class Federation {
     this.schema = schema;
     this.viewCatalog = viewCatalog;
     this.sources = List.copyOf(sources);
+    hasReadOnlySource = sources.stream().anyMatch(Source::readOnly);
     List<Shard> allShards = new ArrayList<>();
     for (Source source : sources) {
       int firstIndex = allShards.size();
@@ -87,6 +89,10 @@ public final class Federation {
    */
   public List<String> getRemovedSourceNames() {
     return removedSourceNames;
+  }
+
+  public boolean hasReadOnlySource() {
+    return hasReadOnlySource;
   }
 
   public Schema getSchema() {

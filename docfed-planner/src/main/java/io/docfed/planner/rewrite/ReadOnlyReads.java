@@ -23,7 +23,7 @@ public final class ReadOnlyReads {
    * Returns whether the plans send more than one subquery about a document to a read-only source.
    */
   public static boolean hasRepeatedRead(List<SearchPlan> plans, Federation federation) {
-    if (federation.getSources().stream().noneMatch(Source::readOnly)) {
+    if (!federation.hasReadOnlySource()) {
       return false;
     }
     List<Source> reads = new ArrayList<>();

@@ -31,13 +31,21 @@ final class SliceSearch {
   /** Null if only the mediator's operators can evaluate the condition. */
   private final @Nullable List<Selection> selections;
 
+  /** What the matches of the selections must also satisfy. */
+  private final @Nullable HeaderResidual residual;
+
   SliceSearch(
       SliceFederation federation, Condition condition, Expression rowFilter, QueryContext context) {
     this.federation = federation;
     this.condition = condition;
     this.rowFilter = rowFilter;
     this.context = context;
-    selections = Selections.expand(condition);
+    // A row filter here is a barrier, which only the operators keep.
+    residual =
+        rowFilter.equals(Expression.TRUE)
+            ? HeaderResidual.extract(condition, federation.getHeader())
+            : null;
+    selections = Selections.expand(residual == null ? condition : residual.getOtherConjuncts());
   }
 
   /** Returns whether a store orders by the field, and a range filter can bound it. */
@@ -74,7 +82,9 @@ final class SliceSearch {
 
   /** Returns the condition as one selection, or null if it is not one. */
   @Nullable Selection asSelection() {
-    return selections != null && selections.size() == 1 ? selections.getFirst() : null;
+    return residual == null && selections != null && selections.size() == 1
+        ? selections.getFirst()
+        : null;
   }
 
   /**
@@ -88,9 +98,24 @@ final class SliceSearch {
     if (selections == null || (field != null && !isRangeOrder(field))) {
       return findByOperators(slice, range, order, after, limit);
     }
+    List<Selection> union = selections;
+    List<Scan.Position> matches =
+        residual == null
+            ? findUnion(union, slice, range, order, limit)
+            : residual.tryFindMatches(
+                slice,
+                limit,
+                count -> findUnion(union, slice, range, order, count),
+                context.getDeadline());
+    return matches != null ? matches : findByOperators(slice, range, order, after, limit);
+  }
+
+  private List<Scan.Position> findUnion(
+      List<Selection> union, PinnedSlice slice, IdRange range, Order order, int limit) {
+    Field field = order.field();
     List<Output> outputs = field == null ? List.of() : List.of(new Output.HeaderValue(field));
     List<Scan.Position> matches = List.of();
-    for (Selection whole : selections) {
+    for (Selection whole : union) {
       // The matches of one alternative limit the range of the next.
       IdRange open =
           field == null && matches.size() == limit
