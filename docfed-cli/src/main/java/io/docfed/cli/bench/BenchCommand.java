@@ -2,7 +2,6 @@ package io.docfed.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.benchmark.check.AmendmentJournal;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.driver.LoadDriver;
@@ -109,6 +108,8 @@ public final class BenchCommand implements Callable<Integer> {
   private String label = "docfed";
 
   private final List<RunReport> runs = new ArrayList<>();
+  private @Nullable LoadSettings driverSettings;
+  private @Nullable LoadDriver currentDriver;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -121,7 +122,7 @@ public final class BenchCommand implements Callable<Integer> {
       checkArgument(rateStepFactor > 1, "--rate-step must be above 1, but is %s", rateStepFactor);
       checkArgument(warmUpSeconds >= 0, "--warm-up must not be negative, but is %s", warmUpSeconds);
       target = targetOptions.buildTarget();
-      settings = trafficOptions.buildSettings(target);
+      settings = trafficOptions.buildSettings(target, 0);
       data = createGenerator();
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
@@ -135,9 +136,8 @@ public final class BenchCommand implements Callable<Integer> {
             + target.mediators());
     RunReport headline;
     try (AmendmentJournal journal = new AmendmentJournal(data, getJournalFile())) {
-      LoadDriver driver = new LoadDriver(target, settings, data, journal);
-      driver.warmUpDriver();
-      headline = runAllRates(driver);
+      prepareDriver(target, data, journal).warmUpDriver();
+      headline = runAllRates(rate -> runAtRate(prepareDriver(target, data, journal), rate));
       int unknownCount = journal.listUnknownAmendments().size();
       if (unknownCount > 0) {
         System.err.println(
@@ -158,23 +158,33 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Returns the run for the headline: the highest rate within the bound, or else the last. */
-  private @Nullable RunReport runAllRates(LoadDriver driver)
+  private @Nullable RunReport runAllRates(RateSearch.Trial trial)
       throws IOException, InterruptedException {
     for (double rate : rates.subList(0, rates.size() - 1)) {
-      runAtRate(driver, rate);
+      var _ = trial.runAtRate(rate);
     }
     Double bound = maxP99Millis;
     return bound == null
-        ? runAtRate(driver, rates.getLast())
+        ? trial.runAtRate(rates.getLast())
         : RateSearch.findHighestRate(
             rates.getLast(),
             rateStepFactor,
             maxTrialCount,
-            rate -> runAtRate(driver, rate),
+            trial,
             run -> run.meetsBounds(bound, maxClassP99Millis));
   }
 
-  @CanIgnoreReturnValue
+  /** Returns the previous run's driver, unless the next run has another mix. */
+  private LoadDriver prepareDriver(Target target, CustomsGenerator data, AmendmentJournal journal)
+      throws IOException {
+    LoadSettings settings = trafficOptions.buildSettings(target, runs.size());
+    if (currentDriver == null || !settings.equals(driverSettings)) {
+      currentDriver = new LoadDriver(target, settings, data, journal);
+      driverSettings = settings;
+    }
+    return currentDriver;
+  }
+
   private RunReport runAtRate(LoadDriver driver, double rate)
       throws IOException, InterruptedException {
     int seconds = runs.isEmpty() ? warmUpSeconds : Math.min(warmUpSeconds, LATER_WARM_UP_SECONDS);

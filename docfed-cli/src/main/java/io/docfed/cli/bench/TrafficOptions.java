@@ -5,6 +5,8 @@ import io.docfed.benchmark.driver.LoadSettings;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.workload.Mix;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,10 +27,12 @@ final class TrafficOptions {
 
   @Option(
       names = "--mix",
+      split = ",",
+      defaultValue = "standard",
       paramLabel = "standard|other",
       description =
-          "The benchmark's classes, or ten other shapes in equal shares. Default: standard.")
-  private Mix mix = Mix.STANDARD;
+          "The benchmark's classes, or ten other shapes in equal shares. Several values are for successive runs, and the last repeats. Default: standard.")
+  private List<Mix> mixes = new ArrayList<>();
 
   @Option(
       names = "--uniform",
@@ -137,13 +141,13 @@ final class TrafficOptions {
   private int verificationSeconds = 30;
 
   /** Throws IllegalArgumentException for a value out of range. */
-  LoadSettings buildSettings(Target target) {
+  LoadSettings buildSettings(Target target, int runIndex) {
     return new LoadSettings(
         Duration.ofSeconds(durationSeconds),
         amendmentRate,
         connectionCount,
         threadCount,
-        mix,
+        mixes.get(Math.min(runIndex, mixes.size() - 1)),
         uniform,
         !noViews,
         compression != null ? compression : Compression.chooseDefault(target.mediators()),
