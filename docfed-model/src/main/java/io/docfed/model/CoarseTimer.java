@@ -2,7 +2,7 @@ package io.docfed.model;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -21,6 +21,8 @@ public final class CoarseTimer {
   /** A wait with less remaining time is timed exactly. */
   private static final long EXACT_NANOS = TICK.toNanos() * 3 / 2;
 
+  private record Wait(CompletableFuture<Boolean> wakeUp, long expiryNanos) {}
+
   private CoarseTimer() {}
 
   /** Behaves as {@link CompletableFuture#get(long, TimeUnit)}. */
@@ -33,19 +35,19 @@ public final class CoarseTimer {
     long expiryNanos = System.nanoTime() + timeoutNanos;
     CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
     var _ = future.handle((_, _) -> wakeUp.complete(true));
-    Ticker.EXPIRY_NANOS_BY_WAKE_UP.put(wakeUp, expiryNanos);
+    Wait wait = new Wait(wakeUp, expiryNanos);
+    Ticker.WAITS.add(wait);
     try {
       wakeUp.get();
     } finally {
-      Ticker.EXPIRY_NANOS_BY_WAKE_UP.remove(wakeUp);
+      Ticker.WAITS.remove(wait);
     }
     return future.get(expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   /** Its thread starts on first use. */
   private static final class Ticker {
-    static final Map<CompletableFuture<Boolean>, Long> EXPIRY_NANOS_BY_WAKE_UP =
-        new ConcurrentHashMap<>(1024);
+    static final Set<Wait> WAITS = ConcurrentHashMap.newKeySet(1024);
 
     static {
       Thread.ofPlatform().daemon().name("coarse-timer").start(Ticker::runTicks);
@@ -55,12 +57,11 @@ public final class CoarseTimer {
       while (true) {
         Uninterruptibles.sleepUninterruptibly(TICK);
         long nowNanos = System.nanoTime();
-        EXPIRY_NANOS_BY_WAKE_UP.forEach(
-            (wakeUp, expiryNanos) -> {
-              if (expiryNanos - nowNanos <= EXACT_NANOS) {
-                wakeUp.complete(true);
-              }
-            });
+        for (Wait wait : WAITS) {
+          if (wait.expiryNanos() - nowNanos <= EXACT_NANOS) {
+            wait.wakeUp().complete(true);
+          }
+        }
       }
     }
   }

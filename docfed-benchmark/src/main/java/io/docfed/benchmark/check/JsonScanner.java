@@ -39,8 +39,8 @@ final class JsonScanner {
     Token(String text) {
       bytes = text.getBytes(UTF_8);
       for (int i = 0; i < Math.min(bytes.length, WORD_BYTES); i++) {
-        words[i / Long.BYTES] |= (bytes[i] & 0xFFL) << Byte.SIZE * (i % Long.BYTES);
-        masks[i / Long.BYTES] |= 0xFFL << Byte.SIZE * (i % Long.BYTES);
+        words[i / Long.BYTES] |= (bytes[i] & 0xFFL) << (Byte.SIZE * (i % Long.BYTES));
+        masks[i / Long.BYTES] |= 0xFFL << (Byte.SIZE * (i % Long.BYTES));
       }
     }
 
@@ -180,7 +180,7 @@ final class JsonScanner {
 
   /** Returns a word whose lowest set bit is in the first byte that equals expected. */
   private static long findBytes(long word, char expected) {
-    long difference = word ^ LOW_BITS * expected;
+    long difference = word ^ (LOW_BITS * expected);
     return (difference - LOW_BITS) & ~difference & HIGH_BITS;
   }
 
@@ -202,13 +202,13 @@ final class JsonScanner {
   /** Reads a non-negative integer. */
   long readInteger() {
     if (limit - position >= Long.BYTES) {
-      long digits = (long) WORDS.get(buffer, position) ^ LOW_BITS * '0';
+      long digits = (long) WORDS.get(buffer, position) ^ (LOW_BITS * '0');
       // The lowest set bit is in the first byte that is not a digit.
-      long others = (digits + LOW_BITS * (0x80 - 10) | digits) & HIGH_BITS;
+      long others = ((digits + LOW_BITS * (0x80 - 10)) | digits) & HIGH_BITS;
       int digitCount = Long.numberOfTrailingZeros(others) >>> 3;
       if (digitCount > 0 && digitCount < Long.BYTES) {
         position += digitCount;
-        return combineDigits(digits << Byte.SIZE * (Long.BYTES - digitCount));
+        return combineDigits(digits << (Byte.SIZE * (Long.BYTES - digitCount)));
       }
     }
     return readIntegerByBytes();

@@ -25,14 +25,15 @@ final class DigitWords {
   static int formatDecimal(byte[] target, int start, long unscaled, int scale) {
     long digits = splitDigits(unscaled);
     int maxSkippedCount = DIGIT_COUNT - 1 - scale;
-    int skippedCount = Long.numberOfTrailingZeros(digits | 1L << Byte.SIZE * maxSkippedCount) >>> 3;
+    int skippedCount =
+        Long.numberOfTrailingZeros(digits | (1L << (Byte.SIZE * maxSkippedCount))) >>> 3;
     long characters = digits | ZERO_CHARACTERS;
-    WORDS.set(target, start, characters >>> Byte.SIZE * skippedCount);
+    WORDS.set(target, start, characters >>> (Byte.SIZE * skippedCount));
     int end = start + DIGIT_COUNT - skippedCount - scale;
     if (scale == 0) {
       return end;
     }
-    WORDS.set(target, end, (characters >>> Byte.SIZE * maxSkippedCount) & ~0xFFL | '.');
+    WORDS.set(target, end, ((characters >>> (Byte.SIZE * maxSkippedCount)) & ~0xFFL) | '.');
     return end + 1 + scale;
   }
 
@@ -44,18 +45,18 @@ final class DigitWords {
     WORDS.set(
         target,
         start,
-        (splitDigits(value) | ZERO_CHARACTERS) >>> Byte.SIZE * (DIGIT_COUNT - digitCount));
+        (splitDigits(value) | ZERO_CHARACTERS) >>> (Byte.SIZE * (DIGIT_COUNT - digitCount)));
     return start + digitCount;
   }
 
   /** Returns one digit in each byte, the most significant in the lowest byte. */
   private static long splitDigits(long value) {
     long high = value / 10_000;
-    long quads = high | (value - high * 10_000) << 32;
+    long quads = high | ((value - high * 10_000) << 32);
     // Each multiplication and shift divides all lanes: by 100, and then by 10.
-    long highPairs = (quads * 10_486 >>> 20) & 0x0000007F0000007FL;
-    long pairs = highPairs | (quads - highPairs * 100) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
-    return tens | (pairs - tens * 10) << 8;
+    long highPairs = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = highPairs | ((quads - highPairs * 100) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - tens * 10) << 8);
   }
 }

@@ -129,14 +129,14 @@ public final class RowTranscoder {
     long escapedBytes = 0;
     int copiedCount = 0;
     // The condition keeps the compiler from unrolling a loop that runs only a few times.
-    for (; length - copiedCount >>> 3 != 0; copiedCount += Long.BYTES) {
+    for (; (length - copiedCount) >>> 3 != 0; copiedCount += Long.BYTES) {
       long word = (long) WORDS.get(source, offset + copiedCount);
       WORDS.set(target, start + 1 + copiedCount, word);
       escapedBytes |= findEscapedBytes(word);
     }
     long word = (long) WORDS.get(source, offset + copiedCount);
     WORDS.set(target, start + 1 + copiedCount, word);
-    escapedBytes |= findEscapedBytes(word) & (1L << Byte.SIZE * (length - copiedCount)) - 1;
+    escapedBytes |= findEscapedBytes(word) & ((1L << (Byte.SIZE * (length - copiedCount))) - 1);
     if (escapedBytes != 0) {
       return -1;
     }

@@ -39,17 +39,17 @@ final class ResidentChunks {
    * Creates the state for a mapping without copies.
    *
    * @param mapping what reads use
-   * @param file a second mapping of the file, which is never replaced
+   * @param secondMapping a second mapping of the file, which is never replaced
    */
   ResidentChunks(
       Segment segment,
       MemorySegment mapping,
-      MemorySegment file,
+      MemorySegment secondMapping,
       long sectionBytes,
       ResidentMemory memory) {
     this.segment = segment;
     this.mapping = mapping;
-    this.file = file;
+    file = secondMapping;
     this.memory = memory;
     fileChecksums = new BlockChecksums(segment.getPath(), file, sectionBytes);
     isResident = new boolean[getChunk(mapping.byteSize()) + 1];
