@@ -78,7 +78,7 @@ materialized_views:
   unpaid_payment:
     where: payments.status = 'UNPAID'
     fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
-             line_items.hs_code, line_items.origin_country,
+             parties.role, parties.trader_id, line_items.hs_code, line_items.origin_country,
              payments.tax_type, payments.amount, payments.due_date]
 
 templates:
