@@ -65,14 +65,12 @@ materialized_views:
               [payments.status, payments.amount]]
     prefix_indexes: [mrn]
 
-  # The few dossiers that most risk searches start from. A copy in each mediator saves a round trip.
+  # The few dossiers that most risk searches start from. With a copy in each mediator, such a search
+  # calls only the tariff office.
   failed_inspection:
     placement: mediators
     where: inspections.result = 'FAILED'
-    fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
-             parties.trader_id,
-             inspections.test_type, inspections.lab_code, inspections.inspected_at,
-             payments.status, payments.tax_type, payments.amount, payments.due_date]
+    fields: ["*", parties, inspections, payments]
 
   # Line items are too many to copy for all dossiers, so they are copied where money is owed.
   unpaid_payment:

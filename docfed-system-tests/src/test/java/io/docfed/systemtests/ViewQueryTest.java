@@ -196,8 +196,21 @@ class ViewQueryTest {
     federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);
     Page page = executeAndCompare("SELECT * FROM orders d WHERE " + FAILED + " LIMIT 10");
     assertThat(getSourcesContacted(page)).containsExactly("shop");
-    // The search, then the header, the checks and the lines.
-    assertThat(page.summary().stats().subqueryCount()).isEqualTo(4);
+    // The search, then the header with the checks, and the lines.
+    assertThat(page.summary().stats().subqueryCount()).isEqualTo(3);
+  }
+
+  @Test
+  void fetchesFromFilteredViewOnlyForSearchesThatImplyItsFilter() throws IOException {
+    start(FEDERATION.replace("fields: [code, day]}", "fields: [\"*\", lines, checks]}"), 0);
+    federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);
+    String sql = "SELECT * FROM orders d WHERE " + FAILED;
+    assertThat(getSourcesContacted(executeAndCompare(sql))).isEmpty();
+    assertThat(getSourcesContacted(executeAndCompare(sql + " OR day = 7"))).containsExactly("shop");
+
+    federation.getViews().sliceStates =
+        index -> index < 2 ? SliceState.UNCOVERED : SliceState.COVERED;
+    assertThat(getSourcesContacted(executeAndCompare(sql))).contains("shop", "lab", "r0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.docfed.mediator.fetch;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Maps;
 import io.docfed.mediator.read.Projection;
@@ -17,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Fetches the fragments of a batch of documents in one round trip, and joins them on the identity.
@@ -48,11 +49,15 @@ public final class DocumentAssembler {
   private final FetchPlan plan;
   private final DocumentJsonWriter writer;
   private final RowCopies copies;
-  private @Nullable List<TargetFetch> targets;
+  private final Supplier<Fetches> fetches = Suppliers.memoize(this::planFetches);
   private final int initialBatchSize;
   private int maxBatchSize;
   private long reservedBytes;
   private long singleDocumentBytes;
+
+  /** The plan's targets, divided between those that views hold and the others. */
+  private record Fetches(
+      List<TargetFetch> targets, List<CopyFetch> copyFetches, List<TargetFetch> uncopiedTargets) {}
 
   /** Creates an assembler that reads only sources. */
   public DocumentAssembler(
@@ -84,15 +89,16 @@ public final class DocumentAssembler {
     writer = DocumentJsonWriter.getForSchema(views.getFederation().getSchema());
   }
 
-  /** Chooses the views on first use, because many searches have no match to fetch. */
-  private List<TargetFetch> getTargets() {
-    if (targets == null) {
-      targets = new ArrayList<>(plan.targets().size());
-      for (FetchPlan.Target target : plan.targets()) {
-        targets.add(new TargetFetch(target, bindJoin, copies));
-      }
+  /** Runs on first use, because many searches have no match to fetch. */
+  private Fetches planFetches() {
+    List<TargetFetch> targets = new ArrayList<>(plan.targets().size());
+    for (FetchPlan.Target target : plan.targets()) {
+      targets.add(new TargetFetch(target, bindJoin, copies));
     }
-    return targets;
+    List<CopyFetch> copyFetches = CopyFetch.planFetches(targets, copies);
+    List<TargetFetch> uncopiedTargets = new ArrayList<>(targets);
+    copyFetches.forEach(fetch -> uncopiedTargets.removeAll(fetch.getTargets()));
+    return new Fetches(targets, copyFetches, uncopiedTargets);
   }
 
   /** Returns whether the header's root is fetched, so that ids without a document are dropped. */
@@ -107,8 +113,10 @@ public final class DocumentAssembler {
 
   /** Returns the views and the sources that a fetch calls while the views cover its ids. */
   public List<Source> getSources() {
-    return getTargets().stream()
-        .flatMap(target -> target.listSources().stream())
+    return Stream.concat(
+            fetches.get().copyFetches().stream().map(CopyFetch::getView),
+            fetches.get().uncopiedTargets().stream()
+                .flatMap(target -> target.getSources().stream()))
         .distinct()
         .toList();
   }
@@ -154,7 +162,7 @@ public final class DocumentAssembler {
     IdList ids = IdList.of(id);
     TargetFetch.Batch batch =
         new TargetFetch.Batch(ids, List.of(parts), SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
-    fetchFromSources(Maps.toMap(getTargets(), _ -> ids), batch);
+    fetchFromSources(Maps.toMap(fetches.get().targets(), _ -> ids), batch);
     ResourceGovernor governor = bindJoin.getRunner().getContext().getGovernor();
     governor.releaseMemory(singleDocumentBytes);
     singleDocumentBytes = 0;
@@ -175,19 +183,16 @@ public final class DocumentAssembler {
             TARGET_BYTES / Math.max(MIN_BUDGETED_BATCH_SIZE, ids.size()),
             RowBlock.MAX_BATCHED_ROWS);
     // Views answer in the same round as the sources. What they do not cover takes a second one.
-    Map<TargetFetch, Supplier<IdList>> copyFetches = new LinkedHashMap<>();
+    List<Supplier<Map<TargetFetch, IdList>>> copyFetches = new ArrayList<>(1);
+    fetches.get().copyFetches().forEach(fetch -> copyFetches.add(fetch.startFetch(batch)));
     Map<TargetFetch, IdList> idsByTarget = new LinkedHashMap<>();
-    for (TargetFetch target : getTargets()) {
-      if (target.isCopied()) {
-        copyFetches.put(target, target.startCopyFetch(batch));
-      } else {
-        target.locateDocuments(ids);
-        idsByTarget.put(target, ids);
-      }
+    for (TargetFetch target : fetches.get().uncopiedTargets()) {
+      target.locateDocuments(ids);
+      idsByTarget.put(target, ids);
     }
     fetchFromSources(idsByTarget, batch);
     idsByTarget.clear();
-    copyFetches.forEach((target, fetch) -> idsByTarget.put(target, fetch.get()));
+    copyFetches.forEach(fetch -> idsByTarget.putAll(fetch.get()));
     idsByTarget.values().removeIf(IdList::isEmpty);
     fetchFromSources(idsByTarget, batch);
     long byteCount = batch.getByteCount();

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The materialized views from which one query may fetch rows, at its snapshot. */
+/** The materialized views from which one query may fetch some documents' rows, at its snapshot. */
 public interface RowCopies {
   RowCopies NONE = _ -> null;
 
-  /** Returns a view of all documents that holds what the projections read, or null. */
+  /** Returns a view that holds what the projections read of those documents, or null. */
   @Nullable Copy findCopy(List<RowProjection> projections);
 
   /** One view. */

@@ -1,5 +1,6 @@
 package io.docfed.mediator.fetch;
 
+import com.google.common.primitives.Ints;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -16,9 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Fetches one target of a plan from a view that holds its parts, or else from its sources. */
 final class TargetFetch {
@@ -31,7 +29,6 @@ final class TargetFetch {
   private final BindJoin bindJoin;
   private final RowCopies copies;
   private final List<RowProjection> copyProjections;
-  private final RowCopies.@Nullable Copy copy;
 
   /** The documents of one batch, to which the targets add their rows. */
   static final class Batch {
@@ -52,12 +49,19 @@ final class TargetFetch {
       return byteCount;
     }
 
-    private Subquery.Fetch createFetch(IdList routedIds, List<RowProjection> projections) {
+    IdList getIds() {
+      return ids;
+    }
+
+    void addByteCount(FetchResult result) {
+      byteCount += result.getByteCount();
+    }
+
+    /** Returns a fetch with the byte limits of targetCount targets. */
+    Subquery.Fetch createFetch(IdList routedIds, List<RowProjection> projections, int targetCount) {
+      long maxBytes = Math.max(MIN_CALL_BYTES, (long) routedIds.size() * bytesPerDocument);
       return new Subquery.Fetch(
-          routedIds,
-          projections,
-          null,
-          Math.max(MIN_CALL_BYTES, routedIds.size() * bytesPerDocument));
+          routedIds, projections, null, Ints.saturatedCast(maxBytes * targetCount));
     }
   }
 
@@ -69,39 +73,31 @@ final class TargetFetch {
     for (FetchPlan.Part part : target.parts()) {
       copyProjections.add(new RowProjection(part.atom(), part.fields(), RowBlock.MAX_BATCHED_ROWS));
     }
-    copy = target.sources().isEmpty() ? null : copies.findCopy(copyProjections);
   }
 
-  boolean isCopied() {
-    return copy != null;
+  List<RowProjection> getCopyProjections() {
+    return copyProjections;
   }
 
-  List<Source> listSources() {
-    return copy == null ? target.sources() : List.of(copy.getSource());
+  List<Source> getSources() {
+    return target.sources();
   }
 
   /**
-   * Starts the fetch from the view. The supplier adds the rows to the batch, and returns the ids
-   * that the sources must answer for: the uncovered ones, and those whose rows must be streamed.
+   * Adds a view's rows to the batch, and returns the ids whose rows must be streamed from the
+   * sources instead.
+   *
+   * @param firstProjectionIndex where the target's projections start in the result
    */
-  Supplier<IdList> startCopyFetch(Batch batch) {
-    Shard shard = new Shard(-1, Objects.requireNonNull(copy).getSource(), 0);
-    Supplier<RowCopies.Rows> pending =
-        copy.startFetch(batch.createFetch(batch.ids, copyProjections));
-    return () -> {
-      RowCopies.Rows rows = pending.get();
-      IdList remainingIds = rows.uncoveredIds();
-      for (FetchResult result : rows.results()) {
-        IdList truncatedIds = result.getIds().select(index -> isTruncated(result, index));
-        addBlocks(shard, copyProjections, result, truncatedIds, batch);
-        remainingIds = remainingIds.union(truncatedIds);
-      }
-      return remainingIds;
-    };
+  IdList addCopiedRows(Shard view, FetchResult result, int firstProjectionIndex, Batch batch) {
+    IdList truncatedIds =
+        result.getIds().select(index -> isTruncated(result, index, firstProjectionIndex));
+    addBlocks(view, copyProjections, result, firstProjectionIndex, truncatedIds, batch);
+    return truncatedIds;
   }
 
-  private boolean isTruncated(FetchResult result, int documentIndex) {
-    for (int i = 0; i < copyProjections.size(); i++) {
+  private boolean isTruncated(FetchResult result, int documentIndex, int firstProjectionIndex) {
+    for (int i = firstProjectionIndex; i < firstProjectionIndex + copyProjections.size(); i++) {
       if (result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i)) {
         return true;
       }
@@ -160,7 +156,7 @@ final class TargetFetch {
         target.sources(),
         target.exclusive(),
         (source, routedIds) ->
-            batch.createFetch(routedIds, target.getProjections(source, batch.maxRows)));
+            batch.createFetch(routedIds, target.getProjections(source, batch.maxRows), 1));
   }
 
   void addAnswer(BindJoin.Answer<FetchResult> answer, Batch batch) {
@@ -168,7 +164,8 @@ final class TargetFetch {
       if (!reply.result().getIds().isEmpty()) {
         List<RowProjection> projections =
             target.getProjections(reply.shard().source(), batch.maxRows);
-        addBlocks(reply.shard(), projections, reply.result(), IdList.EMPTY, batch);
+        batch.addByteCount(reply.result());
+        addBlocks(reply.shard(), projections, reply.result(), 0, IdList.EMPTY, batch);
       }
     }
     answer
@@ -186,9 +183,9 @@ final class TargetFetch {
       Shard shard,
       List<RowProjection> projections,
       FetchResult result,
+      int firstProjectionIndex,
       IdList skippedIds,
       Batch batch) {
-    batch.byteCount += result.getByteCount();
     int index = 0;
     for (int documentIndex = 0; documentIndex < result.getIds().size(); documentIndex++) {
       if (!skippedIds.isEmpty() && skippedIds.contains(result.getIds().get(documentIndex))) {
@@ -196,13 +193,14 @@ final class TargetFetch {
       }
       index = batch.ids.advance(index, result.getIds(), documentIndex);
       for (int i = 0; i < projections.size(); i++) {
-        if (result.getTotalCount(documentIndex, i) > 0) {
+        int projectionIndex = firstProjectionIndex + i;
+        if (result.getTotalCount(documentIndex, projectionIndex) > 0) {
           batch
               .partsByDocument
               .get(index)
               .addBlock(
                   target.parts().get(i),
-                  new RowBlock(shard, projections.get(i), result, documentIndex, i));
+                  new RowBlock(shard, projections.get(i), result, documentIndex, projectionIndex));
         }
       }
     }

@@ -23,7 +23,6 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
@@ -54,7 +53,7 @@ final class FederatedReader implements DocumentReader {
   @Override
   public Iterator<AssembledDocument> scan(Scan scan) {
     Condition condition = normalize(scan.filter());
-    DocumentAssembler assembler = createAssembler(scan.projection(), condition.getHeaderFilters());
+    DocumentAssembler assembler = createAssembler(scan.projection(), condition);
     return new DocumentIterator(
         search.findMatches(createRequest(scan, condition, assembler)),
         assembler,
@@ -111,7 +110,7 @@ final class FederatedReader implements DocumentReader {
   public Iterator<AssembledDocument> fetch(
       List<DocumentId> ids, Projection projection, Expression matchedFilter) {
     Predicate<FetchedDocument> recheck = createRecheck(matchedFilter, projection);
-    DocumentAssembler assembler = createAssembler(projection, List.of());
+    DocumentAssembler assembler = createAssembler(projection, Condition.All.TRUE);
     return Iterators.concat(
         Iterators.transform(
             Lists.partition(ids, assembler.getMaxBatchSize()).iterator(),
@@ -173,7 +172,7 @@ final class FederatedReader implements DocumentReader {
   @Override
   public PlanStep explain(Scan scan) {
     Condition condition = normalize(scan.filter());
-    DocumentAssembler assembler = createAssembler(scan.projection(), condition.getHeaderFilters());
+    DocumentAssembler assembler = createAssembler(scan.projection(), condition);
     PlanStep matches = search.explain(createRequest(scan, condition, assembler));
     return new PlanStep(
         "fetch",
@@ -205,13 +204,12 @@ final class FederatedReader implements DocumentReader {
         .normalize(filter);
   }
 
-  private DocumentAssembler createAssembler(
-      Projection projection, List<FieldFilter> headerFilters) {
+  private DocumentAssembler createAssembler(Projection projection, Condition condition) {
     return new DocumentAssembler(
         bindJoin,
         new ViewSelector(runner.getFederation()),
         projection,
-        headerFilters,
-        views == null ? RowCopies.NONE : views);
+        condition.getHeaderFilters(),
+        views == null ? RowCopies.NONE : views.getCopies(condition));
   }
 }

@@ -22,7 +22,10 @@ public interface ViewAccess {
   }
 
   /** Answers from the views what they cover, and the rest from the sources. For one thread. */
-  interface Session extends DocumentSearch, RowCopies {
+  interface Session extends DocumentSearch {
+    /** Returns the views from which to fetch documents that satisfy the condition. */
+    RowCopies getCopies(Condition condition);
+
     /** See {@link FederatedSearch#aggregateItems}. */
     void aggregateItems(
         ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink);

@@ -14,23 +14,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Fetches rows from a view of all documents. */
-record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.Copy {
+/** Fetches rows from the first of some views, and what that does not cover from the next. */
+record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowCopies.Copy {
   static boolean holds(MaterializedView view, RowProjection projection) {
     FragmentView stored = view.source().findView(projection.getFragment());
-    return view.filter() == null
-        && stored != null
+    return stored != null
         && stored.fields().containsAll(projection.fields())
         && ConditionTranslator.holds(view, projection.atom());
   }
 
   @Override
   public Source getSource() {
-    return view.source();
+    return views.getFirst().source();
   }
 
   @Override
   public Supplier<RowCopies.Rows> startFetch(Subquery.Fetch fetch) {
+    MaterializedView view = views.getFirst();
     List<RowProjection> projections = new ArrayList<>(fetch.projections().size());
     for (RowProjection projection : fetch.projections()) {
       projections.add(
@@ -54,15 +54,23 @@ record ViewCopy(ViewClient client, MaterializedView view) implements RowCopies.C
         results.addAll(response.result());
         uncovered.add(response);
       }
-      // An id without rows may belong to a partition that the view does not copy.
-      return new RowCopies.Rows(
-          results,
-          view.excludedPartitions().isEmpty()
+      // An id without rows may belong to a document that the view does not copy.
+      IdList uncoveredIds =
+          view.filter() == null && view.excludedPartitions().isEmpty()
               ? uncovered.select(fetch.ids())
               : fetch
                   .ids()
-                  .subtract(
-                      IdList.unionAll(Lists.transform(results, FetchResult::getIdsWithRows))));
+                  .subtract(IdList.unionAll(Lists.transform(results, FetchResult::getIdsWithRows)));
+      if (uncoveredIds.isEmpty() || views.size() == 1) {
+        return new RowCopies.Rows(results, uncoveredIds);
+      }
+      RowCopies.Rows rest =
+          new ViewCopy(client, views.subList(1, views.size()))
+              .startFetch(
+                  new Subquery.Fetch(uncoveredIds, fetch.projections(), null, fetch.maxBytes()))
+              .get();
+      results.addAll(rest.results());
+      return new RowCopies.Rows(results, rest.uncoveredIds());
     };
   }
 }

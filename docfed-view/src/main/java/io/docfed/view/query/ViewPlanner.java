@@ -15,11 +15,13 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
+import io.docfed.planner.rewrite.Condition;
 import io.docfed.rpc.Peer;
 import io.docfed.source.client.ReplicaGroup;
 import io.docfed.view.ViewDirectory;
 import io.docfed.view.ViewReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,16 +68,18 @@ public final class ViewPlanner implements ViewAccess {
 
   @Override
   public @Nullable Row predictLocation(DocumentId id, Snapshot snapshot) {
-    MaterializedView view =
-        locationProjection.fields().isEmpty() ? null : findCopy(List.of(locationProjection));
-    if (view == null) {
+    List<MaterializedView> views =
+        locationProjection.fields().isEmpty()
+            ? List.of()
+            : listCopies(List.of(locationProjection), Condition.All.TRUE);
+    if (views.isEmpty()) {
       return null;
     }
     QueryContext context = QueryContext.createUnlimited(Deadline.after(LOCATION_TIMEOUT));
     Subquery.Fetch fetch =
         new Subquery.Fetch(IdList.of(id), List.of(locationProjection), null, Integer.MAX_VALUE);
     try {
-      return new ViewCopy(new ViewClient(this, snapshot, context, null), view)
+      return new ViewCopy(new ViewClient(this, snapshot, context, null), views)
           .startFetch(fetch).get().results().stream()
               .filter(result -> !result.getIds().isEmpty())
               .flatMap(result -> result.readRows(0, 0, locationProjection).stream())
@@ -86,17 +90,21 @@ public final class ViewPlanner implements ViewAccess {
     }
   }
 
-  /** Returns the best view that holds what the projections read of all documents, or null. */
-  @Nullable MaterializedView findCopy(List<RowProjection> projections) {
-    MaterializedView best = null;
+  /**
+   * Returns the views that hold what the projections read of all documents that satisfy the
+   * condition, the best first.
+   */
+  List<MaterializedView> listCopies(List<RowProjection> projections, Condition condition) {
+    List<MaterializedView> views = new ArrayList<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
-      if (projections.stream().allMatch(projection -> ViewCopy.holds(view, projection))
-          && isServed(view)
-          && (best == null || compareViews(view, best) < 0)) {
-        best = view;
+      if (ConditionTranslator.holdsAllMatches(view, condition)
+          && projections.stream().allMatch(projection -> ViewCopy.holds(view, projection))
+          && isServed(view)) {
+        views.add(view);
       }
     }
-    return best;
+    views.sort(this::compareViews);
+    return views;
   }
 
   boolean isServed(MaterializedView view) {

@@ -2,6 +2,7 @@ package io.docfed.view.query;
 
 import com.google.common.base.Suppliers;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
@@ -18,7 +19,6 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.RowProjection;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,9 +129,11 @@ final class ViewSession implements ViewAccess.Session {
   }
 
   @Override
-  public @Nullable Copy findCopy(List<RowProjection> projections) {
-    MaterializedView view = planner.findCopy(projections);
-    return view == null ? null : new ViewCopy(client, view);
+  public RowCopies getCopies(Condition condition) {
+    return projections -> {
+      List<MaterializedView> views = planner.listCopies(projections, condition);
+      return views.isEmpty() ? null : new ViewCopy(client, views);
+    };
   }
 
   private PagedSearch planSearch(Request request) {
