@@ -10,8 +10,10 @@ import io.docfed.model.id.DocumentId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass of read, prepare and commit for the amendments that wait for one document. It completes
@@ -21,6 +23,8 @@ final class BatchAttempt {
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
+
+  private record PreparedBatch(AmendmentBatch batch, DocumentDraft draft) {}
 
   /** The snapshot must not be older than the start of any amendment given to {@link #run}. */
   BatchAttempt(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
@@ -39,6 +43,11 @@ final class BatchAttempt {
     }
     DocumentDraft draft;
     try {
+      PreparedBatch prepared =
+          waiting.size() == 1 ? tryPrepareEarly(waiting.getFirst(), reader) : null;
+      if (prepared != null) {
+        return commitBatch(prepared.batch(), waiting, prepared.draft());
+      }
       draft = context.readDraft(reader);
     } catch (DocfedException e) {
       waiting.forEach(amendment -> refuseUnlessExpired(amendment, e));
@@ -67,6 +76,44 @@ final class BatchAttempt {
   }
 
   /**
+   * Prepares an update from a view's copy of the header, while the header's source answers. Returns
+   * a batch, or throws the prepare's failure, only if the two headers are equal: a view saves a
+   * round trip here, but decides nothing.
+   */
+  private @Nullable PreparedBatch tryPrepareEarly(PendingAmendment amendment, SourceReader reader) {
+    StoredHeader predicted = amendment.maxBatchSize == 1 ? null : reader.awaitPredictedHeader();
+    DocumentDraft draft = context.createDraft(reader, predicted);
+    if (!draft.isInPlace(amendment.request)) {
+      return null;
+    }
+    BatchWriter writer = new BatchWriter(context, id, snapshot);
+    try {
+      draft.readItems(List.of(amendment.request));
+      addMember(amendment, draft, writer);
+    } catch (DocfedException _) {
+      return null;
+    }
+    AmendmentBatch batch;
+    try {
+      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare());
+    } catch (DocfedException e) {
+      if (Objects.equals(predicted, reader.readHeader())) {
+        throw e;
+      }
+      return null;
+    }
+    return Objects.equals(predicted, reader.readHeader()) ? new PreparedBatch(batch, draft) : null;
+  }
+
+  private static void addMember(
+      PendingAmendment amendment, DocumentDraft draft, BatchWriter writer) {
+    writer.addMember(
+        amendment.request.info(),
+        amendment.epoch,
+        sink -> draft.apply(amendment.request, amendment.guard, sink));
+  }
+
+  /**
    * Commits a small create without reading anything, if {@link UnusedIds} knows its id. The id may
    * have been taken since, so only {@link #run} can determine why the create must be refused.
    */
@@ -86,8 +133,7 @@ final class BatchAttempt {
     AmendmentBatch batch;
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot);
-      writer.addMember(
-          request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
+      addMember(amendment, draft, writer);
       batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare());
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
@@ -154,8 +200,7 @@ final class BatchAttempt {
       return false;
     }
     try {
-      writer.addMember(
-          request.info(), amendment.epoch, sink -> draft.apply(request, amendment.guard, sink));
+      addMember(amendment, draft, writer);
       return true;
     } catch (DocfedException e) {
       if (isFirst) {
@@ -167,6 +212,10 @@ final class BatchAttempt {
 
   private boolean commitBatch(
       AmendmentBatch batch, List<PendingAmendment> members, DocumentDraft draft) {
+    // Also serves the retry after a conflict.
+    if (draft.getHeader() != null) {
+      context.locator().recordHolders(id, draft.getHeader());
+    }
     Decision decision;
     try {
       decision = context.writer().commitAmendments(batch);
@@ -183,9 +232,6 @@ final class BatchAttempt {
       case Decision.Accepted(long firstNumber) -> {
         for (int i = 0; i < members.size(); i++) {
           members.get(i).result.complete(new PendingAmendment.Accepted(firstNumber + i));
-        }
-        if (draft.getHeader() != null) {
-          context.locator().recordHolders(id, draft.getHeader());
         }
       }
       case Decision.Duplicate duplicate ->

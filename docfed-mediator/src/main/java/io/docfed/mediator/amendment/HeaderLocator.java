@@ -26,7 +26,7 @@ final class HeaderLocator {
     this.hint = hint;
   }
 
-  /** Caches where a header is after a commit, so that its next amendment asks one source. */
+  /** Caches where a header is, so that its next amendment asks one source. */
   void recordHolders(DocumentId id, Row header) {
     for (ViewGroup group : headerGroups) {
       Source holder = group.sources().size() > 1 ? findHolder(group, header) : null;
@@ -36,7 +36,7 @@ final class HeaderLocator {
     }
   }
 
-  /** Returns the holder after this mediator's last commit to the document, or null. */
+  /** Returns the holder as of this mediator's last attempt on the document, or null. */
   @Nullable Source findCachedHolder(DocumentId id, ViewGroup group) {
     return recentHolders.getIfPresent(new HeaderPart(id, group));
   }
@@ -45,13 +45,12 @@ final class HeaderLocator {
     recentHolders.invalidate(new HeaderPart(id, group));
   }
 
-  /** Returns the holder according to the {@link LocationHint}, or null. May block. */
-  @Nullable Source findHintedHolder(DocumentId id, ViewGroup group, Snapshot snapshot) {
-    Row location = group.isRoot() ? hint.predictLocation(id, snapshot) : null;
-    return location == null ? null : findHolder(group, location);
+  /** Returns the row of the {@link LocationHint}, or null. May block. */
+  @Nullable Row findHintedRow(DocumentId id, ViewGroup group, Snapshot snapshot) {
+    return group.isRoot() ? hint.predictLocation(id, snapshot) : null;
   }
 
-  private static @Nullable Source findHolder(ViewGroup group, Row header) {
+  static @Nullable Source findHolder(ViewGroup group, Row header) {
     return group.sources().stream()
         .filter(source -> ChangeRouter.holdsDocument(source, header))
         .findFirst()

@@ -12,6 +12,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.value.Row;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,9 +51,13 @@ final class SourceReader {
   private final Snapshot snapshot;
   private final List<AmendmentRequest> expectedRequests;
 
-  /** Filled before the header's read ends, and emptied after it. */
-  private final Map<PageFetcher.Request, CompletableFuture<Page>> prefetchedPages = new HashMap<>();
+  private final Map<PageFetcher.Request, CompletableFuture<Page>> prefetchedPages =
+      new ConcurrentHashMap<>();
 
+  /** Completes with the hint's whole header, or as empty once the header's read has ended. */
+  private final CompletableFuture<Optional<Row>> prediction = new CompletableFuture<>();
+
+  private volatile boolean isReading;
   private Supplier<@Nullable StoredHeader> headerSupplier = this::fetchHeader;
 
   /** The search for some items at one source, which continues after {@code afterKey}. */
@@ -90,9 +96,28 @@ final class SourceReader {
     return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id));
   }
 
-  /** Begins {@link #readHeader} on another thread. Only that method may be called next. */
+  /** Begins {@link #readHeader} on another thread. */
   void startReading() {
-    headerSupplier = BackgroundCall.start(this::fetchHeader);
+    isReading = true;
+    headerSupplier =
+        BackgroundCall.start(
+            () -> {
+              try {
+                return fetchHeader();
+              } finally {
+                isReading = false;
+                prediction.complete(Optional.empty());
+              }
+            });
+  }
+
+  /**
+   * Returns the header that {@link #readHeader} will probably return, or null if no prediction is
+   * available earlier than that.
+   */
+  @Nullable StoredHeader awaitPredictedHeader() {
+    Row header = isReading ? prediction.join().orElse(null) : null;
+    return header != null && isReading ? new StoredHeader(header, Set.of()) : null;
   }
 
   /** Returns the header, or null if it certainly is absent. */
@@ -202,18 +227,27 @@ final class SourceReader {
     Row row = null;
     if (group.sources().size() > 1 && !expectsAbsence) {
       Source cached = locator.findCachedHolder(id, group);
-      row = cached == null ? null : askGuessedHolder(group, cached);
+      if (cached != null) {
+        prefetchItems(cached::equals);
+        row = queryPredictedHolder(group, cached);
+      }
       if (row == null) {
         locator.invalidateHolder(id, group);
-        Source hinted = locator.findHintedHolder(id, group, snapshot);
-        row = hinted == null || hinted.equals(cached) ? null : askGuessedHolder(group, hinted);
+        Row hint = locator.findHintedRow(id, group, snapshot);
+        Source hinted = hint == null ? null : HeaderLocator.findHolder(group, hint);
+        if (hint != null && hinted != null && !hinted.equals(cached)) {
+          prefetchItems(hinted::equals);
+          if (hint.get(Schema.VERSION_FIELD) != null && router.getHeaderGroups().size() == 1) {
+            prediction.complete(Optional.of(hint));
+          }
+          row = queryPredictedHolder(group, hinted);
+        }
       }
     }
     return row == null ? querySources(group, group.sources()) : row;
   }
 
-  private @Nullable Row askGuessedHolder(ViewGroup group, Source holder) {
-    prefetchItems(holder::equals);
+  private @Nullable Row queryPredictedHolder(ViewGroup group, Source holder) {
     try {
       return querySources(group, List.of(holder));
     } catch (DocfedException _) {
@@ -350,7 +384,7 @@ final class SourceReader {
   }
 
   private CompletableFuture<Page> fetchPage(PageFetcher.Request request) {
-    CompletableFuture<Page> prefetched = prefetchedPages.remove(request);
+    CompletableFuture<Page> prefetched = prefetchedPages.get(request);
     return prefetched == null ? fetcher.fetchPage(id, snapshot, request) : prefetched;
   }
 }

@@ -19,6 +19,9 @@
  * <p>A mediator that exits before step 4 leaves only intents and chunks, which expire with their
  * snapshot.
  *
+ * <p>If a materialized view locates the header, steps 2 and 3 start from the view's copy of it. The
+ * commit is sent only if the source then returns the same row.
+ *
  * <p>A create asks every partition whether its id is free. If creates are frequent, a mediator
  * instead reads the largest id periodically, and commits a larger id with that snapshot, so that
  * step 4 detects any collision.

@@ -55,6 +55,9 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   /** By unreachable source: its fetches fail only once the test completes this. */
   final Map<String, CompletableFuture<Void>> delays = new ConcurrentHashMap<>();
 
+  /** By source: its fetches succeed only once the test completes this. */
+  final Map<String, CompletableFuture<Void>> responseGates = new ConcurrentHashMap<>();
+
   final List<String> queriedSources = new CopyOnWriteArrayList<>();
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
@@ -94,7 +97,9 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     }
     FetchResult built = result.build();
     fetchedRowCount.addAndGet(built.getRowCount(0, 0));
-    return CompletableFuture.completedFuture(new Response<>((R) built, 0));
+    return responseGates
+        .getOrDefault(shard.source().name(), CompletableFuture.completedFuture(null))
+        .thenApply(_ -> new Response<>((R) built, 0));
   }
 
   private FindResult findLargestId(Shard shard, Snapshot snapshot) {

@@ -12,6 +12,8 @@ import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
@@ -40,7 +42,10 @@ public final class ViewPlanner implements ViewAccess {
   private final ViewDirectory directory;
   private final ShardEvaluator evaluator;
   private final Map<MaterializedView, Long> definitionHashes;
-  private final RowProjection locationProjection;
+
+  /** What {@link #predictLocation} reads, best first. Empty if the header is not partitioned. */
+  private final List<RowProjection> locationProjections;
+
   private final Map<List<Peer>, ReplicaGroup> replicaGroups = new ConcurrentHashMap<>();
   private final ShardBounds bounds = new ShardBounds(this);
   private final FanOutHistory history = new FanOutHistory();
@@ -53,12 +58,15 @@ public final class ViewPlanner implements ViewAccess {
     this.directory = directory;
     evaluator = new ShardEvaluator(federation, reader);
     definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
-    locationProjection =
-        RowProjection.of(
-            federation.getSchema().getHeader(),
-            federation.getRootGroup().fields().stream()
-                .filter(federation.getPartitioningFields()::contains)
-                .toList());
+    Fragment header = federation.getSchema().getHeader();
+    List<Field> rootFields = federation.getRootGroup().fields();
+    List<Field> partitioningFields =
+        rootFields.stream().filter(federation.getPartitioningFields()::contains).toList();
+    locationProjections =
+        partitioningFields.isEmpty()
+            ? List.of()
+            : List.of(
+                RowProjection.of(header, rootFields), RowProjection.of(header, partitioningFields));
   }
 
   @Override
@@ -68,21 +76,25 @@ public final class ViewPlanner implements ViewAccess {
 
   @Override
   public @Nullable Row predictLocation(DocumentId id, Snapshot snapshot) {
-    List<MaterializedView> views =
-        locationProjection.fields().isEmpty()
-            ? List.of()
-            : listCopies(List.of(locationProjection), Condition.All.TRUE);
-    if (views.isEmpty()) {
-      return null;
+    for (RowProjection projection : locationProjections) {
+      List<MaterializedView> views = listCopies(List.of(projection), Condition.All.TRUE);
+      if (!views.isEmpty()) {
+        return fetchHeader(views, projection, id, snapshot);
+      }
     }
+    return null;
+  }
+
+  private @Nullable Row fetchHeader(
+      List<MaterializedView> views, RowProjection projection, DocumentId id, Snapshot snapshot) {
     QueryContext context = QueryContext.createUnlimited(Deadline.after(LOCATION_TIMEOUT));
     Subquery.Fetch fetch =
-        new Subquery.Fetch(IdList.of(id), List.of(locationProjection), null, Integer.MAX_VALUE);
+        new Subquery.Fetch(IdList.of(id), List.of(projection), null, Integer.MAX_VALUE);
     try {
       return new ViewCopy(new ViewClient(this, snapshot, context, null), views)
           .startFetch(fetch).get().results().stream()
               .filter(result -> !result.getIds().isEmpty())
-              .flatMap(result -> result.readRows(0, 0, locationProjection).stream())
+              .flatMap(result -> result.readRows(0, 0, projection).stream())
               .findFirst()
               .orElse(null);
     } catch (DocfedException _) {
