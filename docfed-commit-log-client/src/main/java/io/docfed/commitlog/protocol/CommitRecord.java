@@ -115,7 +115,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
             ? new Import(
                 input.readString(),
                 Codecs.readMap(input, ByteReader::readByteArray),
-                input.remaining() > 0 ? IdRange.read(input) : IdRange.ALL)
+                input.getRemaining() > 0 ? IdRange.read(input) : IdRange.ALL)
             : new Amendment(
                 DocumentId.read(input),
                 AmendmentInfo.read(input),

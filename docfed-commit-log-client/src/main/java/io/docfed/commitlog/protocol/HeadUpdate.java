@@ -41,6 +41,6 @@ public record HeadUpdate(
         input.readVarLong(),
         input.readVarLong(),
         Codecs.readMap(input, ByteReader::readVarLong),
-        input.remaining() > 0 ? Codecs.readList(input, IdRange::read) : List.of());
+        input.getRemaining() > 0 ? Codecs.readList(input, IdRange::read) : List.of());
   }
 }

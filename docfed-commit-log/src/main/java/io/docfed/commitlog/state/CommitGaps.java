@@ -69,7 +69,7 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
   /** Reads to the end of the input. */
   static CommitGaps read(ByteReader input) {
     CommitGaps gaps = NONE;
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       gaps = gaps.withGap(input.readVarLong(), input.readVarLong());
     }
     return gaps;

@@ -140,7 +140,7 @@ final class Forwarder implements AutoCloseable {
   private static AmendmentOutcome decodeOutcome(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     long number = input.readVarLong();
-    if (input.remaining() == 0) {
+    if (input.getRemaining() == 0) {
       return number == 0 ? new AmendmentOutcome.Pending() : new AmendmentOutcome.Committed(number);
     }
     return new AmendmentOutcome.Aborted(

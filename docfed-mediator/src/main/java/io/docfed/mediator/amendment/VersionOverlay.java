@@ -131,7 +131,7 @@ public final class VersionOverlay implements SourceClient {
           }
         } else {
           ByteReader block = stored.openBlock(documentIndex, i);
-          result.getData().writeBytes(block.getArray(), block.getPosition(), block.remaining());
+          result.getData().writeBytes(block.getArray(), block.getPosition(), block.getRemaining());
         }
         result.endBlock(
             stored.getRowCount(documentIndex, i), stored.getTotalCount(documentIndex, i));

@@ -75,7 +75,7 @@ public final class RecordSpool implements Closeable {
 
     /** The decoder must consume exactly one record. */
     public <T> T readRecord(Function<ByteReader, T> decoder) throws IOException {
-      if (input.remaining() == 0) {
+      if (input.getRemaining() == 0) {
         input =
             chunks.hasNext()
                 ? new ByteReader(readChunk(chunks.next()))

@@ -36,7 +36,7 @@ public final class ByteReader {
     return position;
   }
 
-  public int remaining() {
+  public int getRemaining() {
     return end - position;
   }
 
@@ -125,7 +125,7 @@ public final class ByteReader {
   private void checkRemaining(int byteCount) {
     if (byteCount < 0 || byteCount > end - position) {
       throw new IllegalArgumentException(
-          "expected " + byteCount + " bytes at offset " + position + ", found " + remaining());
+          "expected " + byteCount + " bytes at offset " + position + ", found " + getRemaining());
     }
   }
 }

@@ -90,7 +90,7 @@ public final class FetchResult {
       selected.addDocument(ids.get(documentIndex));
       for (int index = firstIndex; index < firstIndex + fetch.projections().size(); index++) {
         ByteReader block = openBlock(documentIndex, index);
-        selected.getData().writeBytes(data, block.getPosition(), block.remaining());
+        selected.getData().writeBytes(data, block.getPosition(), block.getRemaining());
         selected.endBlock(getRowCount(documentIndex, index), getTotalCount(documentIndex, index));
       }
     }

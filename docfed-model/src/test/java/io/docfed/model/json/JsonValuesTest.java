@@ -111,7 +111,7 @@ class JsonValuesTest {
     ByteReader reader = new ByteReader(input, 0, encoded.size());
     ByteWriter json = new ByteWriter(spareBytes);
     new RowTranscoder(List.of(field), '{').transcode(reader, json, numbersAsStrings);
-    assertThat(reader.remaining()).isZero();
+    assertThat(reader.getRemaining()).isZero();
     return new String(json.toByteArray(), StandardCharsets.UTF_8);
   }
 }

@@ -58,7 +58,7 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
                 new byte[0],
                 Deadline.createUnlimited()));
     List<String> names = new ArrayList<>();
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       names.add(input.readString());
     }
     return names;

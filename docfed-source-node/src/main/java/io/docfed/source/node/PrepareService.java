@@ -125,7 +125,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             long snapshot = input.readVarLong();
             input.readVarLong();
             boolean reservesValues = false;
-            while (input.remaining() > 0) {
+            while (input.getRemaining() > 0) {
               DocumentChange change = checkChange(DocumentChange.read(input));
               intents.add(data.intents.checkAndEncode(snapshot, change, puts));
               reservesValues |= !intents.getLast().constraintValues().isEmpty();

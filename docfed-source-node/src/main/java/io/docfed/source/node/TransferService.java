@@ -134,7 +134,7 @@ final class TransferService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     state.awaitCommit(input.readVarLong(), call.getDeadline());
     ShardData data = storage.call(current -> current);
-    boolean isBackup = input.remaining() > 0;
+    boolean isBackup = input.getRemaining() > 0;
     if (!isBackup) {
       checkCopyIsComplete(call);
     }

@@ -226,7 +226,7 @@ final class History {
     int partIndex = input.readVarInt();
     long importPosition = input.readVarLong();
     DocumentChange change = DocumentChange.read(input);
-    return input.remaining() == 0
+    return input.getRemaining() == 0
         ? new Revision(position, partIndex, importPosition, change, value.length)
         : new Revision(position, partIndex, importPosition, change.id(), StagedImage.read(input));
   }
@@ -242,7 +242,7 @@ final class History {
 
   private void readState(ByteReader input) {
     oldestSnapshot = input.readVarLong();
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       importPositions.add(input.readVarLong());
     }
   }

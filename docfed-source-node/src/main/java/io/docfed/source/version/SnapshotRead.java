@@ -204,7 +204,7 @@ final class SnapshotRead {
           result.endBlock(0, stored.getTotalCount(storedIndex, i));
         } else {
           ByteReader block = stored.openBlock(storedIndex, i);
-          result.getData().writeBytes(block.getArray(), block.getPosition(), block.remaining());
+          result.getData().writeBytes(block.getArray(), block.getPosition(), block.getRemaining());
           result.endBlock(stored.getRowCount(storedIndex, i), stored.getTotalCount(storedIndex, i));
         }
       }

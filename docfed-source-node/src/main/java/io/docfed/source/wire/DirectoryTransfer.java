@@ -77,9 +77,9 @@ public final class DirectoryTransfer {
       for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
         ByteReader input = new ByteReader(item);
         Path file = directory.resolve(input.readString());
-        boolean isLastChunk = input.remaining() < CHUNK_BYTES;
+        boolean isLastChunk = input.getRemaining() < CHUNK_BYTES;
         long fileBytes =
-            appendChunk(file, ByteBuffer.wrap(item, input.getPosition(), input.remaining()));
+            appendChunk(file, ByteBuffer.wrap(item, input.getPosition(), input.getRemaining()));
         if (isLastChunk || fileBytes % SYNC_INTERVAL_BYTES == 0) {
           tasks.add(
               finisher.submit(

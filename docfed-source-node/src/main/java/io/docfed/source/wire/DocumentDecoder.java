@@ -37,7 +37,7 @@ public final class DocumentDecoder {
 
   public void readChunk(byte[] chunk) {
     ByteReader input = new ByteReader(chunk);
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       int tag = input.readVarInt();
       if (tag == DocumentEncoder.DOCUMENT_TAG) {
         endDocument();

@@ -43,7 +43,7 @@ public record GeneratedImport(
     ByteReader input = new ByteReader(manifest);
     String generatorName = input.readString();
     Map<String, String> parameters = new LinkedHashMap<>();
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       parameters.put(input.readString(), input.readString());
     }
     String checksum = parameters.remove(CHECKSUM_NAME);

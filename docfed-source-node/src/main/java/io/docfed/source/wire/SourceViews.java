@@ -81,7 +81,7 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
     ByteReader input = new ByteReader(encoded);
     String sourceName = input.readString();
     List<FragmentView> views = new ArrayList<>();
-    while (input.remaining() > 0) {
+    while (input.getRemaining() > 0) {
       int fragmentIndex = input.readVarInt();
       if (fragmentIndex >= schema.fragments().size()) {
         return null;

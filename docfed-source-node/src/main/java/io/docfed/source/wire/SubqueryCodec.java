@@ -315,7 +315,7 @@ public final class SubqueryCodec {
 
   /** Reads what follows the result. A node of release 0.1 sends nothing there. */
   public static long readServiceNanos(ByteReader input) {
-    return input.remaining() == 0 ? 0 : input.readVarLong();
+    return input.getRemaining() == 0 ? 0 : input.readVarLong();
   }
 
   @SuppressWarnings("unchecked") // Each subquery type fixes its result type.

@@ -120,7 +120,7 @@ public final class SliceTransfer {
       ByteReader input =
           new ByteReader(
               peer.call(Lane.INTERACTIVE, LIST_METHOD, request, Deadline.after(LIST_TIMEOUT)));
-      while (input.remaining() > 0) {
+      while (input.getRemaining() > 0) {
         offers.add(new PeerSlice(peer, IdRange.read(input), (String) Values.read(input)));
       }
     } catch (DocfedException e) {

@@ -29,7 +29,7 @@ public record ViewHostStatus(
         input.readBoolean(),
         input.readBoolean() ? ViewLayout.read(input) : null,
         Codecs.readList(input, ViewStatus::read),
-        Duration.ofMillis(input.remaining() > 0 ? input.readVarLong() : Long.MAX_VALUE));
+        Duration.ofMillis(input.getRemaining() > 0 ? input.readVarLong() : Long.MAX_VALUE));
   }
 
   public Optional<ViewStatus> findView(String name) {

@@ -64,13 +64,13 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
       if (uncoveredIds.isEmpty() || views.size() == 1) {
         return new RowCopies.Rows(results, uncoveredIds);
       }
-      RowCopies.Rows rest =
+      RowCopies.Rows remainder =
           new ViewCopy(client, views.subList(1, views.size()))
               .startFetch(
                   new Subquery.Fetch(uncoveredIds, fetch.projections(), null, fetch.maxBytes()))
               .get();
-      results.addAll(rest.results());
-      return new RowCopies.Rows(results, rest.uncoveredIds());
+      results.addAll(remainder.results());
+      return new RowCopies.Rows(results, remainder.uncoveredIds());
     };
   }
 }

@@ -128,13 +128,13 @@ final class DocumentSpool implements AutoCloseable {
       for (int ordinal = 0; ordinal < order.length; ordinal++) {
         long offset = offsets.getLong(order[ordinal]);
         ByteReader input = readChunk(file, offset);
-        offset += HEADER_BYTES + input.remaining();
+        offset += HEADER_BYTES + input.getRemaining();
         long importPosition = input.readVarLong();
         for (int tag = input.readVarInt(); tag != 0; tag = input.readVarInt()) {
           visitor.visitRow(ordinal, tag - 1, input);
-          if (input.remaining() == 0) {
+          if (input.getRemaining() == 0) {
             input = readChunk(file, offset);
-            offset += HEADER_BYTES + input.remaining();
+            offset += HEADER_BYTES + input.getRemaining();
           }
         }
         visitor.endDocument(ordinal, getId(order[ordinal]), importPosition);
