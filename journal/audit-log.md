@@ -61,7 +61,7 @@ A power loss still took up to 100 ms of refusals, and of end records. Those were
 ## The resulting design
 
 A request's first record, `STARTED` or a refusal, is synced to disk before any row or error of that request leaves the mediator, and before any change takes effect. So neither a crash nor a power loss leaves an answer, a refusal or a change unaudited. If the sync fails or outlasts the request's timeout, the client gets only an error that says so.
-A read runs while its record is synced. Concurrent requests share a sync, and at most 1,000 syncs start in a second. An answer takes at least one sync, so give the mediator's data directory a disk with low sync latency.
+A read runs while its record is synced. Concurrent requests share a sync, and syncs are spaced by 0.2 ms for each waiting request, up to 2 ms. An answer takes at least one sync, so give the mediator's data directory a disk with low sync latency.
 An end record is written after the answer, and synced within 100 ms. A crash or a power loss in that time loses the row count, the duration and the outcome, which for an amendment or an import includes the version that it committed. All else is in the `STARTED` record, including a read's snapshot and an issued token's id. Read a `STARTED` record without an end record as a request that may have succeeded in full.
 
 A connection has one refusal in progress at a time. Without a valid token, `text` is cut at 256 characters. While 16 MiB of records await a sync, a refusal is replaced by 503 and has no record.

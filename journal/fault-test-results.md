@@ -184,7 +184,7 @@ All are in `docfed-system-tests`. The commit log has its own tests and a simulat
 | `DifferentialTest` | Random schemas, fragmentations, capabilities, shards, queries, cursors, amendments, imports, row filters and outages agree with an evaluator over whole documents, with and without materialized views. `-Ddifferential.firstSeed` and `-Ddifferential.seedCount` select more federations: seeds 5200 to 5211 and 5300 to 5307 show no difference. |
 | `MixedDifferentialTest` | The same with sources on PostgreSQL, under an English collation, and on MongoDB. Seeds 5200 to 5205 and 5300 to 5303 show no difference. |
 | `ViewCoverageDifferentialTest` | Random views that are complete, half built, lagging, damaged or dead change no row. 62 seeds pass. |
-| `PushdownPitfallsTest` | Letter case, trailing spaces, NULL, negations, decimal rounding, 2^53+1, LIMIT under a join, tied rows and repeated cursors, with and without pushdown. |
+| `PushdownEdgeCaseTest` | Letter case, trailing spaces, NULL, negations, decimal rounding, 2^53+1, LIMIT under a join, tied rows and repeated cursors, with and without pushdown. |
 | `ScaleFailuresTest` | Eight stalled readers of 500,000 items fit a 256 MiB heap. A filter that keeps 0.01% moves under 3 KB a match, in nine spellings. An amendment between subqueries tears nothing. A source that dies or pauses mid-query is named, and holds no threads. |
 | `CancellationTest` | A timeout, a disconnect and a cancellation each reach a blocked source. |
 | `ClusterCommandsTest` | Amendments survive SIGKILL of every process, and time zones change no result. |
