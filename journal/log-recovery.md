@@ -63,7 +63,7 @@ backups need no coordination with the log. It has no write-ahead log, since the 
 | A snapshot stays readable for 10 minutes after it is superseded. | Each leader continues the log's own clock with its monotonic one. Wall clocks expire nothing. | `CommitLogTest`, `SimulationTest` |
 | A log that lost or replaced commits is refused. | Each commit has a checksum over all before it. Sources store theirs, and a mediator remembers its own while it runs. | `CommitLogNodeTest` |
 
-The leader appends in bursts, 4 ms apart, or 10 ms while proposals overlap.
+The leader appends at once up to 300 proposals a second, and in bursts 10 ms apart from 500.
 Callers on one mediator share snapshot reads, and never join one that is already in flight.
 Sources and materialized views follow the log by long polling, and a commit wakes only the followers of its shards or its id range. A snapshot carries the ids of the last 2,048 commits, so a view waits only for those in its range.
 
