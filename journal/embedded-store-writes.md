@@ -50,5 +50,5 @@ A write is one RocksDB batch with the changes, the position and the source node'
 - A large `create` is built as a segment before its commit, and a large `drop` only shadows its document.
 - Small segments merge with a size ratio of 4. A large one is rewritten when 40% of it is shadowed, or when more than 4 overlap. A merge waits while the disk has no room for its output.
 
-A bulk load accepts documents in any order. It spools up to 1 GiB, or until half of the disk's free space is gone, then sorts, and writes a segment. Segments of unordered input are merged at the end, which needs their size again on disk.
+A bulk load accepts documents in any order. It spools up to 1 GiB, or until a third of the disk's free space is gone, then sorts, and writes a segment. Segments of unordered input are merged at the end, which needs their size again on disk.
 A smaller heap gives smaller segments: 128 MiB gives about 800,000 documents each.

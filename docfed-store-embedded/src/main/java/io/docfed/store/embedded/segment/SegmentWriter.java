@@ -74,21 +74,22 @@ public final class SegmentWriter implements AutoCloseable {
   public void endDocument() throws IOException {
     DocumentSpool current = Objects.requireNonNull(spool);
     current.endDocument();
-    if (getFill(current) >= 1 || hasUsedHalfOfFreeSpace(current)) {
+    if (getFill(current) >= 1 || hasUsedShareOfFreeSpace(current)) {
       endSegment();
     }
   }
 
   /**
-   * Any number of writers, in any processes, may share the disk. If each ends its segment at this
-   * point, their spools together leave enough space for their segments.
+   * Any number of writers, in any processes, may share the disk. If each ends its segment once a
+   * third of the free space is gone, their segments fit even at twice the size of their spools.
+   * With many indexes, a segment is larger than its spool.
    */
-  private boolean hasUsedHalfOfFreeSpace(DocumentSpool current) {
+  private boolean hasUsedShareOfFreeSpace(DocumentSpool current) {
     if (current.getByteCount() < nextSpaceCheckBytes) {
       return false;
     }
     nextSpaceCheckBytes = current.getByteCount() + SPACE_CHECK_INTERVAL_BYTES;
-    return directory.toFile().getUsableSpace() < initialFreeBytes / 2;
+    return directory.toFile().getUsableSpace() < initialFreeBytes / 3 * 2;
   }
 
   /** Returns the files, which the caller then owns. */
