@@ -32,9 +32,15 @@ final class ReplicaSet extends ReplicaGroup {
 
   @Override
   DocfedException toShardFailure(DocfedException failure) {
-    return failure.getCode() == ErrorCode.SOURCE_UNREACHABLE
-        ? DocfedException.createSourceUnreachable(
-            List.of(shard.source().name()), failure.getMessage())
-        : failure;
+    return switch (failure.getCode()) {
+      case SOURCE_UNREACHABLE ->
+          DocfedException.createSourceUnreachable(
+              List.of(shard.source().name()), failure.getMessage());
+      // A node does not name itself in an unexpected failure, such as a full disk.
+      case INTERNAL ->
+          new DocfedException(
+              ErrorCode.INTERNAL, "a node of " + shard + " failed: " + failure.getMessage());
+      default -> failure;
+    };
   }
 }
