@@ -1,0 +1,52 @@
+# 3 billion dossiers with materialized views
+
+[docs/scaling.md](../docs/scaling.md) has the final figures. This entry has what led to them. The [earlier run](scaling-with-cached-views.md) at this size had a p99 of 360 ms and 97 calls a search.
+All machines are virtual and share their hosts, and each figure is from one run.
+
+## Views that fit
+
+The views had to stay within a quarter of the sources' 810 bytes a dossier, and within 60 disks of 24 GiB. They took 196 bytes at 3 million and 223 at 300 million, because a slice's dictionary of traders grows with the data set.
+One slice of 4 million, generated with the 10 million traders of the full size, showed where the bytes were:
+
+| `all_dossiers`, bytes a dossier | derived indexes | declared only (calculated) |
+|---|--:|--:|
+| the header's indexes | 54.5 | 24.5 |
+| the payments' indexes | 17.3 | 5.8 |
+| the other indexes | 11.5 | 11.3 |
+| rows and dictionaries, with whole inspections and payments | 134 | 134 |
+
+The store derived eight pairs of header fields, and its limit had dropped those with `carrier`, the field that searches use most. A view that lists `indexes` now gets exactly those.
+That paid for `paid_at` (12.7 bytes), the one field for which every page still called the treasury, which has one replica and so cannot be hedged.
+
+- Not built: a common divisor for a column, which would store whole seconds in 20 bits fewer (about 8 bytes a dossier). It changes the segment format.
+- Found on the way: in a slice of 4 million, `mrn` exceeds the dictionary's heap limit. It is then stored as text with a hash index, and `prefix_indexes` has no effect.
+
+## The rehearsal
+
+300 million dossiers on 83 machines, with 40 tariff shards in ranges of 4 and 10 view shards, at 1,500 searches/s.
+
+| run | seconds | p50 ms | p99 ms | `count_by_port` p99 | amendments' p99 |
+|---|--:|--:|--:|--:|--:|
+| all six mediators | 60, 35 | 18, 17 | 88, 81 | 55, 54 | 99, 86 |
+| only the four whose hosts withheld no CPU | 18 | 14 | 39 | 24 | 54 |
+| the same, without large fetches | 18 | 13 | 36 | 19 | 56 |
+| the four, while a view machine and a hot range's machine are destroyed | 40 | 15 | 48 | 29 | 60 |
+
+`count_by_port` made no call to a source or view node, so its tail had to come from the mediator or the log. Two mediators' hosts withheld 0.7 to 1.2 cores while those used 2 to 2.7, and leaving them out halved the p99 with half again the load on the others.
+That confirms the guess of [the runs before](scaling.md#300-million-with-materialized-views). Hedging hides a slow replica, but nothing hides the machine that holds the client's connection. The large fetch costs only 3 ms.
+
+The rehearsal also found four faults:
+
+| fault | fix |
+|---|---|
+| A ranged shard generated its data on one thread, because the threads divided all ids and not the shard's | They divide its range. 7.5 million dossiers took 300 s before, and 150 s after |
+| Two imports of one data set discarded each other's complete shards without end, which cost 12 minutes | A complete shard is kept |
+| With whole inspections and payments in the view, a page made three calls to each view shard, one for each source's part | One call fetches all parts, also from a filtered view that the search implies |
+| The first seconds of every run had a p99 of 350 to 600 ms, on a warm cluster too | That was the driver's own cold code. It now warms itself up |
+
+## The load
+
+Two of 138 shards filled their disks in the last minute of the load. A writer ended its segment once half of the free space was gone, which assumes that a segment is no larger than its spool. With a port's indexes it is larger.
+The limit is now a third; that change has not run at this size. I moved a neighbouring shard of each to a second disk and repeated the command, which kept the other 136. The error had not named the shard, and now does.
+
+The sparse views are built from cold sources by 4 KiB reads, about 25 MB/s for each machine, although they touch most pages. Reading ahead when a fetch's ids are that dense is the next step for the build.
