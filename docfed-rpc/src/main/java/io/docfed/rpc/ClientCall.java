@@ -22,7 +22,10 @@ public final class ClientCall {
     this.listener = listener;
   }
 
-  /** Tells the server to stop. An outcome that is already arriving may still reach the listener. */
+  /**
+   * Sends a cancellation to the server. An outcome that is already arriving may still reach the
+   * listener.
+   */
   public void cancel() {
     ClientConnection current = connection;
     if (current != null) {

@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
  * The succession of connections for one lane of one peer.
  *
  * <p>After a refusal or a reset, the next call simply connects again, which fails quickly and
- * notices a restarted peer at once. After an inactivity timeout that would make every call wait, so
- * calls fail immediately while one connection attempt at a time waits for the peer.
+ * detects a restarted peer immediately. After an inactivity timeout that would make every call
+ * wait, so calls fail immediately while one connection attempt at a time waits for the peer.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);

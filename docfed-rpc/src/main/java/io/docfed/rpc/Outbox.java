@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Waking a peer and being woken by its answer costs far more than a small call does. So under
  * load a paced outbox writes at fixed ticks: the calls of many queries to one peer share a system
- * call at each end, and no caller has to wake the loop. At low rates it writes at once.
+ * call at each end, and no caller has to wake the loop. At low rates it writes immediately.
  * journal/rpc-batching.md has the measurements.
  */
 final class Outbox {

@@ -11,8 +11,8 @@ import java.util.concurrent.ExecutionException;
  *
  * <p>Every call ends at its deadline, and within 200 ms of that deadline's cancellation. A peer
  * that sends nothing for a second (longer on the bulk lane, and while this machine is
- * oversubscribed) fails its calls, and further calls fail at once until it answers again. Calls are
- * never retried here.
+ * oversubscribed) fails its calls, and further calls fail immediately until it answers again. Calls
+ * are never retried here.
  */
 public final class Peer implements AutoCloseable {
   private final Transport transport;

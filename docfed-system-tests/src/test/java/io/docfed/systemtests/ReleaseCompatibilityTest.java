@@ -57,7 +57,7 @@ class ReleaseCompatibilityTest {
   }
 
   @Test
-  void opensTheReleasesClusterDirectory() throws Exception {
+  void opensClusterDirectoryOfTheRelease() throws Exception {
     JsonNode expected = readAnswers("cluster-answers.json");
 
     startCluster();
@@ -74,7 +74,7 @@ class ReleaseCompatibilityTest {
   }
 
   @Test
-  void restoresTheReleasesBackup() throws Exception {
+  void restoresBackupOfTheRelease() throws Exception {
     JsonNode expected = readAnswers("backup-answers.json");
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
 

@@ -28,7 +28,9 @@ final class JsonScanner {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  /** Text that is expected in the input, of which the first three words are compared at once. */
+  /**
+   * Text that is expected in the input, of which the first three words are compared in one step.
+   */
   static final class Token {
     private static final int WORD_BYTES = 3 * Long.BYTES;
 

@@ -162,7 +162,7 @@ public final class CustomsDocuments {
     };
   }
 
-  /** Converts long lists lazily, so that a huge dossier is never in memory at once. */
+  /** Converts long lists lazily, so that a huge dossier is never entirely in memory. */
   private static <T> List<Row> convertItems(List<T> items, Function<T, Row> converter) {
     List<Row> rows = Lists.transform(items, converter::apply);
     return items.size() < CustomsGenerator.HUGE_ITEM_COUNT ? new ArrayList<>(rows) : rows;

@@ -68,7 +68,7 @@ public final class JvmOptions {
               "-XX:+AlwaysPreTouch",
               "-XX:MaxHeapFreeRatio=100",
               "-XX:GCTimeRatio=1",
-              // A pause touches what it adds to the heap, by default several gigabytes at once.
+              // A pause touches what it adds to the heap, by default several gigabytes in one step.
               "-XX:+UnlockExperimentalVMOptions",
               "-XX:G1ExpandByPercentOfAvailable=1",
               // What survives one collection is mostly the history of views, which is kept for

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Passes proposals to Raft in bursts, once they are frequent. Each burst costs three fsyncs and a
- * dozen thread wake-ups, whatever its size, and its followers get its commits at once. See
+ * dozen thread wake-ups, whatever its size, and its followers get its commits in one message. See
  * journal/group-commit.md.
  */
 final class GroupCommit {

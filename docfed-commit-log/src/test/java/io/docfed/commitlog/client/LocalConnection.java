@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** A log of one member on the heap, which applies each command at once. */
+/** A log of one member on the heap, which applies each command immediately. */
 final class LocalConnection implements LogConnection {
   private final LogStateMachine stateMachine = new LogStateMachine(new MemoryKeyValueStore());
   private final QueryServer queryServer = new QueryServer(stateMachine);

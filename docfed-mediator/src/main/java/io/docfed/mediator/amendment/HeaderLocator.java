@@ -10,7 +10,7 @@ import io.docfed.model.value.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Guesses which partition holds a part of a header, which an id does not reveal. Thread-safe. */
+/** Predicts which partition holds a part of a header, which an id does not reveal. Thread-safe. */
 final class HeaderLocator {
   private static final int MAX_CACHED_HOLDER_COUNT = 100_000;
 

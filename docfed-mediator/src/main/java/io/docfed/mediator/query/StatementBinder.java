@@ -156,15 +156,15 @@ final class StatementBinder {
     setsBySlot.put(slot, List.copyOf(set));
   }
 
-  /** Without toleratesUnknown, a filter that reads an unknown result fails. */
-  private PreparedQuery prepare(SelectPlan plan, boolean toleratesUnknown) {
+  /** Without allowsUnknown, a filter that reads an unknown result fails. */
+  private PreparedQuery prepare(SelectPlan plan, boolean allowsUnknown) {
     SelectPlan bound =
         plan.mapExpressions(
             this::expandSets,
             filter -> {
               Expression expanded = expandSets(filter);
               return Simplifier.simplifyFilter(
-                  toleratesUnknown ? assumeUnknown(expanded, false) : expanded);
+                  allowsUnknown ? assumeUnknown(expanded, false) : expanded);
             });
     return new PreparedQuery(bound, statement.query().getAccess(), slot -> !isUnknown(slot));
   }

@@ -61,7 +61,7 @@ class EvaluationLimitsTest {
     assertThat(governor.sliceCount).isGreaterThan(10);
   }
 
-  /** Each statement holds at least five copies of the text at once. */
+  /** Each statement holds at least five copies of the text simultaneously. */
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -99,17 +99,17 @@ class JsonValuesTest {
     ByteWriter encoded = new ByteWriter();
     RowCodec.write(encoded, List.of(field), Row.of(storedValue));
     String json = transcodeRow(field, encoded, numbersAsStrings, 1);
-    // Only arrays with spare bytes are copied by words.
+    // Only arrays with trailing capacity are copied by words.
     assertThat(transcodeRow(field, encoded, numbersAsStrings, 1024)).isEqualTo(json);
     return json.substring("{\"value\":".length());
   }
 
   private static String transcodeRow(
-      Field field, ByteWriter encoded, boolean numbersAsStrings, int spareBytes) {
-    byte[] input = Arrays.copyOf(encoded.getArray(), encoded.size() + spareBytes);
+      Field field, ByteWriter encoded, boolean numbersAsStrings, int extraBytes) {
+    byte[] input = Arrays.copyOf(encoded.getArray(), encoded.size() + extraBytes);
     Arrays.fill(input, encoded.size(), input.length, (byte) '"');
     ByteReader reader = new ByteReader(input, 0, encoded.size());
-    ByteWriter json = new ByteWriter(spareBytes);
+    ByteWriter json = new ByteWriter(extraBytes);
     new RowTranscoder(List.of(field), '{').transcode(reader, json, numbersAsStrings);
     assertThat(reader.getRemaining()).isZero();
     return new String(json.toByteArray(), StandardCharsets.UTF_8);

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Tells when separate subqueries could show a document in two states. A read-only source has no
+ * Detects when separate subqueries could show a document in two states. A read-only source has no
  * snapshots, so only what one subquery reads of it is consistent.
  */
 public final class ReadOnlyReads {

@@ -82,7 +82,10 @@ public final class CatalogEndpoints {
     exchange.writeJson(body);
   }
 
-  /** Lists the value sets that select a source, from which a client can tell who holds a part. */
+  /**
+   * Lists the value sets that select a source, from which a client can determine which source holds
+   * a part.
+   */
   private static void describeView(
       ObjectNode node, Source source, FragmentView view, DocumentAccess access) {
     node.put("source", source.name()).put("read_only", source.readOnly());

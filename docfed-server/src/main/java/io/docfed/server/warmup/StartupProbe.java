@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Tells whether the nodes behind a mediator are still starting, so that its warm-up must continue.
+ * Checks whether the nodes behind a mediator are still starting, so that its warm-up must continue.
  * A minority that is not ready counts as an outage, which a mediator does not wait for.
  *
  * @param minViewReadyTime how long a view node needs searches after it has become ready

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-  /** A smaller federation starts at once. No costly search reads more documents than this. */
+  /** A smaller federation starts immediately. No costly search reads more documents than this. */
   static final int MIN_DOCUMENT_COUNT = 20_000;
 
   /** While other nodes start, the warm-up lasts up to this many times its duration. */

@@ -17,7 +17,7 @@ public interface SourceClient {
    */
   <R> CompletableFuture<Response<R>> send(Shard shard, Subquery<R> subquery, CallOptions options);
 
-  /** Returns false while no replica of the shard is believed to be ready. Never blocks. */
+  /** Returns false while no replica of the shard was last known to be ready. Never blocks. */
   default boolean isReachable(Shard shard) {
     return true;
   }

@@ -14,7 +14,7 @@ explain: EXPLAIN (ANALYZE | '(' ANALYZE ')')?;
 
 query: with? term queryTail;
 
-// A subquery never starts with a parenthesis, so that two tokens tell it from an expression.
+// A subquery never starts with a parenthesis, so that two tokens distinguish it from an expression.
 subquery: (with term | select | values) queryTail;
 
 queryTail: union* (ORDER BY sortItem (',' sortItem)*)? (limit offset? | offset limit?)?;

@@ -184,7 +184,7 @@ public final class Segment {
         .map(table -> Objects.requireNonNull(findTable(table.fragmentIndex())));
   }
 
-  /** Returns false if the last reference is gone. */
+  /** Returns false if the last reference has been released. */
   boolean tryRetain() {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }

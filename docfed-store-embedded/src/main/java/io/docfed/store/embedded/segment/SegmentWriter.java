@@ -81,7 +81,7 @@ public final class SegmentWriter implements AutoCloseable {
 
   /**
    * Any number of writers, in any processes, may share the disk. If each ends its segment once a
-   * third of the free space is gone, their segments fit even at twice the size of their spools.
+   * third of the free space is used, their segments fit even at twice the size of their spools.
    * With many indexes, a segment is larger than its spool.
    */
   private boolean hasUsedShareOfFreeSpace(DocumentSpool current) {

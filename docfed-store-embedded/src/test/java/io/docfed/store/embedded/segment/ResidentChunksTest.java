@@ -18,7 +18,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each segment has one chunk, and the budget has room for one copy. */
+/** Each segment has one chunk, and the budget allows one copy. */
 @EnabledOnOs(OS.LINUX)
 class ResidentChunksTest {
   /** Each read verifies one block, so this many request a copy. */
