@@ -18,7 +18,7 @@ import java.util.TreeSet;
 
 /** Compares one query's answer with the timeline, at a snapshot that real time permits. */
 final class ReadChecker {
-  private static final Set<String> PERMITTED_ERRORS =
+  static final Set<String> PERMITTED_ERRORS =
       Set.of(
           RecordingClient.NO_RESPONSE,
           "SOURCE_UNREACHABLE",

@@ -65,7 +65,9 @@ public final class Workload implements AutoCloseable {
       ObjectNode request =
           RequestGenerator.createRequest(runId + "-create-" + id, id).set("create", document);
       amendmentIds.add(request.path("amendment_id").asText());
-      Outcome outcome = sendAmendment(request);
+      long deadline = history.getTimeMicros() + RECOVERY_TIMEOUT.toNanos() / 1000;
+      Outcome outcome =
+          retryUntil(deadline, () -> sendAmendment(request), result -> !isTransient(result));
       if (outcome.status() != Status.COMMITTED) {
         throw new IllegalStateException(
             "cannot create dossier " + id + " (each run needs a new seed): " + outcome);
@@ -201,6 +203,12 @@ public final class Workload implements AutoCloseable {
 
   private static boolean isFinal(Outcome outcome) {
     return outcome.status() == Status.COMMITTED || outcome.status() == Status.ABORTED;
+  }
+
+  private static boolean isTransient(Outcome outcome) {
+    return !isFinal(outcome)
+        || (outcome.errorCode() != null
+            && ReadChecker.PERMITTED_ERRORS.contains(outcome.errorCode()));
   }
 
   private interface Request<T> {
