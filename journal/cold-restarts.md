@@ -45,9 +45,37 @@ period ends before each has been used once. The drain now goes on while connecti
 
 The only mediator of a cluster does not warm up, because its clients would wait longer for it than for a cold one.
 
+## Restarting the whole cluster
+
+At 300 million dossiers, p99 in the first 30 s after a restart was 373 to 1,393 ms, against a target of 200 ms. There were three causes.
+
+**The driver was cold too.** On a warm cluster, a run's first second had a p99 of 635, 733 and 532 ms, and the driver's own send delay was over 300 ms. It now runs its traffic for 3 s against a mock server on loopback. The same second then had 41, 37 and 24 ms, in alternating runs at 250 searches/s.
+
+**The warm-up ended before the other nodes had started.** One mediator completed 11 searches in its 5 s. The time now counts from when at least half of the source nodes and of the view nodes are ready, and a view node reports how long it has been ready, so that a new one gets 15 s.
+Waiting for every node would let one dead port delay each restart of a mediator. A fixed number of searches would delay slow machines most. A mediator that restarts alone still takes 5 s.
+
+**The first amendments stalled searches.** Their first two seconds had a p99 of 307 to 672 ms in three local restarts. A mediator loaded 230 classes then, half of them lambdas, on the carrier threads that searches need, and the searches ran code for changed documents for the first time.
+
+| option | result |
+|---|---|
+| Real commits that change nothing | Not built. They take commit numbers, and would run statements in an owner's database |
+| Previews | Not built. They skip the queue, the batch and the outcome |
+| **Amendments to a coordinator whose writer discards everything** | Chosen. The mediator then loaded 35 classes when real ones began |
+| **Half of the sample searches at a snapshot up to 16 commits old** | Chosen. It needs amendments from the 10 minutes before the restart |
+| A scratch store in each source and view node | Not built. Their followers link about 50 classes, for 30 to 40 ms once, and the rest is in background flushes |
+
+With the two chosen changes, those seconds had 122 and 165 ms (one run; they were not measured apart).
+
+Both builds with the warm driver: 300,000 dossiers, 42 nodes on 20 shared cores, an emulated round trip of 3 ms, and 750 searches and 150 amendments a second for 20 s from readiness. No request missed.
+
+| build | load average | ready after, s | sample searches of one mediator | searches' p99 ms | amendments' p99 ms |
+|---|---|---|---|---|---|
+| before | 37, 100, 70 | 19, 21, 20 | 217, 138, 126 | 446, 1,929, 1,089 | 620, 3,338, 2,036 |
+| after | 30, 106, 42 | 27, 34, 32 | 1,698, 672, 1,099 | 132, 467, 182 | 195, 442, 306 |
+
 ## What is left
 
-The amendment path, TLS and the PostgreSQL protocol start cold. Views that take longer than 20 s to build are still missing when the mediator listens.
+The write paths of the log, the sources and the view followers start cold, and so do the audit log, TLS and the PostgreSQL protocol. Views that are still being built when the mediator listens are missing.
 
 ## The resulting design
 

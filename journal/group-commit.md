@@ -105,6 +105,29 @@ Amendments alone at 300/s, alternating, each 25 s after a start, at a load avera
 
 Not built: remembering a hot document's rows in the mediator, and committing with the snapshot at which they were read. By estimate it saves the reads of half of the amendments, about 7% of their CPU.
 
+## A fourth profile
+
+Amendments alone at 450/s on 1 million dossiers, with 4 mediators and 2 view nodes, at a load average of 48. Thread times and async-profiler with kernel frames, one run, without the compilers:
+
+| nodes | CPU ms an amendment | wake-ups | largest parts |
+|---|--:|--:|---|
+| 30 ports | 2.6 | 13.5 | event loop 1.2, follower 0.6, intent writer 0.6, of which a third is the fsync |
+| tariff, treasury, lab | 1.7 | 13.6 | event loops 0.6, intent writers 0.6 |
+| log | 2.0 | 16.4 | event loops 0.7, applying 0.5, appending 0.4 |
+| mediators | 3.5 | 41 | carriers 1.6, event loops 1.1, audit 0.3. Idle timers and wake-ups count in full here; beside searches it is about 1.1 |
+| view nodes | 1.3 | 8.3 | follower 0.5, flushes and merges 0.2 |
+
+The profile is flat. A port's samples are 34% Java, 33% kernel, 20% native code and 13% compiler, and no Java method has over 2% of them. A port is woken three times for an amendment: the read, the prepare and the commit. Only fewer messages would help, and **none of these options was worth its cost, so the CPU was not reduced**:
+
+| option | gain, of an amendment's CPU | why not |
+|---|---|---|
+| Flush intents at most every 5 ms, above 200 prepares/s at a node | Built. At 500/s, the tariff's and the treasury's wake-ups fell from 5.5 and 5.0 to 4.0 and 3.8, of 81 in all. Their intent writers saved 0.08 ms, under 1%, in one pair of runs | It adds 2.5 ms to each amendment in a burst |
+| Keep a hot document's rows in the mediator | 5%, estimated | A second copy of the rows from which commits are computed |
+| Push commits to followers instead of answering polls | 6%, estimated | Streams need their own detection of a changed leader, and a slow follower would lose its batching |
+| Bursts 20 ms apart | 10% above 600/s, estimated | The hottest document's p99 is already above 50 ms in a burst |
+
+The log now paces by its rate: see [amendment-round-trips.md](amendment-round-trips.md).
+
 ## Amendment rates and latencies
 
 On 33 sources with 200,000 dossiers and 2 mediators, all on one shared 32-core virtual machine with a load

@@ -79,7 +79,7 @@ The warm-up is bounded by time, so a busy machine gets less of it: 200 to 400 se
 
 At 300 million on real machines, 1,500 searches/s from the moment of readiness had no miss, and a p99 of 365 ms in the first 30 s (one run). Seconds 6 and 7 had 623 and 412 ms, for an unknown reason.
 Three suspects were removed afterwards, without a measurement of each: full collections forced by class loading, the growth of a view node's heap, and history expiry on the follower's thread.
-The likeliest cause is the first amendments, whose driver started about 5 s after the others: no warm-up covers their path. It was not reproduced at 3 million, where the best run above had amendments from the start and a worst second of 140 ms.
+[cold-restarts.md](cold-restarts.md#restarting-the-whole-cluster) has the later findings. The likeliest cause then was the first amendments, whose driver started about 5 s after the others: no warm-up covered their path. It was not reproduced at 3 million, where the best run above had amendments from the start and a worst second of 140 ms.
 
 ## Left
 

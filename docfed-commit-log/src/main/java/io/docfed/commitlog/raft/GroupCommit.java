@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Passes proposals to Raft in bursts, once they are frequent. Each burst costs three fsyncs and a
  * dozen thread wake-ups, whatever its size, and its followers get its commits in one message. See
- * journal/group-commit.md.
+ * journal/group-commit.md and journal/amendment-round-trips.md.
  */
 final class GroupCommit {
   /** Up to this many proposals a second, waiting would add latency and gather few of them. */
