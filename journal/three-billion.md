@@ -40,7 +40,7 @@ The rehearsal also found four faults:
 | fault | fix |
 |---|---|
 | A ranged shard generated its data on one thread, because the threads divided all ids and not the shard's | They divide its range. 7.5 million dossiers took 300 s before, and 150 s after |
-| Two imports of one data set discarded each other's complete shards without end, which cost 12 minutes | A complete shard is kept |
+| Two imports of one data set discarded each other's complete shards for 9 minutes, until I stopped one | A complete shard is kept |
 | With whole inspections and payments in the view, a page made three calls to each view shard, one for each source's part | One call fetches all parts, also from a filtered view that the search implies |
 | The first seconds of every run had a p99 of 350 to 600 ms, on a warm cluster too | That was the driver's own cold code. It now warms itself up |
 

@@ -127,7 +127,7 @@ public final class JvmOptions {
     if (localNodeCount > ResidentMemory.DEFAULT_BUDGET_DIVISOR / 2) {
       // All nodes together may copy into at most half of the memory.
       options.add(
-          "-D" + ResidentMemory.BUDGET_PROPERTY + "=" + (memoryBytes / 2 / localNodeCount >> 20));
+          "-D" + ResidentMemory.BUDGET_PROPERTY + "=" + ((memoryBytes / 2 / localNodeCount) >> 20));
     }
     if (node.heap() != null) {
       options.add("-Xmx" + node.heap());
