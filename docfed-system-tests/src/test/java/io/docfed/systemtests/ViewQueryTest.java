@@ -231,6 +231,23 @@ class ViewQueryTest {
   }
 
   @Test
+  void readsNoBoundsOfStoredCounts() throws IOException {
+    start();
+    federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);
+    AtomicInteger sliceReadCount = new AtomicInteger();
+    federation.getViews().sliceStates =
+        _ -> {
+          sliceReadCount.incrementAndGet();
+          return SliceState.COVERED;
+        };
+    int searchCount = 5;
+    for (int i = 0; i < searchCount; i++) {
+      executeAndCompare("SELECT count(*) FROM orders d WHERE NOT EXISTS (SELECT 1 FROM d.lines)");
+    }
+    assertThat(sliceReadCount).hasValue(searchCount * 4);
+  }
+
+  @Test
   void takesNoBoundsFromShardWithUncoveredIds() throws IOException {
     start();
     federation.getViews().setShards(ShardState.REMOTE, ShardState.REMOTE);

@@ -9,6 +9,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
@@ -16,6 +17,7 @@ import io.docfed.view.ViewDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ final class ShardBounds {
   private static final int READ_CALL_COUNT = 2;
 
   private final ViewPlanner planner;
+  private final Set<Field> declaredFields;
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   private record Key(MaterializedView view, IdRange range, Field field) {}
@@ -54,8 +57,9 @@ final class ShardBounds {
   private record Bounds(
       long fingerprint, long lastCommit, long snapshot, FieldFilter.Range values) {}
 
-  ShardBounds(ViewPlanner planner) {
+  ShardBounds(ViewPlanner planner, Schema schema) {
     this.planner = planner;
+    declaredFields = Set.copyOf(schema.getHeader().getDeclaredFields());
   }
 
   /** Returns true only if no document of the shard satisfies the filters at the snapshot. */
@@ -66,7 +70,7 @@ final class ShardBounds {
       Snapshot snapshot) {
     for (FieldFilter filter : headerFilters) {
       if (filter instanceof FieldFilter.Range
-          && SliceSearch.isRangeOrder(filter.field())
+          && isBounded(filter.field())
           && entries
               .computeIfAbsent(new Key(view, shard.range(), filter.field()), Entry::new)
               .excludes(filter, shard, snapshot)) {
@@ -74,6 +78,14 @@ final class ShardBounds {
       }
     }
     return false;
+  }
+
+  /**
+   * A view's stored counts and sums do not follow the identity, and most have no zone map, so
+   * reading their bounds would scan the whole shard for nothing.
+   */
+  private boolean isBounded(Field field) {
+    return SliceSearch.isRangeOrder(field) && declaredFields.contains(field);
   }
 
   private final class Entry {

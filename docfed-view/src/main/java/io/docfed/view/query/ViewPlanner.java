@@ -47,7 +47,7 @@ public final class ViewPlanner implements ViewAccess {
   private final List<RowProjection> locationProjections;
 
   private final Map<List<Peer>, ReplicaGroup> replicaGroups = new ConcurrentHashMap<>();
-  private final ShardBounds bounds = new ShardBounds(this);
+  private final ShardBounds bounds;
   private final FanOutHistory history = new FanOutHistory();
   private final UncoveredAdmission admission =
       new UncoveredAdmission(MAX_UNCOVERED_SEARCH_COUNT, MAX_UNCOVERED_QUEUE_LENGTH);
@@ -56,6 +56,7 @@ public final class ViewPlanner implements ViewAccess {
   public ViewPlanner(Federation federation, ViewReader reader, ViewDirectory directory) {
     this.federation = federation;
     this.directory = directory;
+    bounds = new ShardBounds(this, federation.getSchema());
     evaluator = new ShardEvaluator(federation, reader);
     definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
     Fragment header = federation.getSchema().getHeader();
