@@ -55,9 +55,8 @@ materialized_views:
         sum(line_items.duty)
         - coalesce(sum(payments.amount) FILTER (WHERE status = 'PAID' AND tax_type = 'DUTY'), 0)
       inspection_count: count(inspections)
-    # Each index takes about 3 bytes a row, so this large view lists the ones it needs. Dates follow
-    # the identity, and need none.
-    indexes: [port, carrier, container_number, declared_value, duty_gap,
+    # Each index takes about 3 bytes a row, so the large views list the ones they need.
+    indexes: [port, carrier, container_number, lodged_at, declared_value, duty_gap,
               [origin_country, declared_value], [status, transport_mode, declared_value],
               parties.trader_id,
               inspections.result, inspections.test_type, inspections.lab_code,
@@ -78,6 +77,9 @@ materialized_views:
     fields: [carrier, status, transport_mode, origin_country, lodged_at, declared_value,
              parties.role, parties.trader_id, line_items.hs_code, line_items.origin_country,
              payments.tax_type, payments.amount, payments.due_date]
+    indexes: [port, carrier, origin_country, declared_value, parties.trader_id,
+              line_items.hs_code, [line_items.origin_country, line_items.hs_code],
+              [payments.status, payments.tax_type, payments.amount]]
 
 templates:
   port:

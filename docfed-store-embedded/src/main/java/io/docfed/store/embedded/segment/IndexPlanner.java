@@ -93,6 +93,10 @@ final class IndexPlanner {
       addDerivedIndexes(isClustered);
     }
     for (List<Field> fields : schema.getCompositeIndexes(view)) {
+      Field first = fields.getFirst();
+      if (fields.size() == 1 && schema.needsZoneMap(first) && isClustered.test(first)) {
+        continue;
+      }
       indexes.add(
           coarsenParts(
               fields.stream()

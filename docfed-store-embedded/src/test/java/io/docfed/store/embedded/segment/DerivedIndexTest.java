@@ -96,7 +96,7 @@ class DerivedIndexTest {
     StoreConfig config =
         new StoreConfig(
             StoreConfig.EMBEDDED_TYPE,
-            List.of(List.of(amount), List.of(state, kind, amount)),
+            List.of(List.of(amount), List.of(issued), List.of(state, kind, amount)),
             List.of(),
             Map.of(StoreConfig.DERIVE_INDEXES, false));
     ReadValidator validator = new ReadValidator(directory);
@@ -104,6 +104,7 @@ class DerivedIndexTest {
         Segment.open(writeSegment(createStoreSchema(true, config)), schema, 0, validator);
     Table table = Objects.requireNonNull(segment.findTable(Schema.HEADER_INDEX));
 
+    // The zone map serves issued, which follows the identity.
     assertThat(table.getIndexes()).hasSize(2);
     validator.runRead(
         () -> {
