@@ -1,5 +1,7 @@
 # Verifying segments as they are read
 
+Chunks that are read often are now [verified once, as copies](search-cpu.md#verified-copies). This entry covers all other reads.
+
 ## The present design: verify in every read
 
 The sections below chose marks that a count of disk reads invalidates. On real machines that count always moves, because the guest kernel reclaims idle cache, so every block was verified twice:

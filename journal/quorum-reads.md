@@ -28,7 +28,7 @@ other work held the machine's load average between 60 and 150. The third run was
 
 Option 4. The quorum read alone takes the nodes' CPU to between a quarter and a half, and the latency to less than half. Pacing saves another 0.2 cores in the nodes and
 0.2 in the client at 10,000/s, for 0.7 ms. At 1,500/s it saves almost nothing and costs 0.3 to 0.7 ms, so it is a close call: it stays because the
-score is CPU once p99 is under 50 ms. `QuorumReader.MAX_INTERVAL_NANOS = 0` gives option 3. The interval has since been made to follow the load (`search-cpu.md`).
+score is CPU once p99 is under 50 ms. `QuorumReader.MAX_INTERVAL_NANOS = 0` gives option 3. The interval has since been made to [follow the load](search-cpu.md).
 
 The read is correct only if nothing is revealed that a later read could miss. So only leaders answer queries, although a follower
 may apply a commit first, and lookups ignore a commit that is in the store but not yet published.
