@@ -2,6 +2,147 @@
 
 [docs/performance.md](../docs/performance.md) has the figures. This entry has what does not belong in a manual.
 
+## Fifth measurement: a cheaper search
+
+[The changes](search-cpu.md) have their own entry. No run was repeated or dropped.
+
+### 30 million: a stall in every second trial
+
+Commit 5f67aeee. Each round ran the new build, `--security off`, 376e76e and `--security on`, in that order, each with new processes. The amendments of earlier rounds stayed in the data.
+The host withheld 76 s of CPU during the new build's third round, against 10 and 11 s in the others.
+
+10,000/s missed the bound, so the search went on to 8,696/s. That lower rate was worse in all three rounds: p99 345 ms, 527 ms and 1.3% missed, although its p50 was lower. No collector log was kept.
+The first guess was the mediator's heap. Three later runs at 3 million, with 1,200 amendments/s on overloaded cores, showed something else: the tariff node filled its 2 GiB heap after 235 to 422 s,
+and the serial collector stopped it for 0.6, 0.8 and 1.0 s to free all but 300 MB. Rates that were held for 6 to 15 s never ran long enough to meet that pause. It is the probable cause; a concurrent collector for busy sources has not been tried.
+
+After the change to `--mix other`, every second had about the same p99. So the miss is the cost of those shapes, 6.4 to 8.3 ms of CPU each, and not of cold code.
+
+## The manual's figures at bf079f45
+
+The [customs benchmark](../docs/benchmark.md) on one machine, with its amendments and large fetches, over 4,000 connections. [Scaling](../docs/scaling.md) covers many machines.
+
+- **Hardware.** A 32-core AMD EPYC virtual machine with 125 GB, on a shared host. The 37 nodes and the driver share the cores. The [views](../docs/views.md) are in the mediator, and answers are not compressed.
+- **Checks.** Every response was checked, and 109 to 300 for each rate were compared in full (`--samples 30 --verify-time 2`). None was wrong.
+- **Figures.** Three values are three runs with new processes, in order. Times are in ms. CPU is that of all nodes for each search, without the driver's 0.3 to 0.7 ms. A *miss* is a refused or late request.
+- **Duration.** Each rate was held for only 8 s, or 6 s at 30 million. A *highest rate* had p99 <= 50, and <= 200 in each class.
+
+### Targets
+
+| target | met |
+|---|---|
+| 3 million, 16 cores, with views: about 0.9 ms of CPU a search | no: 1.5 to 1.8 at the highest rate |
+| the same without views: 5 ms of CPU at 1,500/s | no, by 13 to 16% |
+| the same without views: 3,000/s at p99 <= 50 | no, by 9 to 17% |
+| 30 million, 32 cores, 1,500/s: p99 <= 20, and each class's <= 100 | yes |
+| 30 million: 10,000/s at p99 <= 50 | no |
+| beside six 500,000-item creates or drops: p99 within 2x, no search refused | yes |
+| on PostgreSQL without views: twice the rate of postgres_fdw | no; see [the PostgreSQL store](../docs/postgresql-store.md) |
+| TLS, a row policy and auditing cost under 15% | not compared; see with TLS and a row policy |
+| twice the rate of a central OpenSearch, held for 60 s | no; see beside OpenSearch |
+
+The [journal](final-measurement.md) has the previous release's figures for cold page caches, slow sources, amendment bursts and central PostgreSQL. They were not measured again.
+
+### 3 million dossiers on 16 cores
+
+Commit 2db530b7, alternating with the previous release, 376e76e, under its own driver.
+
+```sh
+search="--duration 8 --max-p99 50 --rate-step 1.2 --max-trials 3"
+benchmarks/run-cluster.sh --dossiers 3000000 --seed 4177 --cores 0-15 \
+  -- --rate 1500,4000,6000 --warm-up 20 $search \
+  -- --no-views --rate 1500,3000 --warm-up 25 $search
+```
+
+| | with views | without views | 376e76e |
+|---|---|---|---|
+| highest rate, searches/s | 5,477, 6,000, 6,573 | 2,739, 2,500, 2,739 | 6,000, 5,477, 6,000 |
+| p99 at that rate | 16, 30, 42 | 37, 45, 44 | 38, 32, 43 |
+| CPU at that rate | 1.63, 1.78, 1.54 | 4.21, 4.60, 4.25 | 1.81, 1.86, 1.82 |
+| p50 at 1,500/s | 3.5, 3.2, 3.4 | 8.7, 8.8, 8.9 | 3.2, 3.0, 3.3 |
+| p99 at 1,500/s | 12.4, 8.6, 9.2 | 22, 24, 23 | 10.0, 8.6, 9.9 |
+| the slowest class's p99 | 17, 11, 12 | 44, 39, 44 | 22, 21, 26 |
+| CPU at 1,500/s | 3.11, 3.05, 3.39 | 5.67, 5.82, 5.72 | 3.07, 2.94, 3.11 |
+| its medians: mediator, sources, commit log | 1.58, 1.20, 0.41 | 1.92, 3.55, 0.27 | 1.48, 1.14, 0.46 |
+| calls a search | 2.0 | 39 | 2.4 |
+
+Three trials resolve a rate only to 9%, so the two releases are level. The limit is CPU: 10 to 13 of the 16 cores are busy at the highest rate, the driver included.
+
+### Beside OpenSearch
+
+A [tuned central OpenSearch](../docs/benchmark.md) and docfed with views (commit b4fd9446), alternating: 3 million dossiers, 16 cores, amendments, no large fetches.
+Each system kept its processes for all three runs, and each rate was held for 15 s. **Other jobs shared the cores** (load average 19 to 54), so the highest rates are only lower bounds.
+
+| | docfed | OpenSearch |
+|---|---|---|
+| p99 at 1,500/s | 7.4, 1,615, 10.0 | 5.2, 6.4, 6.6 |
+| CPU at 1,500/s | 2.76, 2.43, 2.83 | 1.69, 1.87, 2.23 |
+| p99 at 6,500/s | 50.6, 46% missed, 25 | 39, 6,590, 5,644 |
+| CPU at 6,500/s | 1.64, 1.90, 1.43 | 1.49, 1.57, 1.79 |
+| highest of four rates within 50 ms | 5,000, none, 6,500 | 6,500, 1,500, 1,500 |
+
+In a separate trial of 10 s, OpenSearch held 9,000/s at p99 32. It needs a copy of all data, shows a write up to 1 s late, and here stores only a dossier's first 500 items.
+The [journal](peers.md) has every run. This command compares the two with a search for each one's highest rate:
+
+```sh
+benchmarks/peers.sh --dossiers 3000000 --seed 4127 --cores 16-31 --duration 15 docfed opensearch
+```
+
+### 30 million dossiers on 32 cores
+
+Commit b4fd9446, with views and a warm page cache. Generating, loading and building the views took 243 s, and the nodes' files take 28 GiB.
+
+```sh
+benchmarks/run-cluster.sh --dossiers 30000000 --seed 4203 --data-dir data-30m \
+  -- --rate 1500,5000,7500,10000 --warm-up 15 --duration 6
+```
+
+| searches/s | p50 | p99 | the slowest class's p99 | CPU |
+|--:|---|---|---|---|
+| 1,500 | 4.1, 4.5, 4.7 | 11.9, 12.4, 13.5 | 15, 18, 20 | 3.8, 4.2, 4.4 |
+| 5,000 | 6.9, 6.6, 6.7 | 23, 22, 25 | 29, 30, 32 | 3.3, 3.2, 3.2 |
+| 7,500 | 15, 16, 12 | 46, 90, 44 | 85, 161, 72 | 2.6, 2.6, 2.6 |
+| 10,000 | 83, 64, 616 | about 11%, 25%, 35% of requests missed | | 2.6, 2.7, 3.0 |
+
+A search makes 2.3 calls. Up to 7,500/s, nothing missed and `top_value` is the slowest class.
+
+### After a start
+
+From the runs above, at 1,500/s as soon as `cluster up` returns, while the JVMs and the driver still compile.
+
+| | `cluster up`, s | first traffic |
+|---|---|---|
+| 3 million | 16, 17, 16 | p99 577, 537, 787 in 20 s; no miss |
+| 30 million | 14, 15, 14 | p99 347, 256, 245 in 15 s; no miss |
+| 3 million, a switch to `--no-views` after traffic with views | | 7%, 13%, 10% missed in 25 s |
+
+### With TLS and a row policy
+
+One run of commit 277cfd9c, on 3 million dossiers and 32 cores that other jobs also used, so its cost cannot be compared with the figures above.
+
+```sh
+benchmarks/run-cluster.sh --dossiers 3000000 --seed 92 --security on -- --rate 1500 --warm-up 30 --duration 15
+```
+
+No search missed. p99 was 517 in the first 30 s, and then 43, with a p50 of 4.4 and 5.4 ms of CPU.
+
+### Beside large writes
+
+Commit 6dc8cca7, without views: 500 searches/s on 300,000 dossiers, in phases of 20 s, beside six concurrent creates and then drops of 500,000-item dossiers.
+Another benchmark used the other 16 cores, and the host withheld much CPU in run 1. No answer was compared in full, and no search missed.
+
+```sh
+taskset -c 16-31 benchmarks/large-writes.sh 300000 500 7400 --no-views
+```
+
+| phase | p99 | the worst second's p99 | the last write ends after, s |
+|---|---|---|---|
+| before | 231, 34, 26 | 328, 49, 36 | |
+| creates | 169, 35, 34 | 319, 111, 180 | 47, 19, 21 |
+| between | 145, 27, 23 | 182, 39, 30 | |
+| drops | 144, 19, 39 | 208, 24, 69 | 20, 7, 10 |
+
+The worse phase with writes has 1.2, 1.3 and 1.7 times the p99 of the better phase without. In run 1 the creates outlasted their phase.
+
 ## Fourth measurement: materialized views and the new planner
 
 Four virtual machines. No run was repeated or dropped. A script ran `cluster up` and `docfed bench` with the manual's arguments. At 3 million, each run had a fresh copy of the loaded data.
