@@ -1,6 +1,6 @@
 # Results of the fault tests
 
-These are the runs of [the independent check](independent-check.md) up to commit bf079f45. "Release 0.1.0" is commit 376e76e, and "this release" is the code after it.
+These are the runs of [the independent check](independent-check.md) up to commit bf079f45. [The fifth check](independent-check.md#the-fifth-check) has the later ones. "Release 0.1.0" is commit 376e76e, and "this release" is the code after it.
 
 ## What the history checker reports
 

@@ -278,3 +278,92 @@ Only a trial run, on 123e1d8, lasted until the snapshot horizon had crossed the 
 - Two trial runs of the restore scenario reported missing audit records. The script had not waited for its clients, and compared the previous round's answers with a restored mediator's new log.
 
 In the load run, the three log nodes were killed in turn, and the one whose death stalled searches is taken to be the leader.
+
+## The fifth check
+
+It checked 2ba94772, the last commit that changed product code before this entry. Its author, a model, wrote none of the engine. Trial runs on 339d1680, 93d9106c, f7fb3e71 and 0d6de419 came first.
+No run had a wrong answer or lost data. The single machine was shared, with a load average of 10 to 160 on 32 cores, so no latency here is a measurement of speed.
+
+### Method
+
+"History" is the checker of `docfed verify` and `FaultTest`, which compares every HTTP and PostgreSQL response with its own model. The long runs started `FaultRun` directly, with the arguments of
+`-Dfaults.seed`, `-Dfaults.count`, `-Dfaults.rate` (400, or 300 for mixed stores), `-Dfaults.stores` and the views' placement. "Probe" is `experiments/fault-probes`, and a "scenario" is a script around both, which is not in the repository.
+
+The run on several machines had six servers and one client, each a virtual machine with 3 cores, and TLS on all connections. Two federations with 4 ports, 2 mediators and 2 replicas of each embedded source shared the servers, and so their faults.
+One had 4 view nodes, and `failed_inspection` in its mediators. The other had the tariff and one port on PostgreSQL, with one replica.
+
+### Histories
+
+| machines | stores | views | seed | operations | answered or committed | from views | by the PostgreSQL protocol | faults | violations |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | embedded | view nodes and mediators | 9111 | 57,547 | 43,711 | 18,247 | 4,130 | 41 | 0 |
+| 1 | embedded | mediators | 9113 | 50,014 | 37,018 | 15,540 | 3,556 | 30 | 0 |
+| 1 | embedded | none | 9115 | 41,471 | 27,927 | 0 | 2,693 | 25 | 0 |
+| 1 | with PostgreSQL and MongoDB | view nodes and mediators | 9114 | 25,974 | 19,761 | 7,465 | 1,946 | 30 | 0 |
+| 1 | with PostgreSQL and MongoDB | mediators | 9112 | 37,151 | 26,956 | 10,467 | 2,577 | 30 | 0 |
+| 1 | with PostgreSQL and MongoDB | none | 9116 | 16,638 | 8,467 | 0 | 680 | 25 | 0 |
+| 1 | embedded | view nodes and mediators | 9117 | 18,174 | 15,086 | 6,508 | 1,506 | 12 | 0 |
+| 1 | with PostgreSQL and MongoDB | mediators | 9118 | 12,709 | 10,066 | 4,007 | 949 | 12 | 0 |
+| 7 | embedded | view nodes and mediators | 9901 | 27,835 | 17,865 | 7,439 | 1,745 | 11 | 0 |
+| 7 | with PostgreSQL | mediators | 9902 | 16,551 | 10,054 | 3,702 | 869 | the same 11 | 0 |
+
+Seeds 9111 to 9116 reached only six of the ten crash points, because a role's later steps need a second pass through the fault plan. Seeds 9117 and 9118 therefore ran a copy of `FaultInjector` that plans only crashes, and each reached all ten.
+
+The 11 faults on several machines, in 195 s, were 6 power losses that dropped unsynced writes, 3 partitions, a pause, and a period of lost, duplicated and reordered packets.
+One power loss hit all servers within 4 s, and two also emptied directories of the first federation: a log node, three source replicas and two view nodes.
+
+The trial runs had 327,894 operations and 242 faults on one machine (seeds 9101 to 9106). On several machines, f7fb3e71 had 80,199 operations under 15 faults, among them a clock jump of 2 days and back; its mixed federation had no views.
+
+### The promises
+
+| source | promise | checked by, and result on 2ba94772 |
+|---|---|---|
+| README, guarantees | An acknowledged amendment is durable and seen by every later query; a refused one never appears, even in part | history, with power loss and at all ten crash points |
+| README, guarantees | A document is one committed version, and all pages show one snapshot | history; 2,826 probe reads of 8,000-row dossiers under amendments |
+| README, guarantees, SQL | An answer is complete, or partial on request with its sources named; nothing is missing or duplicated; unknown is not empty | history; `DifferentialTest` seeds 9510 to 9517 and mixed 9550 to 9552 |
+| amendments | One order, `expected_version`, an id commits once, a status is final, the history is exact | history |
+| amendments | An id is created once, and an `insert` never overwrites | probe: 2,026 races of creates, 47 with an import, 590 of inserts |
+| guarantees, operations | Recovery needs no operator; an old or empty node catches up first; only documented errors occur | history; every node was ready after every run |
+| guarantees, operations | Damage is detected; a damaged view is replaced | scenario, below |
+| operations | A full disk gives no wrong answer, and a mediator that cannot audit refuses | scenario: 21,391 operations while the disks of a source, a mediator, a view node and a log node were each full for 10 s. No node exited; 1,044 reads got `AUDIT_LOG_UNAVAILABLE` |
+| operations | Overload only delays or refuses | `docfed bench` at 20,000/s for 8 s: of 163,162 searches, 971 got 429, 11,241 took over 10 s including the wait for one of 4,000 connections, and none was wrong. No amendment failed |
+| operations, HTTP API | A huge dossier blocks no other query | 2 fast and 4 slow readers of 500,000 items; none of 3,030 searches missed |
+| operations | The warm-up writes nothing | scenario, below |
+| HTTP API | `timeout_ms` ends a request; values keep their exact form | scenario and probe, below |
+| PostgreSQL protocol | A `REPEATABLE READ` transaction reads one snapshot | probe: 1,224 transactions |
+| views | A view changes no row | history; 2,037 probe comparisons with `"use_views": false`; `ViewCoverageDifferentialTest` seeds 9570 to 9577 |
+| views | A view answers while its sources are down, and nothing needs a view | `outage_probe.py`: 126 searches and 2 amendments |
+| security | A row filter hides exactly the other documents, and no expression fails on them | probe: 1,360 answers by HTTP and 1,356 by `psql` under faults; `policy_probe.py`, below |
+| security | Every answer and refusal is audited first | probe: all 65,291 had a record, 13,358 of them in the run with 4 power losses of mediators |
+| security | A revocation holds within 3 s, and account changes are atomic | probe: 3,716 later uses got 401 and none succeeded; 382 races lost no update |
+| import | All or nothing | only on f7fb3e71, on several machines: 876 reads around 48 imports, of which 13 were acknowledged |
+| backup | `restore --all` returns the backup's data and refuses lost commits; a restored shard loses nothing | `restore_probe.py`: 60,116 equal documents and 50 refusals; 10,337 operations around a shard's restore |
+| sources | A read-only source is read in one transaction, never copied, and named | `owner_probe.py`: 2,511 searches under 4 faults |
+| deployment | A cluster serves throughout `cluster restart` | 19,092 operations had no error response. 560 reads got no response, since this client also calls a mediator that is down |
+
+### The latest changes
+
+| change | check |
+|---|---|
+| An amendment reads at an older snapshot, and prepares from a view's header | All histories |
+| The warm-up sends dry-run amendments | After 400 of them, the snapshot number, the digest of all documents and the count of audited amendments were unchanged, and the id `warm-up-1` was unused. A first attempt proved nothing, because a federation below 20,000 documents is not warmed up |
+| Verified copies of segment chunks | 4,673 bits were flipped in the files of five running nodes, with 600,000 dossiers and 250 searches/s. Both tariff replicas exited in turn, and were emptied and copied from the other; the view nodes kept running. None of 54,983 searches missed or was wrong. 1,000 each were compared with the reference and with the sources, and 1,000 further probes held their match. A trial with a budget of 12 MiB ran for 7 minutes, to allow evictions, which were not counted |
+| File copies between replicas | Those copies, and the empty disks of all histories |
+| The coarse timer | With the log or the tariff paused, 12 timeouts of 50 to 1,500 ms each ended 2 to 8 ms after their deadline |
+| The number and string writers | `value_probe.py`: 751,295 values, beside powers of 2 and 10, in nine scales, in the years 1 to 9999, and with an escaped character at any offset, came back unchanged |
+| Declared indexes, whole collections in a view, pages from a filtered view, and a view in the mediators beside view nodes | The example's views have all four, and every history with views used that file. The workload's amendments move dossiers into and out of the filters |
+| An index leads under a row filter that is an expression | `policy_probe.py`: 1,400 statements that fail on exactly the hidden documents, in filters, sort keys, groups and aggregates, gave the expected rows with and without views. It first confirms that they fail for the administrator. It does not show which view answered |
+
+### Defects
+
+- **`docfed verify` exited if one of its first creates got no response.** On a busy client, a cold JVM's first request failed for both federations, probably at the 1 s connection timeout. It now resends them after a transient failure, which `WorkloadTest` checks.
+  The trial run on several machines therefore recorded no history during its first 7 faults, which only the probes saw.
+- **`restore_probe.py` reported 10 violations that were the scenario's fault.** Its file of lost commits still held five cursors of the trial run's cluster, which had another secret.
+  Both mediators rightly refused those with `INVALID_REQUEST` instead of `SNAPSHOT_EXPIRED`. All 50 requests for this cluster's commits got the expected error, so it was not run again.
+
+### Not checked
+
+- On several machines: MongoDB, a restore, a slow disk, and any run longer than 5 minutes at a time. No snapshot reached its 10-minute horizon on purpose.
+- A database's failover, adding a source or a range, text ids and HTTP sources under faults, and a write that fails in the commit log.
+- Left to their own tests: cancellation and disconnects, hidden fields, OpenID Connect, shared ids, adoption, an owner's DDL and triggers, data of release 0.1.0, CSV input, time zones, the size limits, pushdown, the console and the shell.
+- The daily verification of files, response times as a channel around a row filter, a view's response to exhausted memory, and all figures for speed and scale.
