@@ -111,7 +111,7 @@ Wider stripes were not built. By my estimate they save about 15 of the calls: a 
 
 ## 300 million with materialized views
 
-The layout is that of [docs/scaling.md](../docs/scaling.md). Each row is one run at 1,500/s unless it gives several; the first rows are the worst driver's p99, the others are merged.
+The layout had one replica of each source and no TLS: tariff 10 × 4 cores, ports 6 × 4, treasury and lab 2 × 8, commit log 3 × 2, view nodes 8 × 6 and mediators 8 × 4. A search took 11.7 ms of process CPU. Each row is one run at 1,500/s unless it gives several; the first rows are the worst driver's p99, the others are merged.
 
 | state | seconds | p99 ms |
 |---|--:|--:|
@@ -130,3 +130,61 @@ Overlapping quorum reads of the snapshot number would have saved about 0.6 ms, a
 Without views, an earlier run held 1,000/s without a miss at a p99 of 1.3 s. The final 60 s at that rate had 10 misses and a p99 of 4.8 s, so 1,000/s is at the ports' capacity.
 
 Next: two replicas of the tariff's newest range, so that hedging can hide a slow machine; a warm-up for the amendment path; and a view that holds commodity codes for all dossiers.
+
+The next sections have the full figures of 83b0141e on that layout. After a restart of all nodes it had no miss, and a p99 of 373, 415 and 1,393 ms at first, part of which was [the driver's own cold code](three-billion.md#the-rehearsal).
+
+### The mix at 1,500 searches/s
+
+Three runs of 300 s, in order, on one cluster, with 150 amendments and one large fetch a second. None of their 1.35 million searches missed, and none was wrong by the [checks of every response](../docs/benchmark.md#checks). In the first, 1,000 probes for missing rows and 200 comparisons with `"use_views": false` found no wrong answer.
+
+| class | p50 ms | p99 ms | calls | response KB |
+|---|---|---|--:|--:|
+| `carrier_failed_unpaid` | 22, 19, 20 | 70, 97, 58 | 10 | 159 |
+| `lookup` | 19, 17, 17 | 62, 87, 50 | 6 | 4 |
+| `trader_history` | 26, 22, 23 | 75, 107, 60 | 16 | 169 |
+| `commodity_unpaid` | 27, 23, 24 | 77, 109, 63 | 17 | 286 |
+| `rare_inspection` | 30, 25, 25 | 77, 112, 65 | 20 | 315 |
+| `never_inspected` | 24, 19, 23 | 65, 100, 61 | 15 | 304 |
+| `either_risk` | 28, 23, 25 | 75, 109, 64 | 17 | 258 |
+| `top_value` | 39, 35, 37 | 104, 157, 100 | 17 | 2,057 |
+| `duty_gap` | 23, 20, 21 | 75, 101, 61 | 10 | 210 |
+| `count_by_port` | 15, 13, 15 | 47, 72, 42 | 2 | 1 |
+| all searches | 24, 21, 22 | 74, 102, 63 | 13 | 250 |
+| amendments | 40, 34, 41 | 98, 143, 100 | | |
+
+The 82 MB fetch began within 35 ms and ended within 1.0 s at the median. With `--compression none`, 30 s had a p50 of 23 ms and a p99 of 89 ms.
+
+No role's processes use more than a quarter of its cores, so the limit is latency: each round trip waits for the slowest of its machines. `count_by_port` makes two calls and returns 1 KB, and already has a p99 of 42 to 72 ms.
+The hosts are the likeliest cause of the spread between runs. In the third, they withheld over half a core from five machines for 30 s at a time, while no garbage collection in a view node, mediator, tariff node or the commit log paused for more than 33 ms.
+
+### Shapes outside the mix
+
+[`--mix other`](../docs/benchmark.md#shapes-outside-the-mix) at 100/s for 30 s, beside the mix at 1,500/s.
+
+| shape | p50 ms | p99 ms | calls |
+|---|--:|--:|--:|
+| `released_after_failure` | 26 | 77 | 19 |
+| `detained_at_port` | 24 | 79 | 17 |
+| `lab_inconclusive` | 26 | 81 | 19 |
+| `container_history` | 30 | 89 | 20 |
+| `carriers_disputed` | 30 | 90 | 19 |
+| `oldest_debts` | 32 | 90 | 19 |
+| `valuable_from_origin` | 40 | 119 | 17 |
+| `importer_chapter` | 90 | 235 | 49 |
+| `broker_unpaid` | 31 | 281 | 12 |
+| `costly_commodity` | 66 | 504 | 30 |
+
+`importer_chapter` and `costly_commodity` filter on line items, which no view of all dossiers holds, so they take several rounds to the tariff office.
+
+### Without views
+
+`--no-views` on the same cluster. A search makes about 70 calls.
+
+| offered | seconds | misses | p50 ms | p99 ms | `carrier_failed_unpaid` p99 ms |
+|--:|--:|--:|--:|--:|--:|
+| 100/s | 60 | 0 | 33 | 170 | 230 |
+| 500/s | 30 | 0 | 69 | 565 | 433 |
+| 750/s | 30 | 0 | 86 | 820 | 1,006 |
+| 1,000/s | 60 | 10 | 1,056 | 4,751 | 6,181 |
+
+The ports' 24 cores are the limit. An id does not reveal its port, so each bound set of ids goes to all 30, which spend 12 ms of CPU on an average search.

@@ -50,3 +50,26 @@ Two of 138 shards filled their disks in the last minute of the load. A writer en
 The limit is now a third; that change has not run at this size. I moved a neighbouring shard of each to a second disk and repeated the command, which kept the other 136. The error had not named the shard, and now does.
 
 The sparse views are built from cold sources by 4 KiB reads, about 25 MB/s for each machine, although they touch most pages. Reading ahead when a fetch's ids are that dense is the next step for the build.
+
+A tariff machine with one replica was then lost with its disk. A new one with 8 cores generated the shard again in 233 s, and the two view shards that needed it continued unaided.
+
+## The run
+
+The first traffic on the finished cluster, at 1,500 searches/s. The builds did not yet have the two fixes below.
+
+| run, in order | mediators | seconds | p50 ms | p99 ms | view nodes' CPU ms a search | their disk reads/s |
+|---|--:|--:|--:|--:|--:|--:|
+| cold | 10 | 20 | 36 | 213 | | |
+| next | 10 | 20 | 30 | 118 | 72 | 219,000 |
+| without the four whose hosts withheld the most CPU | 6 | 25 | 22 | 74 | 32 | 27,000 |
+| the reported run | 6 | 600 | 28 | 92 | 8.5 | 12,000 |
+
+Choosing mediators did not last: in the long run the hosts withheld up to 0.74 cores from the chosen ones, and 0.3 and 0.5 from two log nodes. A later 38 s on all ten had the same p99, 94 ms.
+
+- **Bounds of stored counts.** 83% of a view node's samples were a top-1 without a zone map. I took it for `trader_history`. It was the mediators reading each shard's smallest and largest `_count` field, for the filter of `NOT EXISTS`.
+  On 100 million documents that scan passed its 2 s timeout and was repeated, until it happened to finish. Bounds are now read only for declared fields. The rehearsal's 9.5 ms in its first run, against 2.9 later, was probably the same.
+- **Dates that no longer follow the identity.** `lodged_at` is out of order by up to 48 hours, which at this size is 3.3 million ids, a whole slice. Its zone map then excludes nothing at a window's edge: the newest 50 of a window took 140 ms in that shard.
+  The example now declares an index on it, which a slice builds only if the field is not clustered there. The view of unpaid dossiers lists its indexes to pay for that. Neither has run at this size.
+- **`top_value`** is 4% of the searches and 3.5 MB, and its median was 46 to 54 ms. One thread transcodes and compresses a response, and compression is a third of a mediator's samples. No p99 under 50 ms is possible until several threads share a large page.
+- **Without views,** the example query is slowest for carriers of rank 32 to 128 (0.6 to 2 s). Their 50 matches are spread over all ids, and the lab lists its 10.7 million failures in rounds of 131,072, one after another. Listing several id ranges at once is the next step.
+- **At 4,000/s** the drivers' own send delay had a p99 of 129 ms, and their p99 ranged from 133 to 511 ms, so that run may have measured the drivers.
