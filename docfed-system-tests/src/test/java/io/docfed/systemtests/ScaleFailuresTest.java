@@ -354,7 +354,9 @@ class ScaleFailuresTest {
             ? client.createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(query))
             : client.createRequest("/v1/documents/dossiers/" + HUGE_ID);
     HttpResponse<InputStream> response = client.openStream(request.build());
-    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.statusCode() == 200 ? "" : Json.MAPPER.readTree(response.body()).toString())
+        .as("the error of status %d", response.statusCode())
+        .isEmpty();
     return response.body();
   }
 
