@@ -73,3 +73,11 @@ Choosing mediators did not last: in the long run the hosts withheld up to 0.74 c
 - **`top_value`** is 4% of the searches and 3.5 MB, and its median was 46 to 54 ms. One thread transcodes and compresses a response, and compression is a third of a mediator's samples. No p99 under 50 ms is possible until several threads share a large page.
 - **Without views,** the example query is slowest for carriers of rank 32 to 128 (0.6 to 2 s). Their 50 matches are spread over all ids, and the lab lists its 10.7 million failures in rounds of 131,072, one after another. Listing several id ranges at once is the next step.
 - **At 4,000/s** the drivers' own send delay had a p99 of 129 ms, and their p99 ranged from 133 to 511 ms, so that run may have measured the drivers.
+
+## Afterwards, at 300 million with two replicas and TLS
+
+- The views' present indexes took them to 50,557 MiB a replica and 250 in each mediator, 22% of the sources.
+- The 5-minute run had a p99 of 128 ms, worse than the 63 to 102 ms of the earlier layout without TLS. One mediator lost 0.93 cores to its host, and `count_by_port`, which calls no source, had 88 ms. The cost of TLS was not isolated.
+- A replica's copy ran at 47 MB/s, with a third of one thread busy, and at 56 MB/s once the traffic had ended. One machine with an emulated delay reaches 137. The cause was not found; the peer's cold disk and the tunnel's window are the suspects. Several files at once is the next thing to try.
+- Only one search driver used the mediator that was paused, cut off and destroyed. Its cross-checks afterwards kept waiting for that mediator, and it wrote no report, so what that mediator's clients saw is known only from the large fetches: 8 of 380 missed.
+- In the test of four times the machines, the first rate of each cluster met cold mediators: 0.6% of 700/s and 2.7% of 2,800/s were refused. The larger one later refused 0.3% of 3,200/s. All traffic came from one user, whose share of the queue the refusals named.
