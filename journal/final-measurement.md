@@ -6,6 +6,17 @@
 
 [The changes](search-cpu.md) have their own entry. No run was repeated or dropped.
 
+### 3 million: a contended host
+
+Commit 2ba94772. In each round, all four systems started and warmed up together for 140 to 159 s, and were then measured one at a time: `baseline` and 376e76e on cores 16-31, the new build and OpenSearch on cores 0-15.
+The virtual CPUs waited 529, 1,115 and 1,340 s for the host, in rounds of about 10,400 CPU seconds. An earlier quiet run had waited 1 s in 2,500. So the highest rates are again unresolved, and there was no time to repeat the rounds.
+
+- Each search for docfed's highest rate began near the previous round's result, so the disturbed rounds drove it down, to rates that OpenSearch was never offered. The two columns in the manual do not compare like rates.
+- The first two rounds reached a time limit before OpenSearch's third trial.
+- Besides the misses in the manual, docfed missed 0.4% at 7,826/s in round 1, and 0.3 and 0.4% at 5,047 and 5,400/s in round 2.
+- 376e76e at 6,000/s for 60 s had a p99 of 88 ms, 134 ms and 28% missed, with 1.77, 1.75 and 2.38 ms of CPU.
+- On the quiet host, 4439da3b had a p99 of 23, 27, 47 and 108 ms at 6,000 to 9,000/s in steps of 1,000, for 9 s each, while another cluster used the other 16 cores. Alone, with 256 slots and a higher scheduling weight, it had 19, 20, 55 and 30. These were single runs without compared samples.
+
 ### 30 million: a stall in every second trial
 
 Commit 5f67aeee. Each round ran the new build, `--security off`, 376e76e and `--security on`, in that order, each with new processes. The amendments of earlier rounds stayed in the data.
