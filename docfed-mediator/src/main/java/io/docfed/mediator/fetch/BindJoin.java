@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends ids to the shards that may hold them, within each source's limit on bound ids. */
@@ -59,8 +58,10 @@ public final class BindJoin {
           : IdList.unionAll(List.copyOf(unknownIdsBySource.values()));
     }
 
-    private void removeUnknownIds(IdList locatedIds) {
-      unknownIdsBySource.replaceAll((_, ids) -> ids.subtract(locatedIds));
+    /** That a source holds a document says nothing about the rows of its own failed call. */
+    private void excludeOtherSources(Source holder, IdList heldIds) {
+      unknownIdsBySource.replaceAll(
+          (source, ids) -> source.equals(holder) ? ids : ids.subtract(heldIds));
       unknownIdsBySource.values().removeIf(IdList::isEmpty);
     }
   }
@@ -123,6 +124,7 @@ public final class BindJoin {
     List<Source> unreachable = new ArrayList<>(0);
     for (int i = 0; i < requests.size(); i++) {
       Answer<R> answer = new Answer<>(new ArrayList<>(), new HashMap<>());
+      List<Assignment> answered = new ArrayList<>();
       for (Assignment assignment : assignmentsByRequest.get(i)) {
         R result = results.next();
         if (result == null) {
@@ -131,13 +133,14 @@ public final class BindJoin {
               .merge(assignment.shard().source(), assignment.ids(), IdList::union);
         } else {
           answer.replies().add(new Reply<>(assignment.shard(), result));
+          answered.add(assignment);
         }
       }
       if (!answer.unknownIdsBySource().isEmpty() && requests.get(i).exclusive()) {
         if (knownLocations == KnownLocations.NONE) {
           unreachable.addAll(answer.unknownIdsBySource().keySet());
         }
-        excludeOtherPartitions(answer, assignmentsByRequest.get(i));
+        excludeOtherPartitions(answer, answered);
       }
       unreachable.addAll(answer.unknownIdsBySource().keySet());
       answers.add(answer);
@@ -147,25 +150,26 @@ public final class BindJoin {
   }
 
   /** A document that a reachable partition holds is not at the unreachable one. */
-  private void excludeOtherPartitions(Answer<?> answer, List<Assignment> assignments) {
+  private void excludeOtherPartitions(Answer<?> answer, List<Assignment> answered) {
     for (Reply<?> reply : answer.replies()) {
-      answer.removeUnknownIds(reply.getReturnedIds());
+      answer.excludeOtherSources(reply.shard().source(), reply.getReturnedIds());
     }
     if (knownLocations == KnownLocations.ALL && !answer.unknownIdsBySource().isEmpty()) {
-      locateUnknownIds(answer, assignments);
+      locateUnknownIds(answer, answered);
     }
   }
 
-  /** Asks the partitions that have replied. One that now fails may hold the ids too. */
-  private void locateUnknownIds(Answer<?> answer, List<Assignment> assignments) {
+  /**
+   * Asks each partition about the unknown ids for which its own call has succeeded. One that now
+   * fails may hold the ids too.
+   */
+  private void locateUnknownIds(Answer<?> answer, List<Assignment> answered) {
     IdList unknownIds = answer.getUnknownIds();
-    Set<Shard> repliedShards =
-        answer.replies().stream().map(Reply::shard).collect(Collectors.toSet());
     List<Call<FindResult>> calls = new ArrayList<>();
     List<IdList> idsByCall = new ArrayList<>();
-    for (Assignment assignment : assignments) {
+    for (Assignment assignment : answered) {
       IdList ids = assignment.ids().intersect(unknownIds);
-      if (!ids.isEmpty() && repliedShards.contains(assignment.shard())) {
+      if (!ids.isEmpty()) {
         idsByCall.add(ids);
         calls.add(
             new Call<>(
@@ -175,18 +179,19 @@ public final class BindJoin {
       }
     }
     List<@Nullable FindResult> results = runner.attempt(calls);
-    IdList foundIds = IdList.EMPTY;
     for (int i = 0; i < calls.size(); i++) {
-      FindResult result = results.get(i);
-      if (result == null) {
+      if (results.get(i) == null) {
         answer
             .unknownIdsBySource()
             .merge(calls.get(i).shard().source(), idsByCall.get(i), IdList::union);
-      } else {
-        foundIds = foundIds.union(result.ids());
       }
     }
-    answer.removeUnknownIds(foundIds);
+    for (int i = 0; i < calls.size(); i++) {
+      FindResult result = results.get(i);
+      if (result != null) {
+        answer.excludeOtherSources(calls.get(i).shard().source(), result.ids());
+      }
+    }
   }
 
   /** Returns the read-only sources that several of the requests read. */

@@ -1,6 +1,8 @@
 package io.docfed.mediator.fetch;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
@@ -16,12 +18,17 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceClient;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BindJoinTest {
   private static final DocumentId ID = DocumentId.of(1);
@@ -65,26 +72,69 @@ class BindJoinTest {
   }
 
   private static List<String> fetchUnknownSources(int rowCount) {
+    return fetchUnknownIds(new FakeSources(rowCount), IdList.of(ID), FEDERATION.getSources())
+        .keySet()
+        .stream()
+        .map(Source::name)
+        .toList();
+  }
+
+  private static Map<Source, IdList> fetchUnknownIds(
+      SourceClient client, IdList requestedIds, List<Source> sources) {
     SubqueryRunner runner =
         new SubqueryRunner(
             FEDERATION,
-            new FakeSources(rowCount),
+            client,
             QueryContext.createUnlimited(Deadline.createUnlimited()),
             new Snapshot(0, new long[FEDERATION.getShards().size()]),
             new ReaderOptions(new Object[0], true, false, false, Expression.TRUE));
     RowProjection header =
         new RowProjection(Atom.of(FEDERATION.getSchema().getHeader()), List.of(), 1);
     return new BindJoin(runner)
-            .execute(
-                new BindJoin.Request<>(
-                    IdList.of(ID),
-                    FEDERATION.getSources(),
-                    true,
-                    (_, ids) -> new Subquery.Fetch(ids, List.of(header), null, 1024)))
-            .unknownIdsBySource()
-            .keySet()
-            .stream()
-            .map(Source::name)
-            .toList();
+        .execute(
+            new BindJoin.Request<>(
+                requestedIds,
+                sources,
+                true,
+                (_, ids) -> new Subquery.Fetch(ids, List.of(header), null, 1024)))
+        .unknownIdsBySource();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsTheIdsOfAFailedChunkUnknownAlthoughItsShardAnswersOtherCalls(int sourceCount) {
+    IdList.Builder builder = new IdList.Builder(BindJoin.MAX_IDS_PER_CALL + 1);
+    LongStream.rangeClosed(1, BindJoin.MAX_IDS_PER_CALL + 1)
+        .forEach(id -> builder.add(DocumentId.of(id)));
+    IdList ids = builder.build();
+
+    Map<Source, IdList> unknownIds =
+        fetchUnknownIds(new FailingChunk(), ids, FEDERATION.getSources().subList(0, sourceCount));
+
+    assertThat(unknownIds)
+        .containsOnly(
+            entry(FEDERATION.getSources().getFirst(), ids.slice(0, BindJoin.MAX_IDS_PER_CALL)));
+  }
+
+  /** North holds every id, and fails only the fetch that includes ID. No fetch returns a row. */
+  private record FailingChunk() implements SourceClient {
+    @Override
+    @SuppressWarnings("unchecked") // Each subquery gets its own type of result.
+    public <R> CompletableFuture<Response<R>> send(
+        Shard shard, Subquery<R> subquery, CallOptions options) {
+      boolean isNorth = shard.source().name().equals("north");
+      Object result;
+      if (subquery instanceof Subquery.Fetch fetch) {
+        if (isNorth && fetch.ids().contains(ID)) {
+          return CompletableFuture.failedFuture(
+              DocfedException.createSourceUnreachable(List.of("north"), "connection reset"));
+        }
+        result = new FetchResult.Builder(fetch).build();
+      } else {
+        IdList ids = requireNonNull(((Subquery.Find) subquery).selection().ids());
+        result = new FindResult(isNorth ? ids : IdList.EMPTY, List.of());
+      }
+      return CompletableFuture.completedFuture(new Response<>((R) result, 0));
+    }
   }
 }
