@@ -49,5 +49,13 @@ public sealed interface Commit {
       String importId,
       Map<String, byte[]> manifestsByShard,
       IdRange idBounds)
-      implements Commit {}
+      implements Commit {
+    /** The prefix of the importId of each {@linkplain CommitLog#commitFence fence}. */
+    public static final String FENCE_ID_PREFIX = "fence-";
+
+    /** Returns whether this is a fence, which changes no shard and no id. */
+    public boolean isFence() {
+      return importId.startsWith(FENCE_ID_PREFIX);
+    }
+  }
 }

@@ -93,6 +93,8 @@ public interface CommitLog extends AutoCloseable {
    * @param manifestsByShard by {@link Shard#name}: opaque bytes that name the shard's segments
    * @param idBounds contains every imported id
    * @param isImported tests the ids of the documents created after checkedSnapshot
+   * @param checkMetadata runs if a {@linkplain #commitFence fence} follows checkedSnapshot, with
+   *     metadata that is read after the fence. It throws to cancel the import
    * @throws DocfedException ALREADY_EXISTS if such a document is imported, or VERSION_CONFLICT if
    *     another import committed after checkedSnapshot. Both are final
    */
@@ -102,7 +104,20 @@ public interface CommitLog extends AutoCloseable {
       Map<String, byte[]> manifestsByShard,
       IdRange idBounds,
       Predicate<DocumentId> isImported,
+      Consumer<Map<String, byte[]>> checkMetadata,
       Deadline deadline);
+
+  /** Commits an import that depends on no metadata. */
+  default long commitImport(
+      String importId,
+      long checkedSnapshot,
+      Map<String, byte[]> manifestsByShard,
+      IdRange idBounds,
+      Predicate<DocumentId> isImported,
+      Deadline deadline) {
+    return commitImport(
+        importId, checkedSnapshot, manifestsByShard, idBounds, isImported, _ -> {}, deadline);
+  }
 
   /** Commits an import that may hold any id. */
   default long commitImport(
@@ -114,6 +129,14 @@ public interface CommitLog extends AutoCloseable {
     return commitImport(
         importId, checkedSnapshot, manifestsByShard, IdRange.ALL, isImported, deadline);
   }
+
+  /**
+   * Commits a fence, and returns its commit number. The log then rejects every write that read an
+   * older snapshot. An amendment starts again from a new head, and an import checks the metadata
+   * again, so each later commit has seen the metadata that was written before this call. A fence
+   * changes no data and conflicts with nothing, but the log is no longer empty after it.
+   */
+  long commitFence(Deadline deadline);
 
   /** Returns the commit of amendmentId, or null if it had not committed before the call. */
   Commit.@Nullable Amendment findAmendment(String amendmentId, Deadline deadline);

@@ -1,5 +1,6 @@
 package io.docfed.commitlog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.TestAmendments.createBatch;
 import static io.docfed.commitlog.TestAmendments.createChange;
@@ -229,6 +230,47 @@ class CommitLogTest {
     assertThat(commit(createBatch(beforeImport, "a", 6, "east")))
         .isEqualTo(new Decision.Conflict());
     assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard()).containsExactly(0, 2);
+  }
+
+  @Test
+  void fenceRejectsOlderAmendmentsAndChangesNoShardOrId() {
+    commit(
+        new AmendmentBatch(
+            DocumentId.of(5), 0, List.of(createMember("create", AmendmentInfo.Kind.CREATE, 0))));
+    LogHead beforeFence = log.readHead(NO_DEADLINE);
+
+    assertThat(log.commitFence(NO_DEADLINE)).isEqualTo(2);
+    assertThat(log.commitFence(NO_DEADLINE)).isEqualTo(3);
+    assertThat(commit(createBatch(beforeFence, "a", 6, "east"))).isEqualTo(new Decision.Conflict());
+    assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard())
+        .isEqualTo(beforeFence.snapshot().lastCommitByShard());
+    assertThat(
+            log.readRangeCommits(
+                    IdRange.below(DocumentId.of(100)), beforeFence.position(), NO_DEADLINE)
+                .commits())
+        .isEmpty();
+    assertThat(commitUpdate(log, "a", 6, "east")).isEqualTo(4);
+  }
+
+  @Test
+  void importPassesFenceOnlyIfItAcceptsTheMetadataFromBeforeTheFence() {
+    log.putMetadata("range", new byte[0], NO_DEADLINE);
+    var _ = log.commitFence(NO_DEADLINE);
+
+    assertThatThrownBy(() -> commitImportUnlessKeyExists("range")).hasMessage("range exists");
+    assertThat(log.readSnapshot(NO_DEADLINE).number()).isEqualTo(1);
+    assertThat(commitImportUnlessKeyExists("other")).isEqualTo(2);
+  }
+
+  private long commitImportUnlessKeyExists(String key) {
+    return log.commitImport(
+        key,
+        0,
+        Map.of(),
+        IdRange.ALL,
+        _ -> false,
+        metadata -> checkState(!metadata.containsKey(key), "%s exists", key),
+        NO_DEADLINE);
   }
 
   @Test

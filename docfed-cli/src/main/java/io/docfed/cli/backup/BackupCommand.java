@@ -161,7 +161,8 @@ public final class BackupCommand implements Callable<Integer> {
     long endNumber = log.readHead(Deadline.after(LOG_TIMEOUT)).position().number();
     for (LogPosition position = head.position(); position.number() < endNumber; ) {
       CommitPage page = log.readCommits(null, position, Deadline.after(LOG_TIMEOUT));
-      if (page.commits().stream().anyMatch(Commit.Import.class::isInstance)) {
+      if (page.commits().stream()
+          .anyMatch(commit -> commit instanceof Commit.Import imported && !imported.isFence())) {
         throw new CommandException("an import committed during the backup; run the backup again");
       }
       position = page.position();

@@ -177,6 +177,7 @@ final class CommitLogClient implements CommitLog {
       Map<String, byte[]> manifestsByShard,
       IdRange idBounds,
       Predicate<DocumentId> isImported,
+      Consumer<Map<String, byte[]>> checkMetadata,
       Deadline deadline) {
     LogPosition checked = LogPosition.createUnverified(checkedSnapshot);
     while (true) {
@@ -188,6 +189,7 @@ final class CommitLogClient implements CommitLog {
       if (decision instanceof Decision.Duplicate duplicate) {
         return duplicate.number();
       }
+      boolean hasFence = false;
       CommitPage page;
       do {
         page = readCommits(null, checked, deadline);
@@ -195,11 +197,30 @@ final class CommitLogClient implements CommitLog {
           if (commit instanceof Commit.Import other && other.importId().equals(importId)) {
             return other.getNumber();
           }
-          checkCompatibleWithImport(commit, isImported);
+          if (commit instanceof Commit.Import other && other.isFence()) {
+            hasFence = true;
+          } else {
+            checkCompatibleWithImport(commit, isImported);
+          }
         }
         checked = page.position();
       } while (checked.number() < page.headNumber());
+      if (hasFence) {
+        checkMetadata.accept(readMetadata(deadline));
+      }
     }
+  }
+
+  @Override
+  public long commitFence(Deadline deadline) {
+    // No commit follows this checkedSnapshot, so the log never rejects the fence.
+    return commitImport(
+        Commit.Import.FENCE_ID_PREFIX + UUID.randomUUID(),
+        Long.MAX_VALUE,
+        Map.of(),
+        IdRange.empty(tracker.getIdentityType()),
+        _ -> false,
+        deadline);
   }
 
   private static void checkCompatibleWithImport(Commit commit, Predicate<DocumentId> isImported) {

@@ -10,6 +10,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.schema.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 final class HeadTracker {
   private final Map<String, Integer> shardIndexes;
   private final boolean requiresAllShards;
+  private final DataType identityType;
   private volatile LogHead head;
 
   /**
@@ -25,9 +27,14 @@ final class HeadTracker {
    */
   HeadTracker(Federation federation, boolean requiresAllShards) {
     this.requiresAllShards = requiresAllShards;
+    identityType = federation.getSchema().identityType();
     shardIndexes =
         federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::index));
     head = new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0);
+  }
+
+  DataType getIdentityType() {
+    return identityType;
   }
 
   LogHead getHead() {

@@ -101,17 +101,29 @@ final class StagedImport {
    */
   long commit(
       CommitLog log, long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
-    parts
-        .keySet()
-        .forEach(shard -> RangeRegistry.checkWritable(shard, idBounds, log.getKnownMetadata()));
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
-    mayHaveCommitted = true;
+    checkMetadata(idBounds, log.readMetadata(commitDeadline));
     while (true) {
+      boolean isRetry = mayHaveCommitted;
+      mayHaveCommitted = true;
       try {
         return log.commitImport(
-            importId, checkedSnapshot, Map.copyOf(manifests), idBounds, isImported, commitDeadline);
+            importId,
+            checkedSnapshot,
+            Map.copyOf(manifests),
+            idBounds,
+            isImported,
+            metadata -> {
+              // The fence has rejected this attempt, but an earlier one may have passed it.
+              mayHaveCommitted = isRetry;
+              checkMetadata(idBounds, metadata);
+              mayHaveCommitted = true;
+            },
+            commitDeadline);
       } catch (DocfedException e) {
-        if (e.getCode() == ErrorCode.ALREADY_EXISTS || e.getCode() == ErrorCode.VERSION_CONFLICT) {
+        if (!mayHaveCommitted
+            || e.getCode() == ErrorCode.ALREADY_EXISTS
+            || e.getCode() == ErrorCode.VERSION_CONFLICT) {
           mayHaveCommitted = false;
           throw e;
         }
@@ -126,6 +138,11 @@ final class StagedImport {
         }
       }
     }
+  }
+
+  /** Throws if the metadata, read after checkedSnapshot or a later fence, forbids this import. */
+  private void checkMetadata(IdRange idBounds, Map<String, byte[]> metadata) {
+    parts.keySet().forEach(shard -> RangeRegistry.checkWritable(shard, idBounds, metadata));
   }
 
   /** Deletes the staged data, unless the import may have committed. */
