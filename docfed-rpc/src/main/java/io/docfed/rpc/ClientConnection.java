@@ -25,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client end of one connection. A timer runs only while it connects or has calls in flight, and
  * enforces deadlines and heartbeats, so that callers need no timers of their own.
+ *
+ * <p>A peer's machine can restart without closing an idle connection. Calls therefore wait for the
+ * answer to a ping after an idle period, and move to a new connection if the ping is reset.
  */
 final class ClientConnection extends FramedConnection {
   private static final int MAX_CALL_COUNT = 16_384;
   private static final long MAX_UNSENT_BYTES = 64 << 20;
+  private static final long MAX_UNVERIFIED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Transport transport;
   private final Topology.Node node;
@@ -40,7 +44,8 @@ final class ClientConnection extends FramedConnection {
   private int lastCallId;
   private int silentTicks;
   private boolean awaitingFrame;
-  private boolean timerScheduled;
+  private boolean isVerifying;
+  private volatile boolean timerScheduled;
   private @Nullable String failureReason;
 
   ClientConnection(Transport transport, Topology.Node node, Link link, Outbox outbox) {
@@ -108,14 +113,19 @@ final class ClientConnection extends FramedConnection {
 
   private void admitCall(ClientCall call) {
     if (failureReason != null) {
-      failCall(call, new PeerUnavailableException(node.name(), failureReason));
+      rejectCall(call, failureReason);
     } else if (sentCalls.size() + unsentCalls.size() >= MAX_CALL_COUNT
         || unsentBytes > MAX_UNSENT_BYTES) {
       failCall(
           call,
           new DocfedException(ErrorCode.OVERLOADED, "too many calls wait for node " + node.name()));
     } else {
-      if (authenticated && unsentCalls.isEmpty() && channel.isWritable()) {
+      if (isIdle() && System.nanoTime() - link.lastReadNanos > MAX_UNVERIFIED_IDLE_NANOS) {
+        isVerifying = true;
+        awaitingFrame = true;
+        writeFrame(Frames.PING, 0, Frames.EMPTY);
+      }
+      if (unsentCalls.isEmpty() && canWriteRequest()) {
         writeRequest(call);
       } else {
         unsentCalls.add(call);
@@ -124,6 +134,19 @@ final class ClientConnection extends FramedConnection {
       scheduleExpiry(call);
       scheduleTimer();
     }
+  }
+
+  private boolean isIdle() {
+    return authenticated && sentCalls.isEmpty() && unsentCalls.isEmpty() && !awaitingFrame;
+  }
+
+  private boolean canWriteRequest() {
+    return authenticated && !isVerifying && channel.isWritable();
+  }
+
+  /** Returns whether the connection is opening or has had a call in flight during this tick. */
+  boolean isAwaitingPeer() {
+    return timerScheduled;
   }
 
   private void writeRequest(ClientCall call) {
@@ -143,7 +166,7 @@ final class ClientConnection extends FramedConnection {
   }
 
   private void writeUnsentCalls() {
-    while (authenticated && channel.isWritable() && !unsentCalls.isEmpty()) {
+    while (canWriteRequest() && !unsentCalls.isEmpty()) {
       Iterator<ClientCall> oldest = unsentCalls.iterator();
       ClientCall call = oldest.next();
       oldest.remove();
@@ -153,7 +176,15 @@ final class ClientConnection extends FramedConnection {
   }
 
   void cancelCall(ClientCall call) {
-    submit(() -> removeCall(call));
+    submit(
+        () -> {
+          if (call.connection == this) {
+            removeCall(call);
+          } else {
+            // The call has ended, or has moved to a new connection.
+            call.cancel();
+          }
+        });
   }
 
   void sendPing() {
@@ -186,7 +217,7 @@ final class ClientConnection extends FramedConnection {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     silentTicks = 0;
-    link.lastReadNanos = System.nanoTime();
+    link.recordRead();
     awaitingFrame = false;
     super.channelRead(context, message);
   }
@@ -219,7 +250,10 @@ final class ClientConnection extends FramedConnection {
           call.listener.onItem(readPayload(type, body));
         }
       }
-      case Frames.PONG -> {}
+      case Frames.PONG -> {
+        isVerifying = false;
+        writeUnsentCalls();
+      }
       default -> throw new CorruptedFrameException("unexpected frame type " + type);
     }
   }
@@ -250,7 +284,7 @@ final class ClientConnection extends FramedConnection {
       new BulkWindow(channel).limitSendBuffer();
     }
     authenticated = true;
-    link.handleConnected();
+    link.handleConnected(this);
     writeUnsentCalls();
   }
 
@@ -275,8 +309,7 @@ final class ClientConnection extends FramedConnection {
     timerScheduled = false;
     // The timer outlives cancelled and expired calls, so that they cannot hide an unresponsive
     // peer.
-    boolean idle = sentCalls.isEmpty() && unsentCalls.isEmpty() && !awaitingFrame;
-    if (failureReason != null || (authenticated && idle)) {
+    if (failureReason != null || isIdle()) {
       return;
     }
     if (InactivityTimeout.isExceeded(++silentTicks, link.lane, !authenticated)) {
@@ -322,7 +355,7 @@ final class ClientConnection extends FramedConnection {
       return;
     }
     failureReason = reason;
-    link.handleFailure(reason, silent);
+    link.handleFailure(this, reason, silent);
     List<ClientCall> calls = listCalls();
     sentCalls.clear();
     unsentCalls.clear();
@@ -330,6 +363,14 @@ final class ClientConnection extends FramedConnection {
       closeChannel();
     }
     for (ClientCall call : calls) {
+      rejectCall(call, reason);
+    }
+  }
+
+  private void rejectCall(ClientCall call, String reason) {
+    if (isVerifying) {
+      link.startCall(call);
+    } else {
       failCall(call, new PeerUnavailableException(node.name(), reason));
     }
   }

@@ -5,14 +5,15 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
 /**
  * A thread-safe client for one other node. Connections open on first use and after a failure.
  *
  * <p>Every call ends at its deadline, and within 200 ms of that deadline's cancellation. A peer
  * that sends nothing for a second (longer on the bulk lane, and while this machine is
- * oversubscribed) fails its calls, and further calls fail immediately until it answers again. Calls
- * are never retried here.
+ * oversubscribed) fails its calls, and further calls fail immediately until it answers again. A
+ * request that has been sent is never sent again here.
  */
 public final class Peer implements AutoCloseable {
   private final Transport transport;
@@ -111,6 +112,10 @@ public final class Peer implements AutoCloseable {
   /** Makes a running peer send a frame, however long its calls take. */
   public void sendPing() {
     interactive.sendPing();
+  }
+
+  Stream<Link> streamQueryLinks() {
+    return Stream.of(interactive, bulk);
   }
 
   @Override

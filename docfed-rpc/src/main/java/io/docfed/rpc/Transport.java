@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -51,6 +52,7 @@ public final class Transport implements AutoCloseable {
   private final List<Outbox> pacedOutboxes;
   private final AtomicInteger pacedPeerCount = new AtomicInteger();
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
+  private final Map<Topology.Node, AtomicLong> lastReadNanosByNode = new ConcurrentHashMap<>();
 
   /** Creates {@code threadCount} event loops, whose daemon threads start on first use. */
   public Transport(Credentials credentials, int threadCount) {
@@ -128,6 +130,23 @@ public final class Transport implements AutoCloseable {
     Peer peer = new Peer(this, node, interactiveOutbox, new Outbox(eventLoops.next(), null));
     peers.add(peer);
     return peer;
+  }
+
+  /**
+   * Returns whether calls wait for a node that does not answer, but has not timed out yet. Never
+   * blocks. It pings each node that calls wait for, so a stall shows in a later check.
+   */
+  public boolean hasStalledPeer() {
+    boolean isAnyStalled = false;
+    for (Link link : peers.stream().flatMap(Peer::streamQueryLinks).toList()) {
+      isAnyStalled |= link.isStalled();
+    }
+    return isAnyStalled;
+  }
+
+  /** Returns the nanoTime of the last read from {@code node} on any client connection. */
+  AtomicLong getLastReadNanos(Topology.Node node) {
+    return lastReadNanosByNode.computeIfAbsent(node, _ -> new AtomicLong(System.nanoTime()));
   }
 
   void removePeer(Peer peer) {

@@ -85,7 +85,9 @@ public final class MediatorNode implements AutoCloseable {
       resources.register(peerServer::close);
       List<Peer> sourcePeers =
           topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
-      ClientServer server = new ClientServer(mediator, settings, sourcePeers, views, directory);
+      ClientServer server =
+          new ClientServer(
+              mediator, settings, sourcePeers, transport::hasStalledPeer, views, directory);
       resources.register(server::close);
       return new MediatorNode(resources, mediator, server);
     } catch (IOException | RuntimeException e) {

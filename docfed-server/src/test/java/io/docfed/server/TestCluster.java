@@ -167,7 +167,8 @@ final class TestCluster implements AutoCloseable {
             Tokens.hashToken(ADMIN_TOKEN),
             ServerOptions.parse(ConfigNode.parse("test", yaml), directory));
     ClientServer started =
-        new ClientServer(mediator, settings, sourcePeers, ViewMonitor.NONE, mediatorDirectory);
+        new ClientServer(
+            mediator, settings, sourcePeers, () -> false, ViewMonitor.NONE, mediatorDirectory);
     resources.register(started::close);
     return started;
   }

@@ -1,6 +1,7 @@
 package io.docfed.mediator.admission;
 
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,15 +19,25 @@ public final class AdmissionController {
   private final MemoryBudget memory;
 
   public AdmissionController(AdmissionLimits limits) {
-    this(limits, System::nanoTime);
+    this(limits, () -> false, System::nanoTime);
   }
 
-  AdmissionController(AdmissionLimits limits, LongSupplier nanoClock) {
+  /** A queue is not taken for an overload while {@code hasStalledPeer}, which must not block. */
+  public AdmissionController(AdmissionLimits limits, BooleanSupplier hasStalledPeer) {
+    this(limits, hasStalledPeer, System::nanoTime);
+  }
+
+  AdmissionController(
+      AdmissionLimits limits, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
     interactiveLane =
         new FairLane(
-            limits.interactiveSlots(), limits.interactiveSlots() * MAX_GROWTH_FACTOR, nanoClock);
-    bulkLane = new FairLane(limits.bulkSlots(), limits.bulkSlots(), nanoClock);
-    amendmentLane = new FairLane(limits.amendmentSlots(), limits.amendmentSlots(), nanoClock);
+            limits.interactiveSlots(),
+            limits.interactiveSlots() * MAX_GROWTH_FACTOR,
+            hasStalledPeer,
+            nanoClock);
+    bulkLane = new FairLane(limits.bulkSlots(), limits.bulkSlots(), hasStalledPeer, nanoClock);
+    amendmentLane =
+        new FairLane(limits.amendmentSlots(), limits.amendmentSlots(), hasStalledPeer, nanoClock);
     memory = new MemoryBudget(limits.memoryBytes());
   }
 

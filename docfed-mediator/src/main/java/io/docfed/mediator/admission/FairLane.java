@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,11 @@ final class FairLane {
   private boolean overloaded;
 
   FairLane(int minSlotCount, int maxSlotCount, LongSupplier nanoClock) {
+    this(minSlotCount, maxSlotCount, () -> false, nanoClock);
+  }
+
+  FairLane(
+      int minSlotCount, int maxSlotCount, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
     slots =
         new AdaptiveLimit(
             minSlotCount,
@@ -58,7 +64,7 @@ final class FairLane {
             nanoClock.getAsLong());
     maxOverdueCount = minSlotCount * MAX_OVERDUE_PER_SLOT;
     this.nanoClock = nanoClock;
-    detector = new OverloadDetector(minSlotCount, nanoClock.getAsLong());
+    detector = new OverloadDetector(minSlotCount, hasStalledPeer, nanoClock.getAsLong());
   }
 
   /** Claims a slot for a new request, or returns null if the request must be refused. */

@@ -1,6 +1,7 @@
 package io.docfed.mediator.admission;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Distinguishes overload from a stall, by how a queue behaves. Not thread-safe.
@@ -8,8 +9,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Under overload requests keep finishing, yet the queue does not shrink: new requests must be
  * refused. During a stall, such as a leader election, nothing finishes, and afterwards the queue
  * shrinks: refusing would fail requests that the mediator has the capacity to answer. When a source
- * hangs, the few requests that do not need it still finish, so progress counts only once it amounts
- * to one turnover of the slots.
+ * hangs, the requests that do not need it still finish, but the queue grows because the others hold
+ * the slots. So no window counts while calls wait for a stalled node, and progress counts only once
+ * it amounts to one turnover of the slots.
  */
 final class OverloadDetector {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -22,6 +24,7 @@ final class OverloadDetector {
   private static final long OVERLOAD_RESET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int slotCount;
+  private final BooleanSupplier hasStalledPeer;
   private long windowStartNanos;
   private int windowStartQueueLength;
   private int minQueueLength;
@@ -30,7 +33,8 @@ final class OverloadDetector {
   private int congestedWindowCount;
   private long congestedCompletionCount;
 
-  OverloadDetector(int slotCount, long nowNanos) {
+  OverloadDetector(int slotCount, BooleanSupplier hasStalledPeer, long nowNanos) {
+    this.hasStalledPeer = hasStalledPeer;
     this.slotCount = slotCount;
     windowStartNanos = nowNanos;
     lastRefusalNanos = nowNanos - OVERLOAD_RESET_NANOS;
@@ -59,7 +63,8 @@ final class OverloadDetector {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
-    if (minQueueLength == 0 && nowNanos - lastRefusalNanos >= OVERLOAD_RESET_NANOS) {
+    if (nowNanos - lastRefusalNanos >= OVERLOAD_RESET_NANOS
+        && (minQueueLength == 0 || hasStalledPeer.getAsBoolean())) {
       congestedWindowCount = 0;
       congestedCompletionCount = 0;
     } else if (minQueueLength > 0

@@ -7,6 +7,7 @@ import io.docfed.model.Deadline;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FairLaneTest {
@@ -104,6 +105,34 @@ class FairLaneTest {
     }
     assertThat(wideLane.getLoad().queued()).isGreaterThan(32);
     assertThat(wideLane.tryClaim("user")).isNotNull();
+  }
+
+  @Test
+  void refusesNothingWhileRequestsForAStalledPeerLeaveOneSlotToTheOthers() {
+    AtomicBoolean isStalled = new AtomicBoolean(true);
+    FairLane stalledLane = new FairLane(4, 4, isStalled::get, () -> nowNanos);
+    for (int i = 0; i < 3; i++) {
+      assertThat(stalledLane.claim("user").isQueued()).isFalse();
+    }
+    Runnable simulateWindow =
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            admitted.add(stalledLane.claim("user"));
+            admitted.add(stalledLane.claim("user"));
+            nowNanos += OverloadDetector.WINDOW_NANOS / 20;
+            admitted.remove().release();
+          }
+        };
+    for (int i = 0; i < 4 * OverloadDetector.CONGESTED_WINDOW_LIMIT; i++) {
+      simulateWindow.run();
+      assertThat(stalledLane.getLoad().overloaded()).isFalse();
+    }
+
+    isStalled.set(false);
+    for (int i = 0; i <= OverloadDetector.CONGESTED_WINDOW_LIMIT; i++) {
+      simulateWindow.run();
+    }
+    assertThat(stalledLane.getLoad().overloaded()).isTrue();
   }
 
   @Test

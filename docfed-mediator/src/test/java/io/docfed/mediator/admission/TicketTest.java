@@ -14,7 +14,7 @@ class TicketTest {
   private static final long BUDGET_BYTES = 1000;
 
   private final AdmissionController admission =
-      new AdmissionController(new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> 0);
+      new AdmissionController(new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> false, () -> 0);
   private final Deadline deadline = Deadline.after(Duration.ofSeconds(30));
 
   private Ticket enqueueQuery(String user) {

@@ -1,0 +1,103 @@
+package io.docfed.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.docfed.model.Deadline;
+import io.docfed.rpc.TcpProxy.Mode;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Calls during and after a fault that closes no connection. */
+@Timeout(120)
+class ReconnectionTest {
+  private static final int ECHO = 1;
+  private static final int HANG = 2;
+  private static final byte[] MESSAGE = {1, 2, 3};
+
+  private final Transport transport = new Transport(Credentials.ofSecret(TransportTest.SECRET), 2);
+  private final AtomicInteger echoCount = new AtomicInteger();
+  private TcpProxy proxy;
+  private Peer peer;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Topology.Node node = TransportTest.createNode("server");
+    transport.listen(
+        node,
+        new Routes()
+            .addInline(
+                ECHO,
+                call -> {
+                  echoCount.incrementAndGet();
+                  call.respond(call.getPayload());
+                })
+            .addInline(HANG, _ -> {}));
+    proxy = new TcpProxy(node);
+    peer = transport.connect(proxy.getNode());
+  }
+
+  @AfterEach
+  void closeTransport() throws IOException {
+    transport.close();
+    proxy.close();
+  }
+
+  private static void assertEchoes(Peer client, Lane lane) {
+    assertThat(client.call(lane, ECHO, MESSAGE, Deadline.createUnlimited())).isEqualTo(MESSAGE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INTERACTIVE", "BULK"})
+  void nodeThatAnswersOneConnectionIsReachedOnAnotherThatTimedOut(Lane lane) throws Exception {
+    assertEchoes(peer, lane);
+    proxy.setModes(Mode.DISCARD, Mode.DISCARD);
+    assertThatThrownBy(() -> assertEchoes(peer, lane)).hasMessageContaining("no answer");
+    // Lets the next connection attempt reach the proxy while it discards.
+    Thread.sleep(300);
+    proxy.setModes(Mode.DISCARD, Mode.FORWARD);
+
+    assertEchoes(transport.connect(proxy.getNode()), Lane.INTERACTIVE);
+
+    assertEchoes(peer, lane);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void firstCallAfterAPowerLossSucceedsAndRunsOnce(Lane lane) throws Exception {
+    assertEchoes(peer, lane);
+    proxy.setModes(Mode.RESET, Mode.FORWARD);
+    Thread.sleep(1100);
+
+    assertEchoes(peer, lane);
+
+    assertThat(echoCount).hasValue(2);
+  }
+
+  @Test
+  void peerIsStalledFromAnUnansweredPingUntilItsCallsFail() throws Exception {
+    assertEchoes(peer, Lane.INTERACTIVE);
+    proxy.setModes(Mode.DISCARD, Mode.DISCARD);
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    peer.send(
+        Lane.INTERACTIVE,
+        HANG,
+        MESSAGE,
+        Deadline.createUnlimited(),
+        ResponseListener.createCompleting(response));
+    boolean wasStalled = false;
+    while (!response.isDone()) {
+      wasStalled |= transport.hasStalledPeer();
+      Thread.sleep(10);
+    }
+    assertThat(wasStalled).isTrue();
+    assertThat(transport.hasStalledPeer()).isFalse();
+  }
+}
