@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Parameters;
 final class AmendCommand implements Callable<Integer> {
   private static final int UNKNOWN_OUTCOME = 3;
   private static final int MAX_ATTEMPTS = 10;
+
+  /** The statuses of refusals that say nothing about an earlier request with the same id. */
+  private static final Set<Integer> UNRESOLVED_STATUSES = Set.of(401, 403, 429);
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -57,18 +62,22 @@ final class AmendCommand implements Callable<Integer> {
       throw new CommandException("--timeout must be at least 1, but is " + timeoutSeconds);
     }
     ObjectNode amendment = readAmendment();
-    if (!amendment.has("amendment_id")) {
+    boolean isNewId = !amendment.has("amendment_id");
+    if (isNewId) {
       amendment.put("amendment_id", UUID.randomUUID().toString());
     }
-    String reason = "no final answer in " + MAX_ATTEMPTS + " attempts";
+    String reason;
     try (MediatorClient client = connection.connect()) {
       // The timeout of an HttpRequest would not cover the response's body.
-      FutureTask<Boolean> attempts = new FutureTask<>(() -> sendAmendment(client, amendment));
+      FutureTask<Optional<String>> attempts =
+          new FutureTask<>(() -> sendAmendment(client, amendment, isNewId));
       Thread.startVirtualThread(attempts);
       try {
-        if (attempts.get(timeoutSeconds, TimeUnit.SECONDS)) {
+        Optional<String> failure = attempts.get(timeoutSeconds, TimeUnit.SECONDS);
+        if (failure.isEmpty()) {
           return 0;
         }
+        reason = failure.get();
       } catch (TimeoutException e) {
         attempts.cancel(true);
         reason = "no final answer within the --timeout of " + timeoutSeconds + " s";
@@ -86,21 +95,38 @@ final class AmendCommand implements Callable<Integer> {
     return UNKNOWN_OUTCOME;
   }
 
-  /** Returns true if it committed, and false if the outcome is unknown. Throws a refusal. */
-  private static boolean sendAmendment(MediatorClient client, JsonNode amendment)
+  /**
+   * Returns why the outcome is unknown, or nothing if the amendment committed. Throws a refusal.
+   *
+   * @param isNewId whether this run generated the id, so that no earlier run can have sent it
+   */
+  private static Optional<String> sendAmendment(
+      MediatorClient client, JsonNode amendment, boolean isNewId)
       throws IOException, InterruptedException {
     // The id makes a repeated request safe, and repeating it is what resolves an unknown outcome.
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      boolean isOnlyAttempt = isNewId && attempt == 0;
       try {
         MediatorClient.Response response = client.post("/v1/amendments", amendment);
         // A refusal is final only for this attempt: an earlier one may still commit.
-        if (response.status() == 200
-            || (isRefusal(response) && (attempt == 0 || isAborted(client, amendment)))) {
+        if (isRefusal(response)
+            && !isOnlyAttempt
+            && (attempt > 0 || UNRESOLVED_STATUSES.contains(response.status()))) {
+          MediatorClient.Response outcome = fetchOutcome(client, amendment);
+          if (outcome.status() == 401 || outcome.status() == 403) {
+            return Optional.of(
+                "the request was refused before its id was checked: "
+                    + response.body().path("error").path("message").asText());
+          }
+          if (outcome.status() == 200 && isAborted(outcome)) {
+            var _ = response.getBodyOrThrow();
+          }
+        } else if (response.status() == 200 || isRefusal(response)) {
           System.out.println(response.getBodyOrThrow());
-          return true;
+          return Optional.empty();
         }
       } catch (IOException e) {
-        if (attempt == 0 && e instanceof ConnectException) {
+        if (isOnlyAttempt && e instanceof ConnectException) {
           throw e;
         }
         System.err.println(
@@ -108,22 +134,21 @@ final class AmendCommand implements Callable<Integer> {
       }
       Thread.sleep(1000);
     }
-    return false;
+    return Optional.of("no final answer in " + MAX_ATTEMPTS + " attempts");
   }
 
   /** Any other error, such as a proxy's 502 or 504, leaves the outcome unknown. */
   private static boolean isRefusal(MediatorClient.Response response) {
-    return response.status() / 100 == 4
-        || response.body().path("status").asText().equals("aborted");
+    return response.status() / 100 == 4 || isAborted(response);
   }
 
-  private static boolean isAborted(MediatorClient client, JsonNode amendment)
+  private static boolean isAborted(MediatorClient.Response response) {
+    return response.body().path("status").asText().equals("aborted");
+  }
+
+  private static MediatorClient.Response fetchOutcome(MediatorClient client, JsonNode amendment)
       throws IOException, InterruptedException {
-    JsonNode outcome =
-        client
-            .get("/v1/amendments/" + ApiCall.escape(amendment.get("amendment_id").asText()))
-            .body();
-    return outcome.path("status").asText().equals("aborted") && !outcome.has("error");
+    return client.get("/v1/amendments/" + ApiCall.escape(amendment.get("amendment_id").asText()));
   }
 
   private ObjectNode readAmendment() throws IOException {

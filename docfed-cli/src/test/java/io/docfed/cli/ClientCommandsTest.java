@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientCommandsTest {
   private record Response(int status, String body) {}
 
+  private static final String GIVEN_ID = "{\"amendment_id\": \"a1\"}";
   private static final Response COMMITTED = new Response(200, "{\"status\": \"committed\"}");
   private static final Response REFUSED =
       new Response(503, "{\"status\": \"aborted\", \"error\": {\"code\": \"SOURCE_UNREACHABLE\"}}");
@@ -67,6 +68,31 @@ class ClientCommandsTest {
 
     assertThat(runCommand("amend", "{}")).isEqualTo(1);
     assertThat(requestBodies).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 403, 429})
+  void amendWithAGivenIdDoesNotTrustARefusalThatIgnoresEarlierAttempts(int status)
+      throws IOException {
+    Response refusal = new Response(status, "{\"status\": \"aborted\", \"error\": {}}");
+    responses.add(refusal);
+    assertThat(runCommand("amend", "{}")).isEqualTo(1);
+    assertThat(runCommand("amend", "--timeout=1", GIVEN_ID)).isEqualTo(3);
+
+    responses.add(new Response(200, "{\"status\": \"aborted\"}"));
+    assertThat(runCommand("amend", GIVEN_ID)).isEqualTo(1);
+
+    responses.clear();
+    responses.addAll(List.of(refusal, COMMITTED));
+    assertThat(runCommand("amend", GIVEN_ID)).isZero();
+  }
+
+  @Test
+  void amendWithAGivenIdHasAnUnknownOutcomeWhileTheMediatorIsDown() throws IOException {
+    server.stop(0);
+
+    assertThat(runCommand("amend", "{}")).isEqualTo(1);
+    assertThat(runCommand("amend", "--timeout=1", GIVEN_ID)).isEqualTo(3);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.docfed.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.model.ErrorCode;
@@ -198,5 +199,28 @@ class HttpApiTest extends ClusterTestBase {
                 .filter(route -> route.role() != null || route.path().equals("/health"))
                 .map(route -> route.method() + " " + route.path())
                 .toList());
+  }
+
+  @Test
+  void aResendIsPendingWhileItsTokenCannotBeChecked() {
+    ApiClient officer =
+        new ApiClient(cluster.server, cluster.createUser("resender", "{\"role\": \"officer\"}"));
+    String amendment =
+        "{\"amendment_id\": \"resent\", \"type\": \"orders\", \"id\": 77, \"set\": {\"urgent\": false}}";
+    JsonNode committed = officer.post("/v1/amendments", amendment).getOk();
+
+    cluster.isMetadataUnavailable = true;
+    try {
+      ApiClient.Answer resend =
+          await()
+              .until(
+                  () -> officer.post("/v1/amendments", amendment),
+                  answer -> answer.status() != 200);
+      assertThat(resend.status()).isEqualTo(202);
+      assertThat(resend.text()).isEqualTo("{\"status\":\"pending\"}");
+    } finally {
+      cluster.isMetadataUnavailable = false;
+    }
+    assertThat(officer.post("/v1/amendments", amendment).getOk()).isEqualTo(committed);
   }
 }

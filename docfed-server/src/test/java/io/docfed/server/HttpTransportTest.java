@@ -2,12 +2,14 @@ package io.docfed.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.model.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,18 @@ class HttpTransportTest extends ClusterTestBase {
     cluster.faults.fail("warehouse");
     String remainder = readToEnd(reader);
     assertThat(remainder.endsWith(LAST_CHUNK) || remainder.contains("\"complete\"")).isFalse();
+  }
+
+  @Test
+  void aFailureResetsAConnectionWhoseEndDelimitsTheBody() throws IOException {
+    String request = GET_LARGE_ORDER.replace("HTTP/1.1", "HTTP/1.0");
+    Socket reader = send(cluster.server, request);
+    assertThat(new String(reader.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
+    cluster.faults.fail("warehouse");
+    assertThatThrownBy(() -> readToEnd(reader)).isInstanceOf(SocketException.class);
+
+    cluster.faults.clearFaults();
+    assertThat(readToEnd(send(cluster.server, request)).endsWith("}")).isTrue();
   }
 
   @Test

@@ -135,6 +135,21 @@ class PostgresSessionTest extends JdbcTestBase {
   }
 
   @Test
+  void aCursorThatHasFailedCannotBeRunAgain() throws SQLException {
+    String declare = "DECLARE c CURSOR FOR SELECT lines FROM orders WHERE order_id = 1";
+    execute("BEGIN; " + declare + "; SAVEPOINT s");
+    cluster.faults.fail("warehouse");
+    assertFails("FETCH ALL c", "HV00N", "warehouse");
+    cluster.faults.clearFaults();
+    execute("ROLLBACK TO s");
+    assertFails("FETCH ALL c", "55000", "cannot be run");
+
+    assertThat(
+            runScript(connection, "ROLLBACK TO s; CLOSE c; " + declare + "; FETCH ALL c; COMMIT"))
+        .hasSize(1);
+  }
+
+  @Test
   void copiesInEveryFormat() throws SQLException, IOException {
     String copy =
         "COPY (SELECT E'a\\tb\\\\' AS \"x,y\", NULL AS n, '' AS e, 'q\"' AS q, true AS t) TO STDOUT ";

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
@@ -28,6 +31,8 @@ import io.docfed.source.node.SourceNode;
 import io.docfed.source.wire.SourceViews;
 import io.docfed.view.node.ViewMonitor;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -100,6 +105,10 @@ final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Closer resources = Closer.create();
   final CommitLog log = InMemoryCommitLogs.create(federation);
+
+  /** Makes the mediators' reads of the log's metadata fail. */
+  volatile boolean isMetadataUnavailable;
+
   private final RemoteSources sources;
   private final List<Peer> sourcePeers;
   private int mediatorCount;
@@ -148,7 +157,8 @@ final class TestCluster implements AutoCloseable {
     Mediator mediator =
         new Mediator(
             federation,
-            log,
+            Reflection.newProxy(
+                CommitLog.class, (_, method, arguments) -> callLog(method, arguments)),
             new Mediator.Sources(faults, sources, ViewAccess.NONE),
             AmendmentCoordinator.Peers.NONE,
             new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp")));
@@ -171,6 +181,17 @@ final class TestCluster implements AutoCloseable {
             mediator, settings, sourcePeers, () -> false, ViewMonitor.NONE, mediatorDirectory);
     resources.register(started::close);
     return started;
+  }
+
+  private Object callLog(Method method, Object[] arguments) throws Throwable {
+    if (isMetadataUnavailable && method.getName().equals("readMetadata")) {
+      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "stopped by the test");
+    }
+    try {
+      return method.invoke(log, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
   }
 
   /** Registers the view of a source that the mediators' federation file lacks. Irreversible. */

@@ -95,6 +95,7 @@ public final class AmendmentEndpoints {
       }
       case AmendmentOutcome.Aborted aborted -> {
         if (aborted.error() != null) {
+          exchange.confirmAbort();
           throw aborted.error();
         }
         body.put("status", "aborted");

@@ -73,6 +73,7 @@ public final class Exchange implements JsonSink {
   private @Nullable BulkWindow bulkWindow;
   private long sentBodyBytes;
   private boolean keepAlive;
+  private volatile boolean isAbortConfirmed;
 
   Exchange(
       HttpProtocol protocol,
@@ -155,6 +156,11 @@ public final class Exchange implements JsonSink {
 
   public void setHeader(CharSequence name, CharSequence value) {
     headers.set(name, value);
+  }
+
+  /** Records that the commit log has aborted the amendment, which a 5xx response then states. */
+  public void confirmAbort() {
+    isAbortConfirmed = true;
   }
 
   /** Appends a value to the response body as JSON. */
@@ -281,6 +287,14 @@ public final class Exchange implements JsonSink {
       return;
     }
     headers.clear();
+    if (request.getOperation() == Operation.AMENDMENT
+        && failure.getCode().getHttpStatus() >= HttpResponseStatus.INTERNAL_SERVER_ERROR.code()
+        && !isAbortConfirmed) {
+      // This or an earlier attempt with the same id may have committed.
+      status = HttpResponseStatus.ACCEPTED;
+      sendJson(Json.createObject().put("status", "pending"));
+      return;
+    }
     setStatus(failure.getCode().getHttpStatus());
     if (failure.getCode() == ErrorCode.OVERLOADED) {
       headers.set(HttpHeaderNames.RETRY_AFTER, "1");
@@ -300,6 +314,10 @@ public final class Exchange implements JsonSink {
     if (failure instanceof SqlException positioned) {
       error.put("position", positioned.getPosition());
     }
+    sendJson(response);
+  }
+
+  private void sendJson(ObjectNode response) {
     byte[] content = Json.encode(response);
     sendLast(Unpooled.wrappedBuffer(content), content.length);
   }
@@ -320,14 +338,24 @@ public final class Exchange implements JsonSink {
         channel,
         List.of(message),
         written -> {
+          if (written && output.hasStarted() && isDelimitedByClose()) {
+            ClientOutput.setResetOnClose(channel, false);
+          }
           request.finish();
           completionListener.accept(written && keepAlive);
         });
   }
 
+  /** HTTP/1.0 has no chunks: there the end of the connection is the end of a streamed body. */
+  private boolean isDelimitedByClose() {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+  }
+
   private HttpResponse createChunkedHead() {
-    // HTTP/1.0 has no chunks: there the end of the connection is the end of the body.
-    boolean chunked = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    boolean chunked = !isDelimitedByClose();
+    if (!chunked) {
+      ClientOutput.setResetOnClose(channel, true);
+    }
     completeHeaders(chunked && HttpUtil.isKeepAlive(head));
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
     HttpUtil.setTransferEncodingChunked(response, chunked);

@@ -5,9 +5,13 @@ import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CodecException;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
@@ -41,6 +45,9 @@ public final class ClientOutput {
 
   /** The chunk in flight, and the buffer that collects the next. */
   private static final long STREAMING_BYTES = 3L * CHUNK_BYTES;
+
+  private static final AttributeKey<Boolean> RESETS_ON_CLOSE =
+      AttributeKey.valueOf("resetsOnClose");
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientOutput.class);
 
@@ -138,9 +145,28 @@ public final class ClientOutput {
         });
   }
 
+  /**
+   * While enabled, the client sees any end of the connection as an error, even the exit of this
+   * process.
+   */
+  public static void setResetOnClose(Channel channel, boolean isEnabled) {
+    channel.attr(RESETS_ON_CLOSE).set(isEnabled);
+    try {
+      channel.config().setOption(ChannelOption.SO_LINGER, isEnabled ? 0 : -1);
+    } catch (ChannelException e) {
+      LOG.debug("cannot set SO_LINGER on a closed connection", e);
+    }
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done if closing fails.
   public static void closeChannel(Channel channel) {
-    channel.close();
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null && Boolean.TRUE.equals(channel.attr(RESETS_ON_CLOSE).get())) {
+      // Bypasses the TLS handler, whose close_notify would announce an orderly end.
+      first.close();
+    } else {
+      channel.close();
+    }
   }
 
   /**

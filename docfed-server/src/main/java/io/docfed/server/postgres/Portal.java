@@ -29,6 +29,10 @@ final class Portal {
 
   long sentRowCount;
   boolean exhausted;
+
+  /** Whether a run has failed, after which the position in the result is lost. */
+  boolean failed;
+
   List<String> reportedUnreachableSources = List.of();
 
   Portal(

@@ -23,6 +23,7 @@ public final class PostgresException extends DocfedException {
   public static final String UNDEFINED_OBJECT = "42704";
   static final String DUPLICATE_PORTAL = "42P03";
   static final String DUPLICATE_STATEMENT = "42P05";
+  static final String NOT_IN_PREREQUISITE_STATE = "55000";
   static final String ADMIN_SHUTDOWN = "57P01";
   private static final long serialVersionUID = 1;
 

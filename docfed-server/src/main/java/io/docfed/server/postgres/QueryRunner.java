@@ -182,14 +182,21 @@ final class QueryRunner {
   }
 
   private long sendRows(Portal portal, long maxRows, RowWriter.Factory rowWriters, Principal user) {
-    long countBefore = portal.sentRowCount;
-    if (portal.exhausted) {
+    if (portal.failed) {
+      throw new PostgresException(
+          PostgresException.NOT_IN_PREREQUISITE_STATE,
+          "the portal cannot be run, because an earlier fetch failed: run the query again");
+    } else if (portal.exhausted) {
       return 0;
-    } else if (portal.statement.command() instanceof Command.Catalog command) {
+    }
+    long countBefore = portal.sentRowCount;
+    portal.failed = true;
+    if (portal.statement.command() instanceof Command.Catalog command) {
       sendCatalogRows(portal, command, maxRows, rowWriters, user);
     } else {
       sendEngineRows(portal, maxRows, rowWriters, user);
     }
+    portal.failed = false;
     return portal.sentRowCount - countBefore;
   }
 
