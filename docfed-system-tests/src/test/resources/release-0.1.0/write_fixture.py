@@ -71,7 +71,8 @@ def create_order(order_id: int, item_count: int) -> Json:
 class ReleaseCluster:
     """A cluster of the release, and the amendments that were sent to it."""
 
-    def __init__(self, launcher: Path, directory: Path, port: int) -> None:
+    def __init__(self, launcher: Path, directory: Path, port: int, fixture_directory: Path = FIXTURE_DIRECTORY) -> None:
+        self.fixture_directory = fixture_directory
         self.launcher = launcher
         self.directory = directory
         self.port = port
@@ -82,7 +83,7 @@ class ReleaseCluster:
         return subprocess.run(command, input=standard_input, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def start_nodes(self) -> None:
-        federation = str(FIXTURE_DIRECTORY / "federation.yaml")
+        federation = str(self.fixture_directory / "federation.yaml")
         self.run_command("cluster", "up", "--config", federation, "--port", str(self.port), "--no-warm-up")
 
     def kill_nodes(self, names: tuple[str, ...]) -> None:
@@ -171,9 +172,9 @@ def write_data(cluster: ReleaseCluster, output_directory: Path) -> None:
     cluster.kill_nodes(KILLED_NODES)
 
 
-def write_archive(directory: Path) -> None:
+def write_archive(directory: Path, fixture_directory: Path = FIXTURE_DIRECTORY) -> None:
     """Omits the process ids, native libraries and diagnostic logs, which no node reads as data."""
-    with zipfile.ZipFile(FIXTURE_DIRECTORY / "fixture.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+    with zipfile.ZipFile(fixture_directory / "fixture.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for path in sorted(directory.rglob("*")):
             name = path.relative_to(directory)
             if name.parts[:2] not in (("cluster", "run"), ("cluster", "logs")) and not path.name.startswith("LOG"):

@@ -25,20 +25,27 @@ import org.junit.jupiter.api.Test;
  * gave. {@code release-0.1.0/write_fixture.py} in the test resources describes the data.
  */
 class ReleaseCompatibilityTest {
-  private static final String FIXTURE_DIRECTORY = "/release-0.1.0/";
   private static final String ALL_ORDERS = "SELECT * FROM orders ORDER BY order_id";
   private static final int LARGE_ORDER_ID = 5000;
 
   private ProcessCluster cluster;
   private ApiClient client;
 
+  String getFixtureDirectory() {
+    return "/release-0.1.0/";
+  }
+
+  /** Creates the external databases: as the release left them, or empty for a restore. */
+  void prepareDatabases(ProcessCluster cluster, boolean isRestoreTarget) throws Exception {}
+
   @BeforeEach
   void extractFixture() throws IOException {
-    try (var federation = getClass().getResourceAsStream(FIXTURE_DIRECTORY + "federation.yaml")) {
+    try (var federation =
+        getClass().getResourceAsStream(getFixtureDirectory() + "federation.yaml")) {
       cluster = new ProcessCluster((ObjectNode) new YAMLMapper().readTree(federation));
     }
     try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream(FIXTURE_DIRECTORY + "fixture.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream(getFixtureDirectory() + "fixture.zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path path = cluster.resolvePath(entry.getName());
         if (entry.isDirectory()) {
@@ -59,6 +66,7 @@ class ReleaseCompatibilityTest {
   @Test
   void opensClusterDirectoryOfTheRelease() throws Exception {
     JsonNode expected = readAnswers("cluster-answers.json");
+    prepareDatabases(cluster, false);
 
     startCluster();
 
@@ -77,6 +85,7 @@ class ReleaseCompatibilityTest {
   void restoresBackupOfTheRelease() throws Exception {
     JsonNode expected = readAnswers("backup-answers.json");
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+    prepareDatabases(cluster, true);
 
     cluster
         .runCommand("restore", "--from", cluster.resolvePath("backup").toString(), "--all")
