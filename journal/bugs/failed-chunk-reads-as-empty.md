@@ -10,6 +10,6 @@
 
 **Fix.** A source is asked only about the ids of its own successful calls, and an id that it holds is removed only from the unknown ids of other sources.
 
-**Test.** `BindJoinTest.keepsTheIdsOfAFailedChunkUnknownAlthoughItsShardAnswersOtherCalls`.
+**Test.** `BindJoinTest.keepsTheIdsOfAFailedChunkUnknownAlthoughItsShardAnswersOtherCalls`, and `FailedCallDifferentialTest`.
 
 **Cost.** None.

@@ -212,11 +212,7 @@ public final class SubqueryRunner {
     try {
       for (Call<?> call : calls) {
         int index = futures.size();
-        CompletableFuture<? extends Response<?>> future =
-            call.isOutsideShard()
-                ? CompletableFuture.completedFuture(
-                    new Response<>(createEmptyResult(call.subquery()), 0))
-                : client.send(call.shard(), call.subquery(), callOptions);
+        CompletableFuture<? extends Response<?>> future = send(call, callOptions);
         futures.add(future);
         var unused =
             future.whenComplete(
@@ -243,12 +239,25 @@ public final class SubqueryRunner {
       Response<?> response =
           futures.get(i).isCompletedExceptionally() ? null : futures.get(i).resultNow();
       results.add(response == null ? null : response.result());
-      if (response != null && !calls.get(i).isOutsideShard()) {
+      if (response == null) {
+        context.recordFailedCall(calls.get(i).shard());
+      } else if (!calls.get(i).isOutsideShard()) {
         SharedIdCheck.checkShard(new Reply<>(calls.get(i).shard(), response.result()));
         record(calls.get(i), response, round, endNanos.length > 0 ? endNanos[i] - startNanos : 0);
       }
     }
     return results;
+  }
+
+  private CompletableFuture<? extends Response<?>> send(
+      Call<?> call, SourceClient.CallOptions callOptions) {
+    if (call.isOutsideShard()) {
+      return CompletableFuture.completedFuture(
+          new Response<>(createEmptyResult(call.subquery()), 0));
+    }
+    return context.isExcluded(call.shard())
+        ? CompletableFuture.failedFuture(createUnreachableException(List.of(call.shard().source())))
+        : client.send(call.shard(), call.subquery(), callOptions);
   }
 
   private Object createEmptyResult(Subquery<?> subquery) {

@@ -17,25 +17,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request with the first page's snapshot and current time
  * @param unreachableSources what the earlier pages lack, since later pages are then partial too
+ * @param excludedShards those that later pages must not read, because earlier rows would change
  * @param logPosition identifies the snapshot's history, because a restored log reuses its number
  */
 record Cursor(
     QueryRequest request,
     Position position,
     List<String> unreachableSources,
+    List<String> excludedShards,
     LogPosition logPosition) {
   /**
    * The end of the previous page. Sort keys are unique, so the next page is the rows after that
-   * key, and stays free of duplicates even if a source has failed or returned in between.
+   * key.
    *
-   * @param lastSortKey null if it is too large to keep, so that the next page skips rowCount rows
+   * @param lastSortKey null if it is too large to keep, or depends on which sources answer. The
+   *     next page then skips rowCount rows
+   * @param rowsHash of the rows of all pages so far, if a later page may have to verify them
    */
-  record Position(long rowCount, @Nullable Object @Nullable [] lastSortKey) {
+  record Position(long rowCount, @Nullable Object @Nullable [] lastSortKey, long rowsHash) {
     private static final int MAX_KEY_BYTES = 128 << 10;
 
-    static Position create(long rowCount, @Nullable Object[] lastSortKey) {
-      return new Position(
-          rowCount, SqlValues.estimateTupleBytes(lastSortKey) > MAX_KEY_BYTES ? null : lastSortKey);
+    static boolean canKeep(@Nullable Object[] sortKey) {
+      return SqlValues.estimateTupleBytes(sortKey) <= MAX_KEY_BYTES;
     }
   }
 
@@ -47,7 +50,9 @@ record Cursor(
     output.writeVarLong(position.rowCount());
     SqlValueCodec.write(
         output, position.lastSortKey() == null ? null : Arrays.asList(position.lastSortKey()));
+    output.writeSignedVarLong(position.rowsHash());
     SqlValueCodec.writeAll(output, unreachableSources.toArray());
+    SqlValueCodec.writeAll(output, excludedShards.toArray());
     logPosition.write(output);
   }
 
@@ -58,7 +63,9 @@ record Cursor(
             .withCurrentTime(Instant.EPOCH.plus(input.readSignedVarLong(), ChronoUnit.MICROS)),
         new Position(
             input.readVarLong(),
-            SqlValueCodec.read(input) instanceof List<?> key ? key.toArray() : null),
+            SqlValueCodec.read(input) instanceof List<?> key ? key.toArray() : null,
+            input.readSignedVarLong()),
+        SqlValueCodec.readStrings(input),
         SqlValueCodec.readStrings(input),
         LogPosition.read(input));
   }

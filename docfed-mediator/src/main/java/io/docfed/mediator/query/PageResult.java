@@ -13,6 +13,7 @@ final class PageResult implements QueryResult {
   private final PreparedQuery query;
   private final QueryRequest request;
   private final Pipeline pipeline;
+  private final PageSequence pages;
   private final OperatorContext context;
   private final Summarizer summarizer;
   private @Nullable Iterator<@Nullable Object[]> tuples;
@@ -31,11 +32,13 @@ final class PageResult implements QueryResult {
       PreparedQuery query,
       QueryRequest request,
       Pipeline pipeline,
+      PageSequence pages,
       OperatorContext context,
       Summarizer summarizer) {
     this.query = query;
     this.request = request;
     this.pipeline = pipeline;
+    this.pages = pages;
     this.context = context;
     this.summarizer = summarizer;
   }
@@ -53,6 +56,7 @@ final class PageResult implements QueryResult {
   private boolean advance() {
     if (tuples == null) {
       tuples = pipeline.open();
+      pages.skipReturnedRows(tuples);
     }
     while (tuples.hasNext()) {
       if (rowCount == request.pageSize()) {
@@ -61,6 +65,7 @@ final class PageResult implements QueryResult {
       }
       current = tuples.next();
       rowCount++;
+      pages.addRow(current);
       // A row without its document shortens the page, and still moves the cursor.
       if (query.plan().documentId() == null || !DocumentLoader.lacksDocument(current)) {
         return true;

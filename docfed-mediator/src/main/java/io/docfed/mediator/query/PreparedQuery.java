@@ -8,6 +8,7 @@ import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Fragment;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
@@ -133,6 +134,20 @@ final class PreparedQuery {
 
   ScanOrder scanOrder() {
     return scanOrder;
+  }
+
+  /** Returns whether a row's sort key may depend on other rows, as an ordinal or aggregate does. */
+  boolean hasDependentSortKey() {
+    if (plan.input() != null || plan.groupings().size() > 1) {
+      return true;
+    }
+    List<Expression> aggregateSlots =
+        plan.groupings().stream()
+            .flatMap(grouping -> grouping.aggregates().stream())
+            .<Expression>map(Grouping.Aggregate::slot)
+            .toList();
+    return plan.sortKeys().stream()
+        .anyMatch(key -> Expressions.contains(key.expression(), aggregateSlots::contains));
   }
 
   RowFormat getRowFormat() {

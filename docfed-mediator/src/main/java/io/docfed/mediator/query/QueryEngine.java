@@ -91,6 +91,7 @@ public final class QueryEngine implements QueryService {
           "the cluster was restored from a backup after the cursor was issued; run the query again");
     }
     context.recordUnreachable(cursor.unreachableSources());
+    context.excludeShards(cursor.excludedShards());
     return startPage(cursor.request(), cursor.position(), user, context);
   }
 
@@ -176,27 +177,20 @@ public final class QueryEngine implements QueryService {
     StatementBinder binder = new StatementBinder(statement, request, pageReaders, operators, slots);
     PreparedQuery query = binder.bind();
     DocumentReader reader = pageReaders.open(query, slots, request.allowPartial());
-    Pipeline pipeline =
-        new Pipeline(query, request, position, new Pipeline.Environment(reader, operators, slots));
+    PageSequence pages = new PageSequence(query, request, position, context);
+    Pipeline pipeline = pages.createPipeline(new Pipeline.Environment(reader, operators, slots));
     PageResult.Summarizer summarizer =
         (rowCount, lastSortKey) -> {
-          String nextCursor = null;
-          if (lastSortKey != null) {
-            Cursor.Position end =
-                Cursor.Position.create(
-                    rowCount + (position == null ? 0 : position.rowCount()), lastSortKey);
-            nextCursor =
-                cursors.encode(
-                    new Cursor(
-                        request.withSnapshot(snapshot.number()),
-                        end,
-                        context.getUnreachableSources(),
-                        snapshots.getKnownPosition()),
-                    user);
-          }
+          String nextCursor =
+              lastSortKey == null
+                  ? null
+                  : cursors.encode(
+                      pages.createCursor(
+                          rowCount, lastSortKey, snapshot, snapshots.getKnownPosition()),
+                      user);
           return summarize(snapshot, nextCursor, query.getAccess(), context);
         };
-    PageResult page = new PageResult(query, request, pipeline, operators, summarizer);
+    PageResult page = new PageResult(query, request, pipeline, pages, operators, summarizer);
     if (mode == AnalyzedStatement.Mode.EXECUTE) {
       return page;
     }

@@ -1,11 +1,14 @@
 package io.docfed.mediator.read;
 
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /** One request's deadline, admission and running totals. Thread-safe. */
@@ -16,6 +19,8 @@ public final class QueryContext {
   private final Set<String> sourcesContacted = new TreeSet<>();
   private final Set<String> unreachableSources = new TreeSet<>();
   private final Set<String> unversionedSources = new TreeSet<>();
+  private final Set<Shard> failedShards = new HashSet<>();
+  private final Set<String> excludedShardNames = ConcurrentHashMap.newKeySet();
   private final LongConsumer snapshotListener;
   private long subqueryCount;
   private long bytesFromSources;
@@ -93,6 +98,27 @@ public final class QueryContext {
   /** Marks the answer as partial. */
   public synchronized void recordUnreachable(Collection<String> sourceNames) {
     unreachableSources.addAll(sourceNames);
+  }
+
+  /** Makes the shards unreachable for this request. */
+  public void excludeShards(Collection<String> shardNames) {
+    excludedShardNames.addAll(shardNames);
+  }
+
+  public boolean isExcluded(Shard shard) {
+    return !excludedShardNames.isEmpty() && excludedShardNames.contains(shard.getName());
+  }
+
+  /** Records that a call found the shard unreachable, which the answer may not depend on. */
+  public synchronized void recordFailedCall(Shard shard) {
+    failedShards.add(shard);
+  }
+
+  /** Returns the shards with a failed call, of the sources that the answer lacks. */
+  public synchronized List<Shard> listMissingShards() {
+    return failedShards.stream()
+        .filter(shard -> unreachableSources.contains(shard.source().name()))
+        .toList();
   }
 
   public synchronized long getSubqueryCount() {

@@ -19,7 +19,6 @@ import io.docfed.systemtests.fixture.SimulatedViews.SliceState;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -101,15 +100,10 @@ class ViewCoverageDifferentialTest {
       long pageSize,
       boolean useViews,
       Principal user) {
-    List<Object> parameters =
-        query.parameters().stream()
-            .map(value -> value instanceof Temporal ? value.toString() : value)
-            .toList();
-    return federation.readAllRows(
-        InMemoryFederation.createRequest(query.sql(), parameters, pageSize, false, useViews), user);
+    return federation.readAllRows(query.createRequest(pageSize, false, useViews), user);
   }
 
-  private static Principal drawRestrictedUser(RandomSchema schema, RandomChoices draws) {
+  static Principal drawRestrictedUser(RandomSchema schema, RandomChoices draws) {
     String rowFilter = new TermGenerator(schema, draws).drawPolicyFilter().sql();
     return new Principal(
         "analyst", Role.ANALYST, new AccessPolicy(rowFilter.replaceAll("\\bd\\.", ""), Set.of()));

@@ -1,0 +1,129 @@
+package io.docfed.mediator.query;
+
+import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.SqlValueCodec;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.planner.logical.SelectPlan;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a page to the earlier ones. A sort key resumes a result only if rows keep their keys when
+ * others appear or disappear. Where they do not, a page that may be partial computes the earlier
+ * rows again, and is refused unless they are those that were returned.
+ */
+final class PageSequence {
+  private final PreparedQuery query;
+  private final QueryRequest request;
+  private final Cursor.@Nullable Position previous;
+  private final QueryContext context;
+  private final boolean isVerified;
+  private final ByteWriter encodedRow = new ByteWriter();
+  private long rowsHash;
+
+  /** The previous position is null for the first page. */
+  PageSequence(
+      PreparedQuery query,
+      QueryRequest request,
+      Cursor.@Nullable Position previous,
+      QueryContext context) {
+    this.query = query;
+    this.request = request;
+    this.previous = previous;
+    this.context = context;
+    isVerified = request.allowPartial() && request.pageSize() != QueryRequest.UNPAGED;
+    rowsHash = previous == null || getReplayedCount() > 0 ? 0 : previous.rowsHash();
+  }
+
+  private long getReplayedCount() {
+    return isVerified && previous != null && previous.lastSortKey() == null
+        ? previous.rowCount()
+        : 0;
+  }
+
+  /** Returns the pipeline whose tuples {@link #skipReturnedRows} takes. */
+  Pipeline createPipeline(Pipeline.Environment environment) {
+    long replayedCount = getReplayedCount();
+    return replayedCount == 0
+        ? new Pipeline(query, request, previous, environment)
+        : new Pipeline(
+            query,
+            request.withPageSize(LongMath.saturatedAdd(replayedCount, request.pageSize())),
+            null,
+            environment);
+  }
+
+  /** Advances the tuples to the first of this page. Throws if the earlier ones have changed. */
+  void skipReturnedRows(Iterator<@Nullable Object[]> tuples) {
+    long replayedCount = getReplayedCount();
+    if (replayedCount == 0) {
+      return;
+    }
+    Iterators.limit(tuples, Ints.saturatedCast(replayedCount)).forEachRemaining(this::addRow);
+    if (rowsHash == Objects.requireNonNull(previous).rowsHash()) {
+      return;
+    }
+    List<String> failedSources =
+        context.listMissingShards().stream()
+            .filter(shard -> !context.isExcluded(shard))
+            .map(shard -> shard.source().name())
+            .distinct()
+            .toList();
+    throw failedSources.isEmpty()
+        ? new DocfedException(
+            ErrorCode.SNAPSHOT_EXPIRED,
+            "the sources no longer give the rows of the earlier pages; run the query again")
+        : DocfedException.createSourceUnreachable(
+            failedSources, "the order of the earlier pages depends on their data");
+  }
+
+  /** Adds what the client sees of a row to the hash. */
+  void addRow(@Nullable Object[] tuple) {
+    if (!isVerified) {
+      return;
+    }
+    encodedRow.setSize(0);
+    encodedRow.writeSignedVarLong(rowsHash);
+    SelectPlan plan = query.plan();
+    int start = plan.wholeDocuments() ? tuple.length - 1 : plan.sortKeys().size();
+    for (int index = start; index < tuple.length; index++) {
+      SqlValueCodec.write(
+          encodedRow,
+          tuple[index] instanceof AssembledDocument document
+              ? document.id().getStoredValue()
+              : tuple[index]);
+    }
+    rowsHash =
+        Hashing.farmHashFingerprint64()
+            .hashBytes(encodedRow.getArray(), 0, encodedRow.size())
+            .asLong();
+  }
+
+  /** Returns the cursor that follows this page's rowCount rows. */
+  Cursor createCursor(
+      long rowCount, @Nullable Object[] lastSortKey, Snapshot snapshot, LogPosition logPosition) {
+    boolean keepsKey =
+        Cursor.Position.canKeep(lastSortKey) && !(isVerified && query.hasDependentSortKey());
+    return new Cursor(
+        request.withSnapshot(snapshot.number()),
+        new Cursor.Position(
+            rowCount + (previous == null ? 0 : previous.rowCount()),
+            keepsKey ? lastSortKey : null,
+            rowsHash),
+        context.getUnreachableSources(),
+        keepsKey ? List.of() : context.listMissingShards().stream().map(Shard::getName).toList(),
+        logPosition);
+  }
+}
