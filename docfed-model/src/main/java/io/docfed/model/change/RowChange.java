@@ -2,6 +2,7 @@ package io.docfed.model.change;
 
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,13 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
 
   public boolean isDeleteAll() {
     return before == null && after == null;
+  }
+
+  /** Returns whether this insert or update sets the field, of which a store keeps all others. */
+  public boolean setsField(Field field) {
+    return after != null
+        && after.hasField(field)
+        && (before == null || !Objects.equals(before.get(field), after.get(field)));
   }
 
   /** Returns the key of the changed item. Only for collections. */

@@ -33,6 +33,14 @@ public final class Row {
     return fieldIndex < values.length ? values[fieldIndex] : null;
   }
 
+  /**
+   * Returns false for a field that was added to the schema after this row was written. An external
+   * database may have had a value for it all the same.
+   */
+  public boolean hasField(Field field) {
+    return field.index() < values.length;
+  }
+
   public long getLong(Field field) {
     return (Long) Objects.requireNonNull(get(field), field.name());
   }

@@ -12,8 +12,10 @@ import io.docfed.store.jdbc.table.Sql;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,16 +44,20 @@ final class ChangeStatements {
     List<Sql> checks = new ArrayList<>();
     for (MappedTable table : tables) {
       List<List<@Nullable String>> deletedRows = new ArrayList<>();
-      List<List<@Nullable String>> writtenRows = new ArrayList<>();
+      Map<Long, List<RowChange>> writtenRowsByColumnCount = new TreeMap<>();
       for (RowChange row : change.rows()) {
         if (row.fragmentIndex() != table.getMapping().getFragment().index()) {
           continue;
         }
         Row after = row.after();
         if (after == null) {
-          deletedRows.add(table.formatRow(change.id(), Objects.requireNonNull(row.before())));
+          deletedRows.add(table.formatKey(change.id(), Objects.requireNonNull(row.before())));
         } else {
-          writtenRows.add(table.formatRow(change.id(), after));
+          long columnCount =
+              table.listColumns().stream()
+                  .filter(column -> after.hasField(column.getMapping().getField()))
+                  .count();
+          writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
           if (table.isHeader() && after.get(Schema.VERSION_FIELD) instanceof Long version) {
             upserts.add(setVersion(change.id(), version));
           }
@@ -63,15 +69,22 @@ final class ChangeStatements {
         deletes.addFirst(
             Sql.of(
                 "DELETE FROM {} t USING {} WHERE {}", table.getSqlName(), keys, matchKey(table)));
-        // PostgreSQL itself refuses most rules in the statement of upsertRows.
+        // PostgreSQL itself refuses most rules in the statement of RowUpsert.
         checks.add(tableChecks.refuseRules());
         checks.add(tableChecks.requireDeleted(keys, listBoundValues(table.listKeyColumns())));
       }
-      if (!writtenRows.isEmpty()) {
-        Sql rows = bindRows(table.listColumns(), writtenRows);
-        upserts.add(upsertRows(table, rows));
-        checks.add(tableChecks.requireWritten(rows, listBoundValues(table.listColumns())));
-      }
+      writtenRowsByColumnCount.forEach(
+          (columnCount, rows) -> {
+            RowUpsert upsert =
+                new RowUpsert(
+                    table,
+                    tableChecks,
+                    table.listColumns().subList(0, columnCount.intValue()),
+                    change.id(),
+                    rows);
+            upserts.add(upsert.formatStatement());
+            checks.add(upsert.formatCheck());
+          });
     }
     if (!deletes.isEmpty()) {
       upserts.add(deleteIdIfEmpty(change.id()));
@@ -113,8 +126,12 @@ final class ChangeStatements {
 
   /** Returns the relation {@code r} with the text columns c0, c1, ... */
   static Sql bindRows(List<MappedColumn> columns, List<List<@Nullable String>> rows) {
+    return bindRows(columns.size(), rows);
+  }
+
+  static Sql bindRows(int columnCount, List<List<@Nullable String>> rows) {
     List<Sql> arrays = new ArrayList<>();
-    for (int i = 0; i < columns.size(); i++) {
+    for (int i = 0; i < columnCount; i++) {
       int index = i;
       // The subquery hides the row count, so that one plan serves every change.
       arrays.add(
@@ -125,9 +142,7 @@ final class ChangeStatements {
     return Sql.of(
         "unnest({}) r({})",
         Sql.join(", ", arrays),
-        IntStream.range(0, columns.size())
-            .mapToObj(i -> "c" + i)
-            .collect(Collectors.joining(", ")));
+        IntStream.range(0, columnCount).mapToObj(i -> "c" + i).collect(Collectors.joining(", ")));
   }
 
   /** Returns the expressions of the columns of {@link #bindRows}. */
@@ -135,37 +150,8 @@ final class ChangeStatements {
     return IntStream.range(0, columns.size()).mapToObj(i -> "r.c" + i).toList();
   }
 
-  private static Sql matchKey(MappedTable table) {
+  static Sql matchKey(MappedTable table) {
     return WriteChecks.matchKey(table, listBoundValues(table.listKeyColumns()));
-  }
-
-  /** Unlike ON CONFLICT, this needs no unique index, and leaves unmapped required columns alone. */
-  private static Sql upsertRows(MappedTable table, Sql rows) {
-    List<MappedColumn> columns = table.listColumns();
-    List<String> values =
-        IntStream.range(0, columns.size())
-            .mapToObj(i -> "r.c" + i + "::" + columns.get(i).getColumnType())
-            .toList();
-    int keyCount = table.listKeyColumns().size();
-    Sql update =
-        keyCount == columns.size()
-            ? Sql.of("SELECT")
-            : Sql.of(
-                "UPDATE {} t SET ({}) = ROW({}) FROM r WHERE {}",
-                table.getSqlName(),
-                MappedTable.joinNames(columns.subList(keyCount, columns.size())),
-                String.join(", ", values.subList(keyCount, columns.size())),
-                matchKey(table));
-    return Sql.of(
-        "WITH r AS (SELECT * FROM {}), updated AS ({}) INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM r"
-            + " WHERE NOT EXISTS (SELECT FROM {} t WHERE {})",
-        rows,
-        update,
-        table.getSqlName(),
-        MappedTable.joinNames(columns),
-        String.join(", ", values),
-        table.getSqlName(),
-        matchKey(table));
   }
 
   private Sql setVersion(DocumentId id, long version) {

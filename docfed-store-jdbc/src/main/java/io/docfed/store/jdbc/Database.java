@@ -6,6 +6,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -22,12 +23,13 @@ import org.postgresql.util.ServerErrorMessage;
 final class Database implements AutoCloseable {
   /**
    * Compiling a short statement takes far longer than running it. The others replace defaults of
-   * the JVM and the role, which would change the text of a time or a float, and what a transaction
-   * sees.
+   * the JVM and the role, which would change the text of a time or a float, the meaning of a
+   * literal, and what a transaction sees.
    */
-  static final String SESSION_SETTINGS =
+  private static final String SESSION_SETTINGS =
       "SET jit = off; SET TimeZone = 'UTC'; SET default_transaction_isolation = 'read committed'"
-          + "; SET row_security = off; SET extra_float_digits = 3";
+          + "; SET row_security = off; SET extra_float_digits = 3; SET array_nulls = on"
+          + "; SET standard_conforming_strings = on; SET transform_null_equals = off; SET quote_all_identifiers = off";
 
   private static final int CONNECTION_TIMEOUT_MILLIS = 2500;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -60,10 +62,15 @@ final class Database implements AutoCloseable {
     config.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
     config.setValidationTimeout(CONNECTION_TIMEOUT_MILLIS - 500);
     config.setInitializationFailTimeout(-1);
-    config.setConnectionInitSql(SESSION_SETTINGS + "; " + initializationSql);
+    config.setConnectionInitSql(formatSessionSettings(settings).text() + "; " + initializationSql);
     pool = new HikariDataSource(config);
     permits = new Semaphore(settings.poolSize(), true);
     watchdog = new Watchdog(settings.endpoint());
+  }
+
+  /** Returns the statements with which every session begins. */
+  static Sql formatSessionSettings(PostgresSettings settings) {
+    return Sql.of("{}; {}", SESSION_SETTINGS, SearchPath.formatSetting(settings));
   }
 
   /** Runs the work on a pooled connection in autocommit mode, until the deadline at most. */
@@ -134,6 +141,7 @@ final class Database implements AutoCloseable {
   /** Runs the work on a connection of its own. */
   static <T> T callDirectly(PostgresSettings settings, Work<T> work) {
     try (Connection connection = settings.endpoint().connect()) {
+      formatSessionSettings(settings).execute(connection);
       return work.run(connection);
     } catch (SQLException e) {
       throw translateError(settings, e);

@@ -118,14 +118,19 @@ final class ManagedStore extends PostgresStore {
               binding ->
                   database.call(
                       options.deadline(),
-                      connection ->
-                          read.run(
-                              connection,
-                              new ReadScope(
-                                  binding.tables(),
-                                  options,
-                                  importTable,
-                                  binding.precondition()))));
+                      connection -> {
+                        T unverified =
+                            read.run(
+                                connection,
+                                new ReadScope(
+                                    binding.tables(),
+                                    options,
+                                    importTable,
+                                    tables.getSameStateCondition()));
+                        Sql.of("SELECT {}", binding.precondition()).execute(connection);
+                        return unverified;
+                      }));
+
       if (importTable != null || showsAllRows(options)) {
         return result;
       }

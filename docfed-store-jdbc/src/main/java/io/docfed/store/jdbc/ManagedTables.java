@@ -9,12 +9,14 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
  * The owner's tables, bound to their current definitions. A changed type or collation can make a
- * statement inexact without making it fail, so every statement carries a condition that fails it
- * after any DDL. Thread-safe.
+ * statement inexact without making it fail, and an owner can change rows while the guards are
+ * disabled. So every read ends, and every write begins, with a condition that fails it after any
+ * DDL. Thread-safe.
  */
 final class ManagedTables {
   private static final String DIVISION_BY_ZERO = "22012";
@@ -22,10 +24,15 @@ final class ManagedTables {
   /**
    * The tables as of one version of their definitions.
    *
+   * @param versionCall an expression whose value is versionText until the definitions change
    * @param precondition true, or an error if the definitions have changed
    */
   record Binding(
-      CatalogVersion version, List<MappedTable> tables, Sql precondition, ReadPipeline pipeline)
+      String versionCall,
+      String versionText,
+      List<MappedTable> tables,
+      Sql precondition,
+      ReadPipeline pipeline)
       implements PostgresStore.Binding {}
 
   private final PostgresSettings settings;
@@ -49,8 +56,8 @@ final class ManagedTables {
     String stateId = Sql.quoteLiteral(settings.getSideTable(SideTables.STATE)) + "::regclass::oid";
     sameStateCondition =
         requireEqual(stateId, Sql.of("SELECT {}::bigint", stateId).queryLong(connection) + "::oid");
+    SideTables.adoptTables(connection, settings, settings.bindTables(connection));
     binding = bindTables(connection);
-    SideTables.adoptTables(connection, settings, binding.tables());
     for (MappedTable table : binding.tables()) {
       new TableChecksums(settings, table).verifyRows(connection);
     }
@@ -62,18 +69,26 @@ final class ManagedTables {
 
   private Binding bindTables(Connection connection) throws SQLException {
     CatalogVersion version = settings.readCatalogVersion(connection);
-    Sql sameVersion =
-        requireEqual(formatCall("get_catalog_version", version), Sql.quoteLiteral(version.text()));
-    Sql precondition = Sql.and(sameStateCondition, sameVersion);
+    String text =
+        version.text()
+            + " "
+            + Objects.toString(
+                SideTables.selectStorageVersion(version.arguments())
+                    .queryStrings(connection)
+                    .getFirst(),
+                "");
+    String call =
+        settings.getSideTable("read_catalog_version")
+            + "("
+            + String.join(", ", version.arguments())
+            + ")";
+    Sql precondition = Sql.and(sameStateCondition, requireEqual(call, Sql.quoteLiteral(text)));
     return new Binding(
-        version,
+        call,
+        text,
         settings.bindTables(connection),
         precondition,
         new ReadPipeline(writer.getDatabase(), () -> precondition));
-  }
-
-  private String formatCall(String functionName, CatalogVersion version) {
-    return settings.getSideTable(functionName) + "(" + String.join(", ", version.arguments()) + ")";
   }
 
   Binding getBinding() {
@@ -109,8 +124,8 @@ final class ManagedTables {
   }
 
   /**
-   * Checks the guards, and adapts to DDL that cannot have changed a row. After other DDL it throws
-   * SOURCE_UNREACHABLE, so that the node opens the store again, which scans the table.
+   * Checks the guards, and adapts to DDL that has changed no row. If it has, or if that takes a
+   * long scan to decide, this throws SOURCE_UNREACHABLE, so that the node opens the store again.
    */
   void refreshBinding() {
     try {
@@ -118,14 +133,14 @@ final class ManagedTables {
           connection -> {
             Sql.of("SELECT {}", sameStateCondition).execute(connection);
             WriteGuard.checkGuards(connection, settings);
-            CatalogVersion version = binding.version();
-            if (!Sql.of("SELECT {}", formatCall("read_catalog_version", version))
+            if (!Sql.of("SELECT {}", binding.versionCall())
                 .queryStrings(connection)
-                .contains(version.text())) {
+                .contains(binding.versionText())) {
               adaptBinding(connection);
             }
             return true;
           });
+
     } catch (DocfedException e) {
       if (e.getCause() instanceof SQLException cause
           && List.of(DIVISION_BY_ZERO, "42P01", "3F000", "42883").contains(cause.getSQLState())) {
@@ -137,14 +152,17 @@ final class ManagedTables {
   }
 
   private void adaptBinding(Connection connection) throws SQLException {
+    for (MappedTable table : settings.bindTables(connection)) {
+      WriteGuard.repairGuards(connection, settings, table);
+    }
     Binding next = bindTables(connection);
     for (MappedTable table : next.tables()) {
-      WriteGuard.guardNewDescendants(connection, settings, table);
       TableChecksums checksums = new TableChecksums(settings, table);
-      if (checksums.needsScan(connection)) {
+      if (checksums.needsLongScan(connection)) {
         throw writer.invalidate(
             "table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));
       }
+
       checksums.verifyRows(connection);
     }
     binding = next;

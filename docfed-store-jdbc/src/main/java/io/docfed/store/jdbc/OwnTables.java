@@ -19,24 +19,57 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The tables and indexes that {@code create_tables} makes in a database that has none. */
 final class OwnTables {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnTables.class);
+
   /** A B-tree entry holds about 2,700 bytes, for at most three such values and an identity. */
   private static final int MAX_INDEXED_BYTES = 800;
 
   private OwnTables() {}
 
+  /** Also moves the tables that an earlier release created in the role's side schema. */
   static void createMissing(Connection connection, PostgresSettings settings) throws SQLException {
     for (FragmentMapping mapping : settings.mappings()) {
-      if (CatalogTable.find(connection, mapping.name()) == null) {
-        createTable(connection, settings.getSource(), mapping);
+      CatalogTable table = CatalogTable.find(connection, mapping.name());
+      String sqlName = CatalogTable.quoteTableName(mapping.name());
+      boolean isQualified = mapping.name().contains(".");
+      if (table == null) {
+        createTable(
+            connection,
+            settings.getSource(),
+            mapping,
+            isQualified ? sqlName : requireTableSchema(connection, settings) + "." + sqlName);
         createIndexes(connection, settings.getSource(), mapping);
+      } else if (!isQualified
+          && connection
+              .getMetaData()
+              .getUserName()
+              .equals(SearchPath.findSideSchema(connection, settings, table))) {
+        String schema = SearchPath.resolveTableSchema(connection, settings);
+        if (schema != null) {
+          LOG.warn("Moving table {} from the side schema to schema {}", sqlName, schema);
+          Sql.of("ALTER TABLE {} SET SCHEMA {}", sqlName, schema).execute(connection);
+        }
       }
     }
   }
 
-  private static void createTable(Connection connection, Source source, FragmentMapping mapping)
+  private static String requireTableSchema(Connection connection, PostgresSettings settings)
+      throws SQLException {
+    String schema = SearchPath.resolveTableSchema(connection, settings);
+    if (schema == null) {
+      throw settings.createError(
+          "create_tables needs CREATE on the database, or on a schema of the search path that is no side schema");
+    }
+    return schema;
+  }
+
+  private static void createTable(
+      Connection connection, Source source, FragmentMapping mapping, String sqlName)
       throws SQLException {
     List<FieldMapping> key = new ArrayList<>(List.of(mapping.identity()));
     if (!mapping.getFragment().isHeader()) {
@@ -49,11 +82,7 @@ final class OwnTables {
             .filter(field -> !field.isConstant())
             .map(field -> defineColumn(field, indexed.contains(field)))
             .collect(Collectors.joining(", "));
-    Sql.of(
-            "CREATE TABLE {} ({}, PRIMARY KEY ({}))",
-            CatalogTable.quoteTableName(mapping.name()),
-            columns,
-            joinNames(key))
+    Sql.of("CREATE TABLE {} ({}, PRIMARY KEY ({}))", sqlName, columns, joinNames(key))
         .execute(connection);
   }
 

@@ -6,6 +6,7 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,16 +47,20 @@ final class SideTables {
       END $$""";
 
   /**
-   * The planner evaluates get_catalog_version, and plans again after any DDL on the statement's
-   * tables, so an execution has no added cost. The volatile function takes a snapshot of its own,
-   * which includes the DDL that the statement has waited for.
+   * The volatile function takes a snapshot of its own, which includes all DDL whose effects an
+   * earlier statement can have seen. Plan invalidation would miss an enum's labels, a partition's
+   * guards, and DDL whose lock lets reads continue.
    */
-  private static final String VERSION_FUNCTIONS =
+  private static final String VERSION_FUNCTION =
       """
       CREATE OR REPLACE FUNCTION @.read_catalog_version(oid[], oid[], oid[]) RETURNS text LANGUAGE plpgsql
-        SET plan_cache_mode = force_generic_plan AS $$ BEGIN RETURN {}; END $$;
-      CREATE OR REPLACE FUNCTION @.get_catalog_version(oid[], oid[], oid[]) RETURNS text LANGUAGE plpgsql IMMUTABLE
-        AS $$ BEGIN RETURN @.read_catalog_version($1, $2, $3); END $$""";
+        SET plan_cache_mode = force_generic_plan AS $$ BEGIN RETURN concat({}, ' ', ({})); END $$""";
+
+  /** Hashes the files and guards of the tables in the first array, and of the second's children. */
+  private static final String STORAGE_QUERY =
+      """
+      SELECT sum(hashtextextended(concat(pg_relation_filenode(id), ARRAY({})), 0))
+      FROM (SELECT unnest({}) UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY({})) t(id)""";
 
   private SideTables() {}
 
@@ -88,8 +93,9 @@ final class SideTables {
     TableChecksums.createIfAbsent(connection, settings);
     WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(CHECKSUMS));
     Sql.of(
-            VERSION_FUNCTIONS.replace("@", settings.sideSchema()),
-            CatalogVersion.formatExpression(List.of("$1", "$2", "$3")))
+            VERSION_FUNCTION.replace("@", settings.sideSchema()),
+            CatalogVersion.formatExpression(List.of("$1", "$2", "$3")),
+            selectStorageVersion(List.of("$1", "$2")))
         .execute(connection);
     for (String name : TABLE_NAMES) {
       WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(name));
@@ -99,11 +105,23 @@ final class SideTables {
     }
   }
 
+  /**
+   * Returns the query for the second part of read_catalog_version's result, given its arguments.
+   */
+  static Sql selectStorageVersion(List<String> arguments) {
+    return Sql.of(
+        STORAGE_QUERY, WriteGuard.selectGuardVersions("id"), arguments.get(0), arguments.get(1));
+  }
+
   /** Guards the owner's tables, and checks the rows of those that had no guard. */
   static void adoptTables(
       Connection connection, PostgresSettings settings, List<MappedTable> tables)
       throws SQLException {
     for (MappedTable table : tables) {
+      String warning = checkSchema(connection, settings, table);
+      if (warning != null) {
+        LOG.warn("Source {}: {}", settings.getSource(), warning);
+      }
       if (WriteGuard.tryGuardOwnerTable(connection, settings, table)) {
         LOG.info(
             "Checking the rows of table {}, which source {} adopts",
@@ -113,6 +131,25 @@ final class SideTables {
         WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }
     }
+  }
+
+  /**
+   * Refuses to adopt a table in a side schema, with which a release would drop it. Returns a
+   * warning if such a table is managed already, or else null.
+   */
+  static @Nullable String checkSchema(
+      Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
+    String schema = SearchPath.findSideSchema(connection, settings, table.getCatalog());
+    if (schema == null) {
+      return null;
+    }
+    String problem =
+        "table %s is in the side schema %s, and would be dropped with it; move the table to another schema"
+            .formatted(table.getSqlName(), schema);
+    if (!WriteGuard.isGuarded(connection, table)) {
+      throw settings.createError(problem + ", or set side_schema");
+    }
+    return problem;
   }
 
   static boolean hasRows(Connection connection, MappedTable table) throws SQLException {
@@ -144,8 +181,8 @@ final class SideTables {
   }
 
   /**
-   * Refuses a table with a rule, and an unlogged one, which crash recovery would empty while the
-   * position stays.
+   * Refuses a table that another source manages, one with a rule, and an unlogged one, which crash
+   * recovery would empty while the position stays.
    */
   static void checkManageable(Connection connection, PostgresSettings settings, MappedTable table)
       throws SQLException {
@@ -159,6 +196,7 @@ final class SideTables {
           "table %s is unlogged or foreign, which only a read-only source allows"
               .formatted(names.getFirst()));
     }
+    WriteGuard.checkNoOtherSource(connection, settings, table);
     List<String> problems = WriteChecks.selectRuleErrors(table).queryStrings(connection);
     if (!problems.isEmpty()) {
       throw settings.createError(problems.getFirst());

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -188,6 +189,8 @@ final class SourceCheck {
 
   private void checkWritable(MappedTable table, boolean isNew) throws SQLException {
     SideTables.checkManageable(connection, settings, table);
+    Optional.ofNullable(SideTables.checkSchema(connection, settings, table))
+        .ifPresent(warnings::add);
     Sql tableId = Sql.bind(table.getSqlName(), "regclass");
     if (isNew
         && !Sql.of(

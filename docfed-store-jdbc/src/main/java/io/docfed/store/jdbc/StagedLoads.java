@@ -153,7 +153,8 @@ final class StagedLoads {
         checks
             .requireWritten(
                 Sql.of("({}) r", rows),
-                Lists.transform(table.listColumns(), column -> column.getValue("r")))
+                Lists.transform(table.listColumns(), column -> column.getValue("r")),
+                _ -> Sql.TRUE)
             .execute(connection);
       }
     }

@@ -1,22 +1,26 @@
 package io.docfed.store.jdbc;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.docfed.store.jdbc.table.CatalogTable;
+import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects DDL that has changed the rows of a managed table, such as a dropped partition or a
- * rewritten column. No trigger fires for it.
+ * Detects changes of a managed table's rows for which no guard fires, such as a dropped partition,
+ * a rewritten column, or an update while the guards were disabled.
  *
  * <p>A side table holds the sum of each table's row hashes, which every write adjusts, and the
  * table's {@link Layout}. After a change of the layout that can affect rows, a scan must give the
@@ -28,27 +32,31 @@ final class TableChecksums {
   private static final String LAYOUT_QUERY =
       """
       WITH relations AS (SELECT id FROM {}),
-        columns AS (SELECT attname, attnum, atttypid, xmin AS version FROM pg_attribute
+        columns AS (SELECT attname, attnum, atttypid FROM pg_attribute
           WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped AND {})
       SELECT ARRAY(SELECT id::oid::text FROM relations),
         ARRAY(SELECT concat_ws(' ', attnum, atttypid, attname) FROM columns
           UNION ALL SELECT concat_ws(' ', e.oid, enumlabel) FROM columns JOIN pg_type t ON t.oid = atttypid
             JOIN pg_enum e ON enumtypid IN (t.oid, typbasetype)),
         ARRAY(SELECT concat_ws(' ', id::oid, pg_relation_filenode(id)) FROM relations),
-        ARRAY(SELECT concat_ws(' ', attnum, version) FROM columns)""";
+        ARRAY(SELECT unnest(ARRAY({})) FROM relations)""";
+
+  /** Reads and writes wait for the scan of a table up to this size, instead of failing. */
+  private static final long MAX_SHORT_SCAN_BYTES = 32 << 20;
 
   /**
    * What the catalog says about a table's storage.
    *
    * @param columns the number, type and name of each column, and the labels of its enum
    * @param files the file of each relation, which VACUUM FULL changes too
-   * @param columnVersions the xmin of each column's catalog row, which SET NOT NULL changes too
+   * @param guardVersions see {@link WriteGuard#selectGuardVersions}. They are stored in
+   *     column_versions, whose values from an earlier release therefore cause one scan
    */
   private record Layout(
       List<String> relationIds,
       List<String> columns,
       List<String> files,
-      List<String> columnVersions) {
+      List<String> guardVersions) {
     static Layout read(ResultSet row) throws SQLException {
       return new Layout(
           CatalogTable.readList(row, 1),
@@ -61,8 +69,8 @@ final class TableChecksums {
     boolean keepsRowsOf(Layout earlier) {
       return Set.copyOf(relationIds).containsAll(earlier.relationIds)
           && columns.containsAll(earlier.columns)
-          && (Set.copyOf(files).containsAll(earlier.files)
-              || columnVersions.containsAll(earlier.columnVersions));
+          && Set.copyOf(files).containsAll(earlier.files)
+          && Set.copyOf(guardVersions).containsAll(earlier.guardVersions);
     }
   }
 
@@ -115,13 +123,49 @@ final class TableChecksums {
   }
 
   private Sql sumHashes(Sql rows) {
-    return Sql.of("SELECT coalesce(sum({}), 0) FROM {}", table.hashRow("t"), rows);
+    return sumHashes(rows, table.listColumns(), table.getMapping().identity().getTimeZone());
   }
 
-  /** Returns whether {@link #verifyRows} would have to scan the table. */
-  boolean needsScan(Connection connection) throws SQLException {
+  /** A row's hash does not depend on the columns' types. */
+  private static Sql sumHashes(Sql rows, List<MappedColumn> columns, @Nullable ZoneId zone) {
+    List<Sql> hashes =
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                i ->
+                    Sql.of(
+                        "coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)",
+                        columns.get(i).getCanonicalValue("t", zone),
+                        i))
+            .toList();
+    return Sql.of("SELECT coalesce(sum({}), 0) FROM {}", Sql.join(" # ", hashes), rows);
+  }
+
+  /** Sums the table as the mapping with the signature did. A renamed column keeps its index. */
+  private Sql sumHashesAsOf(String signature) {
+    int end = signature.lastIndexOf("] ");
+    List<String> names = Splitter.on(", ").splitToList(signature.substring(1, end));
+    String zone = signature.substring(end + 2);
+    List<MappedColumn> columns = table.listColumns();
+    List<String> currentNames = listColumnNames();
+    return sumHashes(
+        selectAllRows(),
+        currentNames.containsAll(names)
+            ? Lists.transform(names, name -> columns.get(currentNames.indexOf(name)))
+            : columns.subList(0, Math.min(names.size(), columns.size())),
+        zone.equals("null") ? null : ZoneId.of(zone));
+  }
+
+  private Sql selectAllRows() {
+    return Sql.of("{} t", table.getSqlName());
+  }
+
+  /** Returns whether {@link #verifyRows} would have to scan a large table. */
+  boolean needsLongScan(Connection connection) throws SQLException {
     Entry entry = readEntry(connection);
-    return entry == null || mayHaveChanged(connection, entry.layout());
+    return (entry == null || mayHaveChanged(connection, entry.layout()))
+        && Sql.of("SELECT sum(pg_table_size(id)) FROM {}", table.getCatalog().selectDescendants())
+                .queryLong(connection)
+            > MAX_SHORT_SCAN_BYTES;
   }
 
   /** Records the current layout, or throws SOURCE_UNREACHABLE if the rows have changed with it. */
@@ -132,20 +176,27 @@ final class TableChecksums {
     Layout layout =
         readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
     Entry entry = readEntry(connection);
-    boolean needsVerification = entry != null && mayHaveChanged(connection, entry.layout());
+    if (entry != null && mayHaveChanged(connection, entry.layout())) {
+      LOG.info("Verifying the rows of table {}", table.getSqlName());
+      if (!sumHashesAsOf(entry.signature()).queryStrings(connection).contains(entry.checksum())) {
+        throw Database.createUnreachable(
+            settings,
+            "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database"
+                .formatted(table.getSqlName()));
+      }
+    }
     String checksum;
-    if (entry == null || needsVerification || !entry.signature().equals(formatSignature())) {
-      LOG.info("Computing the checksum of table {}", table.getSqlName());
-      checksum = sumHashes(Sql.of("{} t", table.getSqlName())).queryStrings(connection).getFirst();
-    } else {
+    if (entry != null && entry.signature().equals(formatSignature())) {
       checksum = entry.checksum();
+    } else {
+      if (entry != null) {
+        // The mapping has gained a column, or reads one differently.
+        table.checkValues(connection);
+      }
+      LOG.info("Computing the checksum of table {}", table.getSqlName());
+      checksum = sumHashes(selectAllRows()).queryStrings(connection).getFirst();
     }
-    if (entry != null && needsVerification && !checksum.equals(entry.checksum())) {
-      throw Database.createUnreachable(
-          settings,
-          "the rows of table %s differ from those that docfed has written, since a change of its partitions or columns; undo that, or restore the database"
-              .formatted(table.getSqlName()));
-    }
+
     Sql.of(
             "DELETE FROM {} WHERE fragment = {}; INSERT INTO {} VALUES ({}, {}, {}, {})",
             sideTable,
@@ -160,7 +211,7 @@ final class TableChecksums {
                         layout.relationIds(),
                         layout.columns(),
                         layout.files(),
-                        layout.columnVersions())
+                        layout.guardVersions())
                     .map(values -> Sql.bindArray(values, "text"))
                     .toList()))
         .execute(connection);
@@ -188,7 +239,8 @@ final class TableChecksums {
             LAYOUT_QUERY,
             table.getCatalog().selectDescendants(),
             Sql.bind(table.getSqlName(), "regclass"),
-            columnCondition)
+            columnCondition,
+            WriteGuard.selectGuardVersions("id"))
         .queryRows(connection, Layout::read)
         .getFirst();
   }

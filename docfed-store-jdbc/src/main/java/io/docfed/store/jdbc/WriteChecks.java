@@ -5,6 +5,7 @@ import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -35,34 +36,45 @@ final class WriteChecks {
   /**
    * Fails unless the table holds each row of the relation {@code r}.
    *
-   * @param values expressions over {@code r}, aligned with {@link MappedTable#listColumns}
+   * @param values expressions over {@code r}, aligned with a prefix of {@link
+   *     MappedTable#listColumns}
+   * @param isCompared the condition under which the value with an index is compared
    */
-  Sql requireWritten(Sql rows, List<String> values) {
+  Sql requireWritten(Sql rows, List<String> values, IntFunction<Sql> isCompared) {
+    return Sql.of(
+        "SELECT count(*) FILTER (WHERE {}) FROM {} LEFT JOIN {} t ON {}",
+        requireValues(values, isCompared),
+        rows,
+        table.getSqlName(),
+        matchKey(table, values));
+  }
+
+  /**
+   * Returns an expression that fails unless the row {@code t} is as {@link #requireWritten}
+   * expects.
+   */
+  Sql requireValues(List<String> values, IntFunction<Sql> isCompared) {
     List<MappedColumn> columns = table.listColumns();
     List<Sql> cases = new ArrayList<>();
     cases.add(
         Sql.of(
-            "WHEN t.{} IS NULL THEN {}",
+            "WHEN t.{} IS NULL THEN {}({})",
             table.getIdentity().getSqlName(),
+            raiseFunction,
             bindMessage(table.getIdentity(), "skipped the row or changed its key")));
-    for (int i = table.listKeyColumns().size(); i < columns.size(); i++) {
+    for (int i = table.listKeyColumns().size(); i < values.size(); i++) {
       MappedColumn column = columns.get(i);
       cases.add(
           Sql.of(
-              "WHEN NOT coalesce({}, t.{} IS NULL AND {} IS NULL) THEN {}",
+              "WHEN {} AND NOT coalesce({}, t.{} IS NULL AND {} IS NULL) THEN {}({})",
+              isCompared.apply(i),
               column.matchExpression("t", values.get(i)),
               column.getSqlName(),
               values.get(i),
+              raiseFunction,
               bindMessage(column, "changed the value")));
     }
-    return Sql.of(
-        "SELECT {}(message) FROM (SELECT CASE {} END AS message FROM {} LEFT JOIN {} t ON {}) m"
-            + " WHERE message IS NOT NULL",
-        raiseFunction,
-        Sql.join(" ", cases),
-        rows,
-        table.getSqlName(),
-        matchKey(table, values));
+    return Sql.of("CASE {} END IS NULL", Sql.join(" ", cases));
   }
 
   /** Fails if the table holds a key of the relation {@code r}. */
@@ -78,10 +90,14 @@ final class WriteChecks {
 
   /** Matches the row {@code t} whose key equals the first of the values. */
   static Sql matchKey(MappedTable table, List<String> values) {
+    return matchKey(table, "t", values);
+  }
+
+  static Sql matchKey(MappedTable table, String alias, List<String> values) {
     List<MappedColumn> key = table.listKeyColumns();
     return Sql.and(
         IntStream.range(0, key.size())
-            .mapToObj(i -> key.get(i).matchExpression("t", values.get(i)))
+            .mapToObj(i -> key.get(i).matchExpression(alias, values.get(i)))
             .toList());
   }
 

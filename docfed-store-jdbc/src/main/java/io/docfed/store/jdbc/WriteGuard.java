@@ -71,7 +71,56 @@ final class WriteGuard {
     for (String name : unguarded) {
       guardTable(connection, settings, name);
     }
+    enableAlways(connection, table);
     return !unguarded.isEmpty();
+  }
+
+  /** After the owner's ENABLE TRIGGER, the triggers no longer fire for replication sessions. */
+  private static void enableAlways(Connection connection, MappedTable table) throws SQLException {
+    for (String statement :
+        Sql.of(
+                "SELECT format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', id, tgname) FROM {} JOIN pg_trigger ON tgrelid = id"
+                    + " WHERE tgname IN ('{}', '{}') AND tgenabled <> 'A'",
+                table.getCatalog().selectDescendants(), GUARD_TRIGGER, ROW_TRIGGER)
+            .queryStrings(connection)) {
+      Sql.of("{}", statement).execute(connection);
+    }
+  }
+
+  /**
+   * Returns a query with a text for each guard of a table, which changes whenever it is disabled.
+   */
+  static Sql selectGuardVersions(String tableId) {
+    return Sql.of(
+        "SELECT concat_ws(' ', 'trigger', oid, xmin) FROM pg_trigger WHERE tgrelid = {} AND tgname IN ('{}', '{}') ORDER BY tgname",
+        tableId,
+        GUARD_TRIGGER,
+        ROW_TRIGGER);
+  }
+
+  static boolean isGuarded(Connection connection, MappedTable table) throws SQLException {
+    return Sql.of(
+            "SELECT FROM pg_trigger WHERE tgrelid = {} AND tgname = '{}'",
+            Sql.bind(table.getSqlName(), "regclass"),
+            GUARD_TRIGGER)
+        .queryExists(connection);
+  }
+
+  /** Throws SOURCE_ERROR if the table or a descendant has the guard of another side schema. */
+  static void checkNoOtherSource(
+      Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
+    List<String> problems =
+        Sql.of(
+                "SELECT format('table %s is managed by the source with the side schema %s; each source needs tables of its own', id, pronamespace::regnamespace)"
+                    + " FROM {} JOIN pg_trigger ON tgrelid = id JOIN pg_proc p ON p.oid = tgfoid"
+                    + " WHERE tgname = '{}' AND pronamespace IS DISTINCT FROM to_regnamespace({})",
+                table.getCatalog().selectDescendants(),
+                GUARD_TRIGGER,
+                Sql.bind(settings.sideSchema(), "text"))
+            .queryStrings(connection);
+    if (!problems.isEmpty()) {
+      throw settings.createError(problems.getFirst());
+    }
   }
 
   /** Replaces the functions of an earlier release or of another role. */
@@ -123,20 +172,20 @@ final class WriteGuard {
   }
 
   /**
-   * Guards the partitions and inheriting tables that were added since {@link SideTables#install}.
-   * Throws SOURCE_UNREACHABLE if one has rows, so that the node reopens the store and checks them.
+   * Restores the guards after DDL, and guards new partitions and inheriting tables. Throws
+   * SOURCE_UNREACHABLE if a new one has rows, so that the node reopens the store and checks them.
    */
-  static void guardNewDescendants(
-      Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
+  static void repairGuards(Connection connection, PostgresSettings settings, MappedTable table)
+      throws SQLException {
+    SideTables.checkManageable(connection, settings, table);
     for (String name : listUnguarded(connection, table)) {
-
-      SideTables.checkManageable(connection, settings, table);
       guardNewTable(connection, settings, name);
-      installRowTriggers(connection, settings, table);
       if (Sql.of("SELECT FROM {}", name).queryExists(connection)) {
         throw createGuardError(settings, name);
       }
     }
+    enableAlways(connection, table);
+    installRowTriggers(connection, settings, table);
   }
 
   static void recordGuard(Connection connection, PostgresSettings settings, String name)

@@ -65,7 +65,11 @@ final class WriterSession implements AutoCloseable {
   }
 
   private boolean takeLocks(long sessionKey) throws SQLException {
-    Sql.of("{}; {}; {}", Database.SESSION_SETTINGS, SETTINGS, WriteGuard.MANAGED_SETTINGS)
+    Sql.of(
+            "{}; {}; {}",
+            Database.formatSessionSettings(settings),
+            SETTINGS,
+            WriteGuard.MANAGED_SETTINGS)
         .execute(connection);
     try {
       Sql.of(

@@ -38,13 +38,22 @@ final class TestSource {
 
   /** The federation's document is {@code orders}, and its only source has the given view. */
   TestSource(TestServer server, String sql, String schemaYaml, String view) {
+    this(server.createDatabase(sql), server, schemaYaml, view);
+  }
+
+  private TestSource(String database, TestServer server, String schemaYaml, String view) {
     this.server = server;
-    database = server.createDatabase(sql);
+    this.database = database;
     Federation federation =
         FederationLoader.parse(
             "{document: orders, %s, sources: {shop: {view: \"%s\"}}}".formatted(schemaYaml, view));
     schema = federation.getSchema();
     source = federation.getSources().getFirst();
+  }
+
+  /** Returns the source on the same database, after an edit of the federation. */
+  TestSource withSchema(String schemaYaml, String view) {
+    return new TestSource(database, server, schemaYaml, view);
   }
 
   Store openReadOnly(String options) {

@@ -28,7 +28,8 @@ public record CatalogTable(
   private static final String TABLE_QUERY =
       """
       SELECT relkind IN ('r', 'p'), relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
-      FROM pg_class c WHERE oid = to_regclass({})""";
+      FROM pg_class c WHERE oid = to_regclass({})
+        AND NOT (relname IN ('state', 'journal', 'documents', 'loads', 'checksums') AND {})""";
 
   private static final String COLUMN_QUERY =
       """
@@ -78,11 +79,19 @@ public record CatalogTable(
         .collect(Collectors.joining("."));
   }
 
+  /** Matches the OID of a schema that holds the side tables of any managed source. */
+  public static Sql matchSideSchema(String schemaId) {
+    return Sql.of(
+        "EXISTS (SELECT FROM pg_proc WHERE proname = 'refuse_write' AND pronamespace = {})",
+        schemaId);
+  }
+
+  /** Returns null if the name is that of no relation, or of a side table. */
   public static @Nullable CatalogTable find(Connection connection, String name)
       throws SQLException {
     String sqlName = quoteTableName(name);
     List<Kind> kinds =
-        Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text"))
+        Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text"), matchSideSchema("relnamespace"))
             .queryRows(connection, row -> new Kind(row.getBoolean(1), row.getBoolean(2)));
     if (kinds.isEmpty()) {
       return null;
@@ -105,10 +114,13 @@ public record CatalogTable(
 
   /**
    * Returns the relation {@code t(id)} of an array of tables, their partitions and child tables.
+   * Like a query, it omits a partition whose detachment is pending, for which PostgreSQL 13 has no
+   * column.
    */
   static Sql selectDescendants(Sql tableIds) {
     return Sql.of(
-        "(WITH RECURSIVE d(id) AS (SELECT unnest({}) UNION SELECT inhrelid::regclass FROM pg_inherits, d WHERE inhparent = id) TABLE d) t",
+        "(WITH RECURSIVE d(id) AS (SELECT unnest({}) UNION SELECT inhrelid::regclass FROM pg_inherits i, d"
+            + " WHERE inhparent = id AND to_jsonb(i) ->> 'inhdetachpending' IS DISTINCT FROM 'true') TABLE d) t",
         tableIds);
   }
 

@@ -6,6 +6,7 @@ import io.docfed.source.mapping.FieldMapping;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -89,6 +90,11 @@ public abstract class MappedColumn implements SqlField {
   /** Returns an expression whose text is the same for equal values in any type of the family. */
   Sql getCanonicalValue(String alias) {
     return Sql.of("{}", getValue(alias));
+  }
+
+  /** Like {@link #getCanonicalValue(String)}, for a source whose time_zone is timeZone. */
+  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone) {
+    return getCanonicalValue(alias);
   }
 
   /** Returns whether a written literal is read back unchanged. */

@@ -13,6 +13,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,18 @@ final class TemporalColumn extends MappedColumn {
   private static final int MAX_FRACTION_DIGIT_COUNT = 6;
   private static final LocalDate FIRST_DATE = LocalDate.of(0, 12, 30);
   private static final LocalDate LAST_DATE = LocalDate.of(10_000, 1, 3);
+
+  /** PostgreSQL reads these names as fixed offsets, and the tz database links them to regions. */
+  private static final Map<String, String> REGIONS_BY_ABBREVIATION =
+      Map.of(
+          "CET",
+          "Europe/Brussels",
+          "MET",
+          "Europe/Brussels",
+          "EET",
+          "Europe/Athens",
+          "WET",
+          "Europe/Lisbon");
 
   private final DataType type;
   private final ZoneId zone;
@@ -105,16 +118,18 @@ final class TemporalColumn extends MappedColumn {
   }
 
   @Override
-  Sql getCanonicalValue(String alias) {
+  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone) {
     if (!column.hasType("timestamp")) {
-      return super.getCanonicalValue(alias);
+      return getCanonicalValue(alias);
     }
+    ZoneId valueZone = timeZone == null ? zone : timeZone.normalized();
+
     return Sql.of(
         "{} AT TIME ZONE {}",
         getValue(alias),
-        zone instanceof ZoneOffset offset
+        valueZone instanceof ZoneOffset offset
             ? Sql.bind(offset.getTotalSeconds() + " seconds", "interval")
-            : Sql.bind(zone.getId(), "text"));
+            : Sql.bind(valueZone.getId(), "text"));
   }
 
   /** Matches a local time that a transition of the zone skips. */
@@ -123,7 +138,8 @@ final class TemporalColumn extends MappedColumn {
     if (zone instanceof ZoneOffset) {
       return Sql.FALSE;
     }
-    Sql zoneName = Sql.bind(zone.getId(), "text");
+    Sql zoneName =
+        Sql.bind(REGIONS_BY_ABBREVIATION.getOrDefault(zone.getId(), zone.getId()), "text");
     return Sql.of(
         "{} AT TIME ZONE {} AT TIME ZONE {} <> {}",
         getValue(alias),

@@ -1,0 +1,116 @@
+package io.docfed.store.jdbc;
+
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.store.jdbc.TestSource.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import io.docfed.source.store.Store;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The values that a write leaves alone, and a mapping that gains a column. */
+class AppendedFieldTest extends ManagedFixture {
+  private TestSource appendField(String name, String type) {
+    return source.withSchema(
+        "identity: {id: BIGINT}, fields: {region: VARCHAR, total: 'DECIMAL(15,2)', %s: '%s?'}, collections: {lines: {n: INTEGER}}"
+            .formatted(name, type),
+        "SELECT id, region, total, %s, lines FROM orders WHERE region LIKE 'N%%'".formatted(name));
+  }
+
+  private static DocumentChange updateFirstOrder(Row before, Row after) {
+    return new DocumentChange(DocumentId.of(1), List.of(new RowChange(0, before, after)));
+  }
+
+  @Test
+  void changeThatPrecedesAFieldKeepsItsColumn() {
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      store.write(
+          createWrite(
+              5,
+              updateFirstOrder(Row.of(1L, "N", 150L), Row.of(5L, "N", 250L)),
+              createOrder(2, "N", 10)));
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept", "new");
+      assertThat(wider.readValues(store, "total")).containsExactly("2.50", "0.10");
+      store.write(
+          createWrite(
+              6, updateFirstOrder(Row.of(5L, "N", 250L, "kept"), Row.of(6L, "N", 250L, null))));
+      assertThat(wider.readValues(store, "memo")).containsExactly("null", "new");
+    }
+  }
+
+  @Test
+  void replayOverOtherRowsWritesOnlyTheChangedFields() {
+    try (Store store = source.openManaged("", directory)) {
+      store.write(createWrite(5, updateFirstOrder(Row.of(1L, "NE", 0L), Row.of(5L, "NE", 250L))));
+      assertThat(source.readValues(store, "region")).containsExactly("N");
+      assertThat(source.readValues(store, "total")).containsExactly("2.50");
+    }
+  }
+
+  @Test
+  void refusesTriggerThatChangesAFieldThatIsNotSet() {
+    createTrigger("BEFORE UPDATE ON orders", "NEW.region := 'NW'; RETURN NEW");
+    try (Store store = source.openManaged("", directory)) {
+      assertFails(
+          () ->
+              store.checkChanges(
+                  List.of(updateFirstOrder(Row.of(1L, "N", 150L), Row.of(5L, "N", 250L)))),
+          ErrorCode.INVALID_REQUEST,
+          "field region");
+    }
+  }
+
+  @Test
+  void writesNullWithoutArrayNulls() {
+    source.execute("ALTER DATABASE " + source.database + " SET array_nulls = off");
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      store.write(
+          createWrite(
+              5, updateFirstOrder(Row.of(1L, "N", 150L, "kept"), Row.of(5L, "N", 150L, null))));
+    }
+    assertThat(SERVER.queryStrings(source.database, "SELECT id FROM orders WHERE memo IS NULL"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void checksTheValuesOfAnAppendedField() {
+    source.execute("ALTER TABLE orders ADD weight numeric DEFAULT 1.005");
+    source.openManaged("", directory).close();
+    TestSource wider = appendField("weight", "DECIMAL(10,2)");
+    assertFails(() -> wider.openManaged("", directory), ErrorCode.SOURCE_ERROR, "weight");
+    source.execute("ALTER TABLE orders ALTER weight TYPE numeric(10, 2)");
+    try (Store store = wider.openManaged("", directory)) {
+      assertThat(wider.readValues(store, "weight")).containsExactly("1.01");
+    }
+  }
+
+  @Test
+  void verifiesRewrittenTableWithTheColumnsOfItsChecksum() {
+    source.openManaged("", directory).close();
+    source.execute(
+        "DROP TRIGGER docfed_check_row ON orders; ALTER TABLE orders ALTER total TYPE numeric USING total * 2");
+    TestSource wider = appendField("memo", "VARCHAR");
+    assertFails(() -> wider.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+    source.execute("ALTER TABLE orders ALTER total TYPE numeric USING total / 2");
+    try (Store store = wider.openManaged("", directory)) {
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void refusesLocalTimeThatAZoneWithTheNameOfAnAbbreviationSkips() {
+    source.execute("ALTER TABLE orders ADD placed timestamp DEFAULT '2026-03-29 02:30'");
+    TestSource wider = appendField("placed", "TIMESTAMP");
+    assertFails(
+        () -> wider.openManaged("time_zone: CET", directory), ErrorCode.SOURCE_ERROR, "placed");
+    source.execute("UPDATE orders SET placed = '2026-03-29 03:30'");
+    wider.openManaged("time_zone: CET", directory).close();
+  }
+}

@@ -1,0 +1,109 @@
+package io.docfed.store.jdbc;
+
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.store.jdbc.TestSource.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.ErrorCode;
+import io.docfed.source.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A role that has the name of its side schema, which therefore begins its search path. */
+class SideSchemaTest extends ManagedFixture {
+  private final String role = "engine_" + source.database;
+  private String options = "";
+
+  @BeforeEach
+  void createRole() throws IOException {
+    source.execute(
+        """
+        CREATE ROLE %1$s LOGIN PASSWORD 'secret'; GRANT CREATE ON DATABASE %2$s TO %1$s;
+        REVOKE CREATE ON SCHEMA public FROM PUBLIC; ALTER TABLE orders OWNER TO %1$s; ALTER TABLE lines OWNER TO %1$s"""
+            .formatted(role, source.database));
+    options =
+        "user: %1$s, side_schema: %1$s, password_file: %2$s, "
+            .formatted(role, Files.writeString(directory.resolve("password"), "secret"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseKeepsCreatedTables(boolean mayCreateInPublic) {
+    source.execute("DROP TABLE lines, orders");
+    if (mayCreateInPublic) {
+      source.execute("GRANT CREATE ON SCHEMA public TO " + role);
+    }
+    try (Store store =
+        source.openManaged(
+            options + "create_tables: true, mapping: {lines: {name: journal}}", directory)) {
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+      assertThat(source.findIds(store)).containsExactly("2");
+    }
+    assertThat(releaseAndReadIds(mayCreateInPublic ? "public" : role + "_data"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void movesTablesThatAnEarlierReleaseCreatedInTheSideSchema() {
+    source.openManaged(options, directory).close();
+    source.execute(
+        "ALTER TABLE orders SET SCHEMA %1$s; ALTER TABLE lines SET SCHEMA %1$s".formatted(role));
+    assertThat(
+            new PostgresStoreProvider()
+                .checkSource(source.schema, source.configureShard(false, options), false))
+        .anyMatch(warning -> warning.contains("would be dropped"));
+    try (Store store = source.openManaged(options + "create_tables: true", directory)) {
+      assertThat(source.findIds(store)).containsExactly("1");
+    }
+    assertThat(releaseAndReadIds(role + "_data")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"documents", "state"})
+  void managesOwnersTableThatHasTheNameOfASideTable(String name) {
+    source.execute("ALTER TABLE orders RENAME TO " + name);
+    for (long position = 5; position <= 6; position++) {
+      try (Store store =
+          source.openManaged(options + "mapping: {orders: {name: " + name + "}}", directory)) {
+        store.write(createWrite(position, createOrder(2, "N", 10)));
+        assertThat(source.findIds(store)).containsExactly("1", "2");
+      }
+    }
+  }
+
+  @Test
+  void refusesToAdoptTableInTheSideSchema() {
+    assertFails(
+        () -> source.openManaged("side_schema: public", directory),
+        ErrorCode.SOURCE_ERROR,
+        "would be dropped");
+    source.openManaged("", directory).close();
+  }
+
+  @Test
+  void refusesTableOfAnotherSource() {
+    try (Store first = source.openManaged("", directory)) {
+      assertFails(
+          () -> source.openManaged(options, directory),
+          ErrorCode.SOURCE_ERROR,
+          "side schema docfed");
+      assertFails(
+          () ->
+              new PostgresStoreProvider()
+                  .checkSource(source.schema, source.configureShard(false, options), false),
+          ErrorCode.SOURCE_ERROR,
+          "side schema docfed");
+      assertThat(source.findIds(first)).containsExactly("1");
+    }
+  }
+
+  private List<String> releaseAndReadIds(String schema) {
+    source.execute("DROP SCHEMA " + role + " CASCADE");
+    return SERVER.queryStrings(source.database, "SELECT id FROM " + schema + ".orders");
+  }
+}
