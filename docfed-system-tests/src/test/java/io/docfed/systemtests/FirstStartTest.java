@@ -2,7 +2,9 @@ package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
@@ -58,6 +60,49 @@ class FirstStartTest {
 
     assertThat(directory.toFile().list()).containsExactlyInAnyOrder("logs", "run");
     assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void stopDuringTheFirstStartKeepsAnImport() throws Exception {
+    ObjectNode federation =
+        Json.parseObject(
+            """
+            {"document": "orders", "identity": {"id": "BIGINT"}, "fields": {"state": "VARCHAR"},
+             "collections": {"reports": {"number": "INTEGER"}},
+             "sources": {"office": {"view": "SELECT id, state FROM orders"},
+                         "lab": {"view": "SELECT id, reports FROM orders"}}}""");
+    // No server listens on this port of the test's range, so the command keeps waiting.
+    federation
+        .withObject("/sources/lab")
+        .put("read_only", true)
+        .withObjectProperty("store")
+        .put("type", "postgresql")
+        .putObject("options")
+        .put("url", "jdbc:postgresql://127.0.0.1:" + (cluster.getFirstPort() + 68) + "/lab");
+    ClusterFile.writeYaml(cluster.resolvePath("federation.yaml"), federation);
+    FutureTask<Commands.Result> up = new FutureTask<>(cluster::runUp);
+    Thread.startVirtualThread(up);
+    Polling.waitUntil(
+        "an import commits",
+        () ->
+            Files.exists(directory.resolve("format"))
+                && cluster.createClient(0).isHealthy()
+                && cluster
+                        .createClient(0)
+                        .sendPost("/v1/imports", "{\"id\": 1, \"state\": \"OPEN\"}")
+                        .status()
+                    == 200);
+
+    cluster.runCommand("cluster", "down").requireSuccess();
+
+    assertThat(up.get().standardError()).contains("is kept");
+    cluster.runCommand("cluster", "start").requireSuccess();
+    ApiClient client = cluster.createClient(0);
+    Polling.waitUntil(
+        "the document is readable",
+        () ->
+            client.isHealthy()
+                && client.sendQuery("SELECT state FROM orders").body().toString().contains("OPEN"));
   }
 
   @Test

@@ -7,10 +7,15 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Topology;
+import io.docfed.server.auth.Accounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,15 +25,17 @@ import java.util.stream.Collectors;
  */
 public final class ClusterStartup implements AutoCloseable {
 
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+
   private final LocalCluster cluster;
   private final Set<String> initiallyRunningNames;
   private boolean isNew;
-  private volatile boolean wasReady;
+
   private boolean isClosed;
 
   /**
-   * A failure before {@link #markLoaded} also deletes a new cluster that has no commit, so that the
-   * command can be repeated.
+   * A failure before {@link #markLoaded} also deletes a new cluster that is proven to be empty, so
+   * that the command can be repeated.
    */
   public ClusterStartup(LocalCluster cluster) {
     this.cluster = cluster;
@@ -56,7 +63,7 @@ public final class ClusterStartup implements AutoCloseable {
     }
     startProcesses(nodes, attached);
     cluster.waitUntilReady(nodes, progress);
-    wasReady = true;
+
     progress.finish(nodes.size() + " nodes ready");
   }
 
@@ -84,7 +91,7 @@ public final class ClusterStartup implements AutoCloseable {
     isClosed = true;
     try {
       ClusterDirectory directory = cluster.getDirectory();
-      boolean isDisposable = isNew && stopMediatorsAndCheckEmpty();
+      boolean isDisposable = isNew && stopWritersAndCheckEmpty();
       cluster
           .getProcesses()
           .stopNodes(
@@ -106,17 +113,53 @@ public final class ClusterStartup implements AutoCloseable {
     }
   }
 
-  /** Returns whether the log has no commit. Mediators accept amendments during an import. */
-  private boolean stopMediatorsAndCheckEmpty() throws InterruptedException {
+  /** Stops all nodes but the log's. Returns true only on proof that nothing was acknowledged. */
+  private boolean stopWritersAndCheckEmpty() throws InterruptedException {
     ClusterConfig config = cluster.getConfig();
+    List<NodeConfig> logNodes = config.getNodes(Topology.Role.COMMIT_LOG);
+    List<NodeConfig> otherNodes =
+        config.nodes().stream().filter(node -> !logNodes.contains(node)).toList();
     cluster.getProcesses().stopNodes(config.getNodes(Topology.Role.MEDIATOR));
+    cluster.getProcesses().stopNodes(otherNodes);
+    // Every write needs a mediator or a source node, and the commit log.
+    if (!hasAnyStarted(otherNodes) || !hasAnyStarted(logNodes)) {
+      return true;
+    }
+    Deadline deadline = Deadline.after(LOG_TIMEOUT);
     try (CommitLog log =
         CommitLogs.connectAsFollower(
             config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
-      return log.readSnapshot(Deadline.createUnlimited()).number() == 0;
-    } catch (DocfedException _) {
-      // The log is unavailable. That is expected only if the start itself failed.
-      return !wasReady;
+      while (true) {
+        try {
+          return trySealEmptyLog(log, deadline);
+        } catch (DocfedException e) {
+          // The log may still be electing its first leader.
+          if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE
+              || deadline.isExpired()
+              || !logNodes.stream().allMatch(this::isRunning)) {
+            return false;
+          }
+        }
+      }
     }
+  }
+
+  /** Takes commit 1, so that an import that is already staged cannot commit after the check. */
+  private static boolean trySealEmptyLog(CommitLog log, Deadline deadline) {
+    return log.readSnapshot(deadline).number() == 0
+        && Accounts.decode(log.readMetadata(deadline)).usersByName().isEmpty()
+        && log.commitImport("discard", 0, Map.of(), _ -> true, deadline) == 1;
+  }
+
+  private boolean hasAnyStarted(List<NodeConfig> nodes) {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                isRunning(node)
+                    || !Files.notExists(cluster.getDirectory().getNodeDirectory(node.getName())));
+  }
+
+  private boolean isRunning(NodeConfig node) {
+    return cluster.getProcesses().findProcess(node.getName()).isPresent();
   }
 }

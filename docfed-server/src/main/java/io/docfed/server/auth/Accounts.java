@@ -28,7 +28,7 @@ public record Accounts(
   static final String UNCONFIRMED_PREFIX = "unconfirmed-user/";
   static final String UNCONFIRMED_ROLE_CLAIMS_KEY = "unconfirmed-role-claims";
 
-  static Accounts decode(Map<String, byte[]> entries) {
+  public static Accounts decode(Map<String, byte[]> entries) {
     return new Accounts(
         decodeEntries(entries, USER_PREFIX, User.class),
         decodeEntries(entries, TOKEN_PREFIX, StoredToken.class),
