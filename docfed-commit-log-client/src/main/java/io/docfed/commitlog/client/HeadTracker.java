@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 /** The newest head that a client has read. Leaders send only the difference from it. */
 final class HeadTracker {
   private final Map<String, Integer> shardIndexes;
+  private final List<String> removedSourceNames;
   private final boolean requiresAllShards;
   private final DataType identityType;
   private volatile LogHead head;
@@ -27,6 +28,7 @@ final class HeadTracker {
    */
   HeadTracker(Federation federation, boolean requiresAllShards) {
     this.requiresAllShards = requiresAllShards;
+    removedSourceNames = federation.getRemovedSourceNames();
     identityType = federation.getSchema().identityType();
     shardIndexes =
         federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::index));
@@ -79,7 +81,7 @@ final class HeadTracker {
           Integer index = shardIndexes.get(shardName);
           if (index != null) {
             lastCommits[index] = lastCommit;
-          } else if (requiresAllShards) {
+          } else if (requiresAllShards && !isRemoved(shardName)) {
             throw new DocfedException(
                 ErrorCode.SOURCE_UNREACHABLE,
                 "shard "
@@ -90,5 +92,10 @@ final class HeadTracker {
           }
         });
     return new Snapshot(number, lastCommits, recentChanges);
+  }
+
+  /** A read-only source that was added to a running cluster has the commit that attached it. */
+  private boolean isRemoved(String shardName) {
+    return removedSourceNames.contains(shardName.replaceFirst("\\.s\\d+$", ""));
   }
 }

@@ -7,6 +7,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The manifest's record of what a store holds, which a configuration must fit. */
@@ -40,14 +41,18 @@ final class StoreDescription {
     return description;
   }
 
-  /** Allows new nullable fields, new collections, and required fields that become nullable. */
+  /**
+   * Allows new nullable fields, new collections, required fields that become nullable, and another
+   * precision, on which no stored byte depends.
+   */
   static void checkCompatible(Path directory, Map<String, String> stored, StoreSchema schema) {
     Map<String, String> configured = describeSchema(schema);
     stored.forEach(
         (name, storedValue) -> {
           String value = configured.getOrDefault(name, "nothing");
-          if (!value.equals(storedValue)
-              && !value.equals(storedValue.replace(REQUIRED_SUFFIX, NULLABLE_SUFFIX))) {
+          String expected = removePrecision(storedValue);
+          if (!List.of(expected, expected.replace(REQUIRED_SUFFIX, NULLABLE_SUFFIX))
+              .contains(removePrecision(value))) {
             throw createException(
                 directory, name + " is stored as " + storedValue + ", but configured as " + value);
           }
@@ -63,6 +68,10 @@ final class StoreDescription {
         }
       }
     }
+  }
+
+  private static String removePrecision(String description) {
+    return description.replaceFirst(" DECIMAL\\(\\d+,", " DECIMAL(");
   }
 
   private static String getName(Field field) {
