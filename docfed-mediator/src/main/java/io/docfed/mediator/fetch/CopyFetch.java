@@ -1,12 +1,11 @@
 package io.docfed.mediator.fetch;
 
-import io.docfed.model.catalog.Shard;
+import com.google.common.collect.Maps;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -64,28 +63,22 @@ final class CopyFetch {
 
   /**
    * Starts the fetch. The supplier adds the rows to the batch, and returns the ids that each
-   * target's sources must answer for: the uncovered ones, and those whose rows must be streamed.
+   * target's sources must answer for, because the view does not cover them.
    */
   Supplier<Map<TargetFetch, IdList>> startFetch(TargetFetch.Batch batch) {
-    Shard view = new Shard(-1, copy.getSource(), 0);
     Supplier<RowCopies.Rows> pending =
         copy.startFetch(batch.createFetch(batch.getIds(), projections, targets.size()));
     return () -> {
       RowCopies.Rows rows = pending.get();
-      Map<TargetFetch, IdList> remainingIds = new LinkedHashMap<>();
-      targets.forEach(target -> remainingIds.put(target, rows.uncoveredIds()));
       for (FetchResult result : rows.results()) {
         batch.addByteCount(result);
         int firstProjectionIndex = 0;
         for (TargetFetch target : targets) {
-          remainingIds.merge(
-              target,
-              target.addCopiedRows(view, result, firstProjectionIndex, batch),
-              IdList::union);
+          target.addCopiedRows(copy, result, firstProjectionIndex, batch);
           firstProjectionIndex += target.getCopyProjections().size();
         }
       }
-      return remainingIds;
+      return Maps.toMap(targets, _ -> rows.uncoveredIds());
     };
   }
 }

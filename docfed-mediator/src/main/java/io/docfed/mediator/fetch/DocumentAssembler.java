@@ -106,6 +106,13 @@ public final class DocumentAssembler {
     return plan.readsRoot();
   }
 
+  /** Returns whether the materialized views hold all that a fetch reads. */
+  public boolean readsOnlyViews() {
+    return !fetches.get().copyFetches().isEmpty()
+        && fetches.get().uncopiedTargets().stream()
+            .allMatch(target -> target.getSources().isEmpty());
+  }
+
   /** Returns the size of the next batch, which grows while the fetched documents are small. */
   public int getMaxBatchSize() {
     return maxBatchSize;

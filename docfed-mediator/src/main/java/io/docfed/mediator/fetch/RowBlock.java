@@ -12,15 +12,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one document and one projection at one shard, of which a fetch returned the first.
+ *
+ * @param continuation reads the other rows if the shard is a materialized view
  */
 public record RowBlock(
     Shard shard,
     RowProjection projection,
     FetchResult result,
     int documentIndex,
-    int projectionIndex) {
+    int projectionIndex,
+    @Nullable CopyContinuation continuation) {
   /** The most rows of one block that a batched fetch asks for. Larger blocks are streamed. */
   public static final int MAX_BATCHED_ROWS = 2048;
+
+  /** Creates a block of a source. */
+  public RowBlock(
+      Shard shard,
+      RowProjection projection,
+      FetchResult result,
+      int documentIndex,
+      int projectionIndex) {
+    this(shard, projection, result, documentIndex, projectionIndex, null);
+  }
 
   public int getTotalCount() {
     return result.getTotalCount(documentIndex, projectionIndex);

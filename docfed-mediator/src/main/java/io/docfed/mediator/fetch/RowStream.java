@@ -6,6 +6,7 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.RowCodec;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class RowStream {
 
   private final SubqueryRunner runner;
   private final RowBlock block;
+  private final @Nullable Function<Subquery.Fetch, FetchResult> copyReader;
   private ByteReader input;
   private int chunkRowCount;
   private boolean hasNextChunk;
@@ -26,6 +28,8 @@ final class RowStream {
   RowStream(SubqueryRunner runner, RowBlock block, int maxRows) {
     this.runner = runner;
     this.block = block;
+    CopyContinuation continuation = block.continuation();
+    copyReader = continuation == null ? null : continuation.openReader();
     input = block.result().openBlock(block.documentIndex(), block.projectionIndex());
     chunkRowCount = block.result().getRowCount(block.documentIndex(), block.projectionIndex());
     hasNextChunk = block.getTotalCount() > chunkRowCount;
@@ -57,17 +61,16 @@ final class RowStream {
                 new ByteReader(
                     input.getArray(), lastRowOffset, input.getPosition() - lastRowOffset),
                 projection.fields().getFirst());
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            block.result().getIds().slice(block.documentIndex(), block.documentIndex() + 1),
+            List.of(new RowProjection(projection.atom(), projection.fields(), remainingRowCount)),
+            afterKey,
+            CHUNK_BYTES);
     FetchResult chunk =
-        runner.runRequired(
-            new SubqueryRunner.Call<>(
-                block.shard(),
-                new Subquery.Fetch(
-                    block.result().getIds().slice(block.documentIndex(), block.documentIndex() + 1),
-                    List.of(
-                        new RowProjection(
-                            projection.atom(), projection.fields(), remainingRowCount)),
-                    afterKey,
-                    CHUNK_BYTES)));
+        copyReader == null
+            ? runner.runRequired(new SubqueryRunner.Call<>(block.shard(), fetch))
+            : copyReader.apply(fetch);
     if (chunk.getIds().isEmpty()) {
       hasNextChunk = false;
       return false;

@@ -15,8 +15,10 @@ import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches one target of a plan from a view that holds its parts, or else from its sources. */
 final class TargetFetch {
@@ -84,25 +86,30 @@ final class TargetFetch {
   }
 
   /**
-   * Adds a view's rows to the batch, and returns the ids whose rows must be streamed from the
-   * sources instead.
+   * Adds a view's rows to the batch.
    *
    * @param firstProjectionIndex where the target's projections start in the result
    */
-  IdList addCopiedRows(Shard view, FetchResult result, int firstProjectionIndex, Batch batch) {
-    IdList truncatedIds =
-        result.getIds().select(index -> isTruncated(result, index, firstProjectionIndex));
-    addBlocks(view, copyProjections, result, firstProjectionIndex, truncatedIds, batch);
-    return truncatedIds;
+  void addCopiedRows(
+      RowCopies.Copy copy, FetchResult result, int firstProjectionIndex, Batch batch) {
+    addBlocks(
+        new Shard(-1, copy.getSource(), 0),
+        copyProjections,
+        result,
+        firstProjectionIndex,
+        copy,
+        batch);
   }
 
-  private boolean isTruncated(FetchResult result, int documentIndex, int firstProjectionIndex) {
-    for (int i = firstProjectionIndex; i < firstProjectionIndex + copyProjections.size(); i++) {
-      if (result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i)) {
-        return true;
-      }
+  /** Returns one document's rows of a part without the views. */
+  private Iterator<Row> fetchSourceRows(FetchPlan plan, FetchPlan.Part part, DocumentId id) {
+    FetchedParts parts = new FetchedParts(bindJoin.getRunner(), plan);
+    Batch batch = new Batch(IdList.of(id), List.of(parts), 0, RowBlock.MAX_BATCHED_ROWS);
+    addAnswer(bindJoin.execute(List.of(createRequest(batch.ids, batch))).getFirst(), batch);
+    if (!parts.getMissingSources(part).isEmpty()) {
+      throw SubqueryRunner.createUnreachableException(parts.getMissingSources(part));
     }
-    return false;
+    return parts.iterateRows(part, part.maxItems());
   }
 
   /** Reads from a view which partition holds each document, so that only that one is asked. */
@@ -165,7 +172,7 @@ final class TargetFetch {
         List<RowProjection> projections =
             target.getProjections(reply.shard().source(), batch.maxRows);
         batch.addByteCount(reply.result());
-        addBlocks(reply.shard(), projections, reply.result(), 0, IdList.EMPTY, batch);
+        addBlocks(reply.shard(), projections, reply.result(), 0, null, batch);
       }
     }
     answer
@@ -184,23 +191,28 @@ final class TargetFetch {
       List<RowProjection> projections,
       FetchResult result,
       int firstProjectionIndex,
-      IdList skippedIds,
+      RowCopies.@Nullable Copy copy,
       Batch batch) {
     int index = 0;
     for (int documentIndex = 0; documentIndex < result.getIds().size(); documentIndex++) {
-      if (!skippedIds.isEmpty() && skippedIds.contains(result.getIds().get(documentIndex))) {
-        continue;
-      }
+
       index = batch.ids.advance(index, result.getIds(), documentIndex);
       for (int i = 0; i < projections.size(); i++) {
         int projectionIndex = firstProjectionIndex + i;
-        if (result.getTotalCount(documentIndex, projectionIndex) > 0) {
-          batch
-              .partsByDocument
-              .get(index)
-              .addBlock(
-                  target.parts().get(i),
-                  new RowBlock(shard, projections.get(i), result, documentIndex, projectionIndex));
+        int totalCount = result.getTotalCount(documentIndex, projectionIndex);
+        if (totalCount > 0) {
+          FetchedParts parts = batch.partsByDocument.get(index);
+          FetchPlan.Part part = target.parts().get(i);
+          CopyContinuation continuation = null;
+          if (copy != null && result.getRowCount(documentIndex, projectionIndex) < totalCount) {
+            DocumentId id = result.getIds().get(documentIndex);
+            continuation =
+                new CopyContinuation(copy, () -> fetchSourceRows(parts.plan(), part, id));
+          }
+          parts.addBlock(
+              part,
+              new RowBlock(
+                  shard, projections.get(i), result, documentIndex, projectionIndex, continuation));
         }
       }
     }

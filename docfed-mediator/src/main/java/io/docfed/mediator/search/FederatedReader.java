@@ -23,6 +23,9 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
@@ -110,7 +113,11 @@ final class FederatedReader implements DocumentReader {
   public Iterator<AssembledDocument> fetch(
       List<DocumentId> ids, Projection projection, Expression matchedFilter) {
     Predicate<FetchedDocument> recheck = createRecheck(matchedFilter, projection);
-    DocumentAssembler assembler = createAssembler(projection, Condition.All.TRUE);
+    RowCopies copies = views == null ? RowCopies.NONE : views.getCopies(normalize(matchedFilter));
+    // A read-only source may have moved a document to a partition that the filter excludes.
+    DocumentAssembler assembler =
+        new DocumentAssembler(
+            bindJoin, new ViewSelector(runner.getFederation()), projection, List.of(), copies);
     return Iterators.concat(
         Iterators.transform(
             Lists.partition(ids, assembler.getMaxBatchSize()).iterator(),
@@ -119,7 +126,7 @@ final class FederatedReader implements DocumentReader {
               IdList existingIds =
                   assembler.provesExistence()
                       ? IdList.copyOf(batch)
-                      : sources.filterExisting(IdList.copyOf(batch));
+                      : filterExisting(IdList.copyOf(batch), copies);
               Iterable<FetchedDocument> documents =
                   assembler.assemble(
                       batch.stream()
@@ -128,6 +135,23 @@ final class FederatedReader implements DocumentReader {
                           .toList());
               return Iterators.filter(documents.iterator(), recheck::test);
             }));
+  }
+
+  /** Asks the sources only about the ids that no view covers. */
+  private IdList filterExisting(IdList ids, RowCopies copies) {
+    List<RowProjection> header =
+        List.of(RowProjection.of(runner.getFederation().getSchema().getHeader(), List.of()));
+    RowCopies.Copy copy = copies.findCopy(header);
+    if (copy == null) {
+      return sources.filterExisting(ids);
+    }
+    RowCopies.Rows rows =
+        copy.startFetch(new Subquery.Fetch(ids, header, null, Integer.MAX_VALUE)).get();
+    IdList copiedIds =
+        IdList.unionAll(Lists.transform(rows.results(), FetchResult::getIdsWithRows));
+    return rows.uncoveredIds().isEmpty()
+        ? copiedIds
+        : copiedIds.union(sources.filterExisting(rows.uncoveredIds()));
   }
 
   @Override
@@ -159,7 +183,17 @@ final class FederatedReader implements DocumentReader {
   public boolean canAggregateDocuments(
       Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
     return canAggregateItems(new ItemAggregation(filter, List.of(), List.of(aggregate)))
-        && !ReadOnlyReads.sharesSource(aggregate, reads, runner.getFederation());
+        && !ReadOnlyReads.sharesSource(aggregate, reads, runner.getFederation())
+        && !areItemsCopied(filter, aggregate);
+  }
+
+  /** The items are then fetched from a view, which must answer without the sources. */
+  private boolean areItemsCopied(Expression filter, Expression.ItemAggregate aggregate) {
+    return views != null
+        && createAssembler(
+                Projection.readBy(runner.getFederation().getSchema(), List.of(aggregate)),
+                normalize(filter))
+            .readsOnlyViews();
   }
 
   @Override

@@ -82,7 +82,7 @@ final class ShardEvaluator {
             int maxBytes = (int) Math.max(MIN_SLICE_FETCH_BYTES, share);
             results.add(
                 slice.execute(
-                    new Subquery.Fetch(ids, fetch.projections(), null, maxBytes),
+                    new Subquery.Fetch(ids, fetch.projections(), fetch.afterKey(), maxBytes),
                     visitor.getContext().getDeadline()));
           }
         });

@@ -39,6 +39,13 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
               projection.fields(),
               projection.maxRows()));
     }
+    boolean holdsAllDocuments = view.filter() == null && view.excludedPartitions().isEmpty();
+    if (!holdsAllDocuments
+        && fetch.afterKey() == null
+        && projections.stream().noneMatch(projection -> projection.getFragment().isHeader())) {
+      // This last block tells a document without items from one that the view does not copy.
+      projections.add(RowProjection.of(view.source().views().getFirst().fragment(), List.of()));
+    }
     Supplier<List<ViewResponse<List<FetchResult>>>> responses =
         client.startCalls(
             view,
@@ -46,7 +53,10 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
             range ->
                 new ViewOperation.Fetch(
                     new Subquery.Fetch(
-                        fetch.ids().within(range), projections, null, fetch.maxBytes())));
+                        fetch.ids().within(range),
+                        projections,
+                        fetch.afterKey(),
+                        fetch.maxBytes())));
     return () -> {
       List<FetchResult> results = new ArrayList<>();
       UncoveredIds uncovered = new UncoveredIds();
@@ -56,7 +66,7 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
       }
       // An id without rows may belong to a document that the view does not copy.
       IdList uncoveredIds =
-          view.filter() == null && view.excludedPartitions().isEmpty()
+          holdsAllDocuments
               ? uncovered.select(fetch.ids())
               : fetch
                   .ids()
@@ -67,7 +77,8 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
       RowCopies.Rows remainder =
           new ViewCopy(client, views.subList(1, views.size()))
               .startFetch(
-                  new Subquery.Fetch(uncoveredIds, fetch.projections(), null, fetch.maxBytes()))
+                  new Subquery.Fetch(
+                      uncoveredIds, fetch.projections(), fetch.afterKey(), fetch.maxBytes()))
               .get();
       results.addAll(remainder.results());
       return new RowCopies.Rows(results, remainder.uncoveredIds());
