@@ -41,13 +41,18 @@ final class ChangeRouter {
         headerGroups.stream().flatMap(group -> group.sources().stream()).distinct().toList();
   }
 
-  private static boolean isWritable(ViewGroup group) {
+  static boolean isWritable(ViewGroup group) {
     return group.isRoot() || !group.sources().stream().allMatch(Source::readOnly);
   }
 
   /** Returns the parts of the header that amendments read, the root first. */
   List<ViewGroup> getHeaderGroups() {
     return headerGroups;
+  }
+
+  /** Returns the sources of {@link #getHeaderGroups}. */
+  List<Source> getHeaderSources() {
+    return headerSources;
   }
 
   /** Returns the sources that can hold items of the document that has this header. */

@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.DocfedException;
@@ -20,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ final class DocumentDraft {
   private final DocumentId id;
   private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
   private @Nullable StoredHeader stored;
-  private Map<Fragment, Map<Object, Row>> items = Map.of();
+  private Map<Fragment, ListMultimap<Object, Row>> items = Map.of();
 
   /** The header is null if the document does not exist. */
   DocumentDraft(
@@ -126,8 +129,8 @@ final class DocumentDraft {
     if (request.operation() instanceof AmendmentRequest.Create && guard.hasRowFilter()) {
       // Only a create that would otherwise commit may reveal that its id is taken.
       computeChanges(request, guard, (_, _) -> {});
-      // Read-only rows without a header are hidden, and the new header would expose them.
-      if (reader.hasReadOnlyRows() || stored != null) {
+      // Rows without a header are hidden, and the new header would expose them.
+      if (reader.createOrphanRowCheck().hasAnyRows() || stored != null) {
         throw Refusals.createAlreadyExists(schema, id);
       }
     }
@@ -155,7 +158,16 @@ final class DocumentDraft {
     if (before != null && after != null) {
       guard.checkResult(id, readFilterValues(guard).applyTo(after));
     }
-    StoredHeader result = router.routeHeader(previous, after, sink);
+    Set<Source> joinedSources = checkOrphanRows(request, guard, before, after);
+    StoredHeader result =
+        router.routeHeader(
+            previous,
+            after,
+            (source, change) -> {
+              if (!joinedSources.contains(source)) {
+                sink.accept(source, change);
+              }
+            });
     RowChange headerChange = new RowChange(Schema.HEADER_INDEX, before, after);
     switch (request.operation()) {
       case AmendmentRequest.Update update -> applyEdits(update, headerChange, sink);
@@ -169,6 +181,19 @@ final class DocumentDraft {
       case AmendmentRequest.Drop _ -> evictItems(headerChange, Map.of(), sink);
     }
     return result;
+  }
+
+  /** Returns the sources that already hold their part of a new header. */
+  private Set<Source> checkOrphanRows(
+      AmendmentRequest request, PolicyGuard guard, @Nullable Row before, @Nullable Row after) {
+    if (before != null && after != null) {
+      reader.createOrphanRowCheck().checkMove(before, after);
+    }
+    return request.operation() instanceof AmendmentRequest.Create create && !guard.hasRowFilter()
+        ? reader
+            .createOrphanRowCheck()
+            .checkCreate(create.header(), create.items().getCollections())
+        : Set.of();
   }
 
   private Row patchHeader(AmendmentRequest.Patch patch) {
@@ -193,18 +218,46 @@ final class DocumentDraft {
         .forEach(
             (collection, edits) -> {
               router.checkWritable(collection.getKeyField());
-              edits.forEach((key, edit) -> changes.add(editItem(collection, key, edit)));
+              edits.forEach((key, edit) -> changes.addAll(editItem(collection, key, edit)));
             });
     changes.forEach(change -> router.routeItem(headerChange, change, sink));
     evictItems(headerChange, update.edits(), sink);
     for (RowChange change : changes) {
       getItems(schema.getFragment(change.fragmentIndex()))
-          .compute(change.getKey(), (_, _) -> change.after());
+          .replaceValues(change.getKey(), Stream.ofNullable(change.after()).toList());
     }
   }
 
-  private RowChange editItem(Fragment collection, Object key, AmendmentRequest.ItemEdit edit) {
-    Row before = getItems(collection).get(key);
+  /** A delete removes every writable item with the key, which repairs a duplicate. */
+  private List<RowChange> editItem(
+      Fragment collection, Object key, AmendmentRequest.ItemEdit edit) {
+    List<Row> copies = getItems(collection).get(key);
+    if (copies.size() < 2 || edit.kind() == AmendmentRequest.EditKind.INSERT) {
+      return List.of(
+          editSingleItem(collection, key, edit, copies.isEmpty() ? null : copies.getFirst()));
+    }
+    List<Source> holders = router.listHolders(collection, requireNonNull(getHeader()));
+    List<RowChange> deletes =
+        copies.stream()
+            .filter(
+                copy ->
+                    holders.stream()
+                        .anyMatch(
+                            source ->
+                                !source.readOnly() && source.getView(collection).selects(copy)))
+            .map(copy -> new RowChange(collection.index(), copy, null))
+            .toList();
+    if (edit.patch() != null || deletes.isEmpty()) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "two of the sources %s hold an item of %s with %s; delete it first"
+              .formatted(holders, collection, Refusals.describeKey(collection, key)));
+    }
+    return deletes;
+  }
+
+  private static RowChange editSingleItem(
+      Fragment collection, Object key, AmendmentRequest.ItemEdit edit, @Nullable Row before) {
     if (before != null && edit.kind() == AmendmentRequest.EditKind.INSERT) {
       throw new DocfedException(
           ErrorCode.ALREADY_EXISTS,
@@ -258,7 +311,7 @@ final class DocumentDraft {
     }
   }
 
-  private Map<Object, Row> getItems(Fragment collection) {
+  private ListMultimap<Object, Row> getItems(Fragment collection) {
     return requireNonNull(items.get(collection), collection.name());
   }
 }

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,7 @@ final class ItemSpool implements AutoCloseable {
   /** Numeric keys, and 64-bit hashes of text keys. A collision refuses; it never corrupts. */
   private final Map<Fragment, LongOpenHashSet> keys = new HashMap<>();
 
+  private final Set<Fragment> collections = new HashSet<>();
   private int itemCount;
   private long contentHash;
 
@@ -61,6 +64,7 @@ final class ItemSpool implements AutoCloseable {
       throw Refusals.createInvalid(
           collection + " has two items with " + Refusals.describeKey(collection, item.getKey()));
     }
+    collections.add(collection);
     encoded.setSize(0);
     encoded.writeVarLong(collection.index());
     RequestHash.writeSetFields(encoded, collection.fields(), item);
@@ -75,6 +79,11 @@ final class ItemSpool implements AutoCloseable {
   /** Ends the input. */
   void finish() {
     keys.clear();
+  }
+
+  /** Returns the collections that have items. */
+  Set<Fragment> getCollections() {
+    return collections;
   }
 
   /** Returns a hash of the items that does not depend on their order. */

@@ -68,6 +68,19 @@ final class PageFetcher {
             .anyMatch(source -> failingShards.contains(federation.getShard(source, id)));
   }
 
+  /** Fetches one document's rows, including those that a managed source's views hide. */
+  CompletableFuture<FetchResult> fetchStoredRows(
+      DocumentId id, Snapshot snapshot, Source source, List<RowProjection> projections) {
+    SourceClient.CallOptions options =
+        new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), false, 0);
+    return client
+        .send(
+            federation.getShard(source, id),
+            new Subquery.Fetch(IdList.of(id), projections, null, PAGE_BYTES),
+            options.withHiddenRows())
+        .thenApply(SourceClient.Response::result);
+  }
+
   CompletableFuture<Page> fetchPage(DocumentId id, Snapshot snapshot, Request request) {
     RowProjection projection = request.projection();
     Subquery.Fetch fetch =

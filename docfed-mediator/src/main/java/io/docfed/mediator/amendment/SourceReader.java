@@ -2,6 +2,8 @@ package io.docfed.mediator.amendment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.docfed.mediator.amendment.PageFetcher.Page;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
@@ -195,10 +197,8 @@ final class SourceReader {
     return new AmendmentRequest.Patch(omittedFields, values);
   }
 
-  /** Returns whether any read-only source holds a row with the id, with or without a header. */
-  boolean hasReadOnlyRows() {
-    return fetchFirstRows(federation.getGroups(), Source::readOnly).awaitAll().stream()
-        .anyMatch(page -> !page.isEmpty());
+  OrphanRowCheck createOrphanRowCheck() {
+    return new OrphanRowCheck(federation, router, fetcher, id, snapshot);
   }
 
   /** Fails unless every source that {@link #readHeader} may call answers. */
@@ -297,14 +297,17 @@ final class SourceReader {
     return keys;
   }
 
-  /** Returns the items that the requests edit and that exist, from all sources in parallel. */
-  Map<Fragment, Map<Object, Row>> readItems(Row header, List<AmendmentRequest> requests) {
-    Map<Fragment, Map<Object, Row>> found = new HashMap<>();
+  /**
+   * Returns the items that the requests edit and that exist, from all sources in parallel. A key
+   * has several if owners gave it to several partitions.
+   */
+  Map<Fragment, ListMultimap<Object, Row>> readItems(Row header, List<AmendmentRequest> requests) {
+    Map<Fragment, ListMultimap<Object, Row>> found = new HashMap<>();
     List<ItemSearch> searches = new ArrayList<>();
     collectKeys(requests)
         .forEach(
             (collection, keys) -> {
-              found.put(collection, new HashMap<>());
+              found.put(collection, ArrayListMultimap.create());
               for (Source source : router.listHolders(collection, header)) {
                 searches.add(new ItemSearch(source, collection, keys));
               }

@@ -1,6 +1,7 @@
 package io.docfed.mediator.load;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
@@ -16,6 +17,7 @@ import io.docfed.model.json.DocumentParser;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Document;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import java.io.IOException;
@@ -25,7 +27,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -130,10 +134,10 @@ public final class Importer {
         .forEach(new DocumentValidator(federation)::checkDocument);
     IdRange range = IdRange.closed(DocumentId.of(1), DocumentId.of(documentCount));
     long checkedSnapshot = log.readSnapshot(deadline).number();
-    DocumentId stored = storedIds.findAny(range);
+    StoredIds.Match stored = storedIds.findAny(range);
     if (stored != null) {
       throw new DocfedException(
-          ErrorCode.ALREADY_EXISTS, describeId(stored) + " is already stored");
+          ErrorCode.ALREADY_EXISTS, describeId(stored.id()) + " " + describeMatch(stored));
     }
     String generatedImport = generatorName + new TreeMap<>(parameters) + checkedSnapshot;
     String importId =
@@ -225,7 +229,10 @@ public final class Importer {
                         staged.addDocument(document, new Location(input.getFileName(), line));
                         ids.add(
                             new IdSorter.Entry(
-                                document.id(), Schema.HEADER_INDEX, line, new byte[0]));
+                                document.id(),
+                                Schema.HEADER_INDEX,
+                                line,
+                                encodeFragments(document)));
                         documentCount.incrementAndGet();
                       });
           pending.add(new PendingBatch(parsers.submit(task), batch.getByteCount()));
@@ -250,8 +257,8 @@ public final class Importer {
     IdRange idBounds = IdRange.empty(federation.getSchema().identityType());
     IdSorter.Entry previous = null;
     for (Iterator<IdSorter.Entry> entries = ids.iterateEntries(); entries.hasNext(); ) {
-      IdList.Builder batch = new IdList.Builder(ID_BATCH_SIZE);
-      while (entries.hasNext() && batch.size() < ID_BATCH_SIZE) {
+      Map<BitSet, IdList.Builder> batch = new HashMap<>();
+      for (int i = 0; i < ID_BATCH_SIZE && entries.hasNext(); i++) {
         IdSorter.Entry entry = entries.next();
         if (previous != null && previous.id().equals(entry.id())) {
           throw new Location(fileName, entry.line())
@@ -261,20 +268,41 @@ public final class Importer {
                       + ", which is also on line "
                       + previous.line());
         }
-        batch.add(entry.id());
+        batch
+            .computeIfAbsent(BitSet.valueOf(entry.value()), _ -> new IdList.Builder(1024))
+            .add(entry.id());
         previous = entry;
       }
-      IdList batchIds = batch.build();
-      idBounds = idBounds.span(batchIds.getRange());
-      DocumentId stored = storedIds.findAny(batchIds);
+      Map<BitSet, IdList> idsByFragments =
+          Map.copyOf(Maps.transformValues(batch, IdList.Builder::build));
+      for (IdList batchIds : idsByFragments.values()) {
+        idBounds = idBounds.span(batchIds.getRange());
+      }
+      StoredIds.Match stored = storedIds.findAny(idsByFragments);
       if (stored != null) {
-        throw new Location(fileName, Objects.requireNonNull(ids.findEntry(stored)).line())
+        throw new Location(fileName, Objects.requireNonNull(ids.findEntry(stored.id())).line())
             .createError(
                 ErrorCode.ALREADY_EXISTS,
-                "duplicate " + describeId(stored) + ", which is already stored");
+                "duplicate " + describeId(stored.id()) + ", which " + describeMatch(stored));
       }
     }
     return idBounds;
+  }
+
+  /** Returns the {@link BitSet} of the indexes of the fragments that have rows. */
+  private static byte[] encodeFragments(Document document) {
+    BitSet fragments = new BitSet();
+    for (int index = 0; index < document.rowsByFragment().size(); index++) {
+      fragments.set(index, !document.rowsByFragment().get(index).isEmpty());
+    }
+    return fragments.toByteArray();
+  }
+
+  private String describeMatch(StoredIds.Match match) {
+    return match.source().hasOwnerRows() || !storedIds.isRoot(match.source())
+        ? "is already stored: source %s has rows of it, with or without a header"
+            .formatted(match.source())
+        : "is already stored";
   }
 
   private String describeId(DocumentId id) {

@@ -75,7 +75,7 @@ final class ItemAggregator {
             .execute(aggregates.stream().map(aggregate -> aggregate.createRequest(ids)).toList());
     List<@Nullable Object[]> columns = new ArrayList<>();
     for (int i = 0; i < aggregates.size(); i++) {
-      columns.add(aggregates.get(i).collectValues(ids, answers.get(i)));
+      columns.add(aggregates.get(i).collectValues(ids, answers.get(i), context));
     }
     return columns;
   }

@@ -1,12 +1,19 @@
 package io.docfed.mediator.search;
 
+import com.google.common.collect.Iterables;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.DocumentAssembler;
+import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FieldFilter;
@@ -33,7 +40,8 @@ record PushedAggregate(
 
   /**
    * Returns null unless every relevant source has the capability and accepts the whole condition,
-   * and no two of them may hold the same item, which only a fetch of the keys detects.
+   * and no owner can give two of them the same item at any time, which only a fetch of the keys
+   * detects.
    */
   static @Nullable PushedAggregate tryCreate(
       Expression.ItemAggregate aggregate, List<FieldFilter> headerFilters, SearchContext context) {
@@ -52,7 +60,10 @@ record PushedAggregate(
                 source ->
                     source.capabilities().aggregates()
                         && ViewSelector.split(atom, source).filters().isEmpty());
-    return (isAccepted && !ViewSelector.mayShareKeys(sources, atom.fragment()))
+    boolean needsKeys =
+        sources.stream().anyMatch(Source::readOnly)
+            && ViewSelector.mayShareKeys(sources, atom.fragment());
+    return (isAccepted && !needsKeys)
         ? new PushedAggregate(aggregate, atom, total.summedField(), sources)
         : null;
   }
@@ -81,8 +92,50 @@ record PushedAggregate(
     return summedField == null ? 0 : summedField.type().scale();
   }
 
+  /**
+   * Reads the keys of each document that has items in several partitions, which fails if they share
+   * one.
+   */
+  private void checkKeys(BindJoin.Answer<FindResult> answer, SearchContext context) {
+    IdList seenIds = IdList.EMPTY;
+    IdList splitIds = IdList.EMPTY;
+    for (SubqueryRunner.Reply<FindResult> reply : answer.replies()) {
+      splitIds = splitIds.union(seenIds.intersect(reply.result().ids()));
+      seenIds = seenIds.union(reply.result().ids());
+    }
+    Fragment collection = atom.fragment();
+    DocumentAssembler assembler =
+        new DocumentAssembler(
+            context.bindJoin(),
+            context.views(),
+            new Projection(
+                List.of(),
+                List.of(
+                    new Projection.Items(
+                        collection,
+                        List.of(collection.getKeyField()),
+                        Expression.TRUE,
+                        Integer.MAX_VALUE))),
+            List.of());
+    for (List<DocumentId> batch :
+        Iterables.partition(
+            splitIds.subtract(answer.getUnknownIds()), assembler.getMaxBatchSize())) {
+      for (FetchedDocument document :
+          assembler.assemble(batch.stream().map(id -> new Scan.Position(null, id)).toList())) {
+        if (document.getMissingSources(collection).isEmpty()) {
+          var _ = Iterables.size(document.getItems(collection));
+        }
+      }
+    }
+    assembler.release();
+  }
+
   /** Returns the SQL value for each id, adding up the partitions of the collection. */
-  @Nullable Object[] collectValues(IdList ids, BindJoin.Answer<FindResult> answer) {
+  @Nullable Object[] collectValues(
+      IdList ids, BindJoin.Answer<FindResult> answer, SearchContext context) {
+    if (ViewSelector.mayShareKeys(sources, atom.fragment())) {
+      checkKeys(answer, context);
+    }
     int scale = getScale();
     @Nullable BigDecimal[] totals = new BigDecimal[ids.size()];
     for (SubqueryRunner.Reply<FindResult> reply : answer.replies()) {

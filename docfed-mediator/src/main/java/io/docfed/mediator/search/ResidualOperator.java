@@ -152,7 +152,7 @@ final class ResidualOperator implements SearchOperator {
     List<@Nullable Object[]> columns = new ArrayList<>();
     IdList unknownIds = IdList.EMPTY;
     for (int i = 0; i < aggregates.size(); i++) {
-      columns.add(aggregates.get(i).collectValues(ids, answers.get(i)));
+      columns.add(aggregates.get(i).collectValues(ids, answers.get(i), context));
       unknownIds = unknownIds.union(answers.get(i).getUnknownIds());
     }
     if (documents == null) {

@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
@@ -27,6 +28,7 @@ import io.docfed.model.value.Values;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.SourceClient.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,10 +92,20 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     FetchResult.Builder result = new FetchResult.Builder(fetch);
     result.addDocument(id);
     for (RowProjection projection : fetch.projections()) {
-      assertThat(projection.atom().filters()).as("filters that a source need not accept").isEmpty();
+      if (!options.includesHiddenRows()) {
+        assertThat(projection.atom().filters())
+            .as("filters that a source need not accept")
+            .isEmpty();
+      }
       long snapshot = options.snapshot().number();
       result.addBlock(
-          projection, readRows(shard, id, projection.getFragment(), fetch.afterKey(), snapshot));
+          projection,
+          Iterables.filter(
+              readRows(shard, id, projection.getFragment(), fetch.afterKey(), snapshot),
+              row ->
+                  projection.atom().matches(row)
+                      && (options.includesHiddenRows()
+                          || shard.source().getView(projection.getFragment()).selects(row))));
     }
     FetchResult built = result.build();
     fetchedRowCount.addAndGet(built.getRowCount(0, 0));

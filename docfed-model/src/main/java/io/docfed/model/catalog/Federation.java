@@ -91,6 +91,17 @@ public final class Federation {
     return removedSourceNames;
   }
 
+  /**
+   * Returns whether the source may hold rows of an id that has no header. An external system has
+   * its owner's, and any other source keeps the rows of a header that disappeared without a commit.
+   */
+  public boolean mayHoldOrphanRows(Source source) {
+    List<Source> roots = getRootGroup().sources();
+    return source.hasOwnerRows()
+        || (!roots.contains(source)
+            && (!removedSourceNames.isEmpty() || roots.stream().anyMatch(Source::hasOwnerRows)));
+  }
+
   public boolean hasReadOnlySource() {
     return hasReadOnlySource;
   }

@@ -55,6 +55,26 @@ public record Source(
     return new Source(name, views, capabilities, readOnly, newRanges, newReplicaCount, store);
   }
 
+  /** Returns a source that selects every stored row, and accepts every subquery. */
+  public Source withoutRestrictions() {
+    return new Source(
+        name,
+        views.stream()
+            .map(view -> new FragmentView(view.fragment(), view.fields(), List.of()))
+            .toList(),
+        Capabilities.createUnrestricted(
+            views.stream().flatMap(view -> view.fields().stream()).toList()),
+        readOnly,
+        ranges,
+        replicaCount,
+        store);
+  }
+
+  /** Returns whether the source may hold rows that the engine did not write. */
+  public boolean hasOwnerRows() {
+    return readOnly || store.getProperties().hasExternalDatabase();
+  }
+
   public int getShardCount() {
     return ranges.getLast().getEndShardNumber();
   }

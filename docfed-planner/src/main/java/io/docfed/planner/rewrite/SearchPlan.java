@@ -35,9 +35,7 @@ public sealed interface SearchPlan {
   }
 
   private static boolean areWrittenByEngine(List<Source> sources) {
-    return sources.stream()
-        .allMatch(
-            source -> !source.store().getProperties().hasExternalDatabase() && !source.readOnly());
+    return sources.stream().noneMatch(Source::hasOwnerRows);
   }
 
   /** The ids in every operand. The executor chooses the order. */

@@ -59,12 +59,12 @@ public final class ViewSelector {
   }
 
   /**
-   * Returns whether two of the sources may hold items of one document with the same key. The owner
-   * of a read-only source writes without the checks that keep keys distinct.
+   * Returns whether two of the sources may hold items of one document with the same key. An owner
+   * writes without the checks that keep keys distinct, also before a database is adopted.
    */
   public static boolean mayShareKeys(List<Source> sources, Fragment collection) {
     for (Source source : sources) {
-      if (source.readOnly()
+      if (source.hasOwnerRows()
           && sources.stream()
               .anyMatch(
                   other -> !other.equals(source) && !haveDisjointKeys(source, other, collection))) {

@@ -42,6 +42,21 @@ public interface SourceClient {
    * The query on whose behalf a subquery runs.
    *
    * @param bulk whether the query has dropped to the bulk lane
+   * @param includesHiddenRows whether a managed source answers from all its stored rows, whatever
+   *     its views and capabilities
    */
-  record CallOptions(Snapshot snapshot, Deadline deadline, boolean bulk, long queryId) {}
+  record CallOptions(
+      Snapshot snapshot,
+      Deadline deadline,
+      boolean bulk,
+      long queryId,
+      boolean includesHiddenRows) {
+    public CallOptions(Snapshot snapshot, Deadline deadline, boolean bulk, long queryId) {
+      this(snapshot, deadline, bulk, queryId, false);
+    }
+
+    public CallOptions withHiddenRows() {
+      return new CallOptions(snapshot, deadline, bulk, queryId, true);
+    }
+  }
 }

@@ -16,7 +16,9 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
     super(
         replicaSet,
         new Request(
-            SourceMethods.SUBQUERY,
+            options.includesHiddenRows() && !replicaSet.shard.source().readOnly()
+                ? SourceMethods.STORED_ROWS_SUBQUERY
+                : SourceMethods.SUBQUERY,
             SubqueryCodec.encodeRequest(
                 options.snapshot(), replicaSet.shard, options.bulk(), subquery),
             options.bulk(),

@@ -7,7 +7,11 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.Selection;
 import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,10 +151,17 @@ final class Adoption {
       // initial rows are then unknown.
       return saved == null ? COPY_MARKER : saved;
     }
-    if (!data.hasDocuments(lifetime)) {
+    if (!data.hasDocuments(lifetime) || (EMPTY_CHECKSUM.equals(saved) && lacksHeaders(data))) {
       return EMPTY_CHECKSUM;
     }
     return saved == null || saved.equals(EMPTY_CHECKSUM) ? data.initialChecksum.get() : saved;
+  }
+
+  /** Earlier releases recorded a database as empty if it had only rows without a header. */
+  private boolean lacksHeaders(ShardData data) {
+    Fragment first = shard.source().views().getFirst().fragment();
+    return first.isHeader()
+        && !data.hasMatch(Selection.of(Atom.of(first)), ReadOptions.createLatest(lifetime));
   }
 
   private void saveChecksum(String checksum) {

@@ -12,6 +12,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
@@ -105,12 +106,21 @@ final class PartitionCheck {
     List<FragmentView> views = shard.source().views();
     try {
       while (viewIndex < views.size()) {
+        Fragment fragment = views.get(viewIndex).fragment();
+        Selection page = Selection.of(Atom.of(fragment)).withRange(remainingRange);
+        boolean includesOrphans =
+            !fragment.isHeader()
+                && !shard.source().readOnly()
+                && !shard.source().getHeaderSelection().isEmpty();
         IdList ids =
-            findOwnIds(
-                Selection.of(Atom.of(views.get(viewIndex).fragment())).withRange(remainingRange),
+            includesOrphans
+                ? findStoredIds(page, snapshot, deadline)
+                : findOwnIds(page, snapshot, deadline);
+        IdConflicts conflicts =
+            checkPage(
+                includesOrphans ? omitUnselectedIds(ids, snapshot, deadline) : ids,
                 snapshot,
                 deadline);
-        IdConflicts conflicts = checkPage(ids, snapshot, deadline);
         if (conflicts.isEmpty() || skipsPage) {
           boolean isLast = ids.size() < PAGE_SIZE;
           viewIndex += isLast ? 1 : 0;
@@ -171,6 +181,21 @@ final class PartitionCheck {
   private IdList findOwnIds(Selection selection, Snapshot snapshot, Deadline deadline) {
     Subquery.Find find = createFind(selection, PAGE_SIZE);
     return storage.call(data -> data.versions.execute(find, snapshot.number(), deadline)).ids();
+  }
+
+  /** Also finds the items that a managed partition hides because they have no header. */
+  private IdList findStoredIds(Selection selection, Snapshot snapshot, Deadline deadline) {
+    Subquery.Find find = createFind(selection, PAGE_SIZE);
+    return storage
+        .call(data -> data.versions.executeWithHiddenRows(find, snapshot.number(), deadline))
+        .ids();
+  }
+
+  /** Removes the ids whose stored header is outside the view. Their rows stay their owner's. */
+  private IdList omitUnselectedIds(IdList ids, Snapshot snapshot, Deadline deadline) {
+    Selection headers = Selection.of(Atom.of(federation.getSchema().getHeader()));
+    IdList hiddenIds = ids.subtract(findOwnIds(headers.withIds(ids), snapshot, deadline));
+    return ids.subtract(findStoredIds(headers.withIds(hiddenIds), snapshot, deadline));
   }
 
   /** Makes the next {@link #findMisplacedId} begin at the first id. */

@@ -62,10 +62,14 @@ final class ShardData implements AutoCloseable {
     }
   }
 
+  /** Returns whether the store has any row, even one that its views hide. */
   boolean hasDocuments(Deadline deadline) {
-    Subquery.Find findAny =
-        new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 1, List.of());
-    return !store.find(findAny, ReadOptions.createLatest(deadline)).ids().isEmpty();
+    return hasMatch(Selection.of(), ReadOptions.createLatest(deadline).withHiddenRows());
+  }
+
+  boolean hasMatch(Selection selection, ReadOptions options) {
+    Subquery.Find findAny = new Subquery.Find(selection, Order.IDENTITY_ASCENDING, 1, List.of());
+    return !store.find(findAny, options).ids().isEmpty();
   }
 
   @Nullable String readJournalText(String key) {

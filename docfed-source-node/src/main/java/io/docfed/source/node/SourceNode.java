@@ -149,6 +149,7 @@ public final class SourceNode implements AutoCloseable {
         new Routes()
             .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
             .addInline(SourceMethods.SUBQUERY, subqueries::submit)
+            .addInline(SourceMethods.STORED_ROWS_SUBQUERY, subqueries::submitWithHiddenRows)
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);

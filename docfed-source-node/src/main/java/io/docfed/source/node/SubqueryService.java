@@ -43,9 +43,11 @@ final class SubqueryService implements AutoCloseable {
   private static final String DELAY_VARIABLE = "DOCFED_SOURCE_DELAY_MS";
 
   /** What precedes the subquery in a call's payload. */
-  private record RequestHeader(long snapshot, long lastCommit, boolean bulk) {
-    static RequestHeader read(ByteReader input) {
-      return new RequestHeader(input.readVarLong(), input.readVarLong(), input.readBoolean());
+  private record RequestHeader(
+      long snapshot, long lastCommit, boolean bulk, boolean includesHiddenRows) {
+    static RequestHeader read(ByteReader input, boolean includesHiddenRows) {
+      return new RequestHeader(
+          input.readVarLong(), input.readVarLong(), input.readBoolean(), includesHiddenRows);
     }
   }
 
@@ -54,6 +56,7 @@ final class SubqueryService implements AutoCloseable {
   private final NodeState state;
   private final ShardStorage storage;
   private final CapabilityCheck capabilityCheck;
+  private final CapabilityCheck limitCheck;
   private final boolean isStoreInProcess;
   private final SubqueryScheduler scheduler;
   private final SubqueryBatcher batcher;
@@ -67,6 +70,7 @@ final class SubqueryService implements AutoCloseable {
     this.state = state;
     this.storage = storage;
     capabilityCheck = new CapabilityCheck(source);
+    limitCheck = new CapabilityCheck(source.withoutRestrictions());
     batcher = new SubqueryBatcher(storage);
     isStoreInProcess = source.store().getProperties().isInProcess();
     scheduler = new SubqueryScheduler(isStoreInProcess);
@@ -94,8 +98,17 @@ final class SubqueryService implements AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
+    submitIfReady(call, false);
+  }
+
+  /** Runs on the event loop. */
+  void submitWithHiddenRows(ServerCall call) {
+    submitIfReady(call, !source.readOnly());
+  }
+
+  private void submitIfReady(ServerCall call, boolean includesHiddenRows) {
     ByteReader input = new ByteReader(call.getPayload());
-    RequestHeader header = RequestHeader.read(input);
+    RequestHeader header = RequestHeader.read(input, includesHiddenRows);
     Visibility visibility = state.getVisibility();
     if (visibility.hidesRows(header.lastCommit())) {
       call.respond(
@@ -111,18 +124,22 @@ final class SubqueryService implements AutoCloseable {
   void submitInAnyState(ServerCall call) {
     ByteReader input = new ByteReader(call.getPayload());
     scheduleSubquery(
-        call, RequestHeader.read(input), SubqueryCodec.read(schema, input), IdConflicts.NONE);
+        call,
+        RequestHeader.read(input, false),
+        SubqueryCodec.read(schema, input),
+        IdConflicts.NONE);
   }
 
   private void scheduleSubquery(
       ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
-    capabilityCheck.checkSubquery(subquery);
+    (header.includesHiddenRows() ? limitCheck : capabilityCheck).checkSubquery(subquery);
     Request request =
         new Request(
             call,
             subquery,
             header.snapshot(),
             source.readOnly() ? 0 : header.lastCommit(),
+            header.includesHiddenRows(),
             conflicts);
     state.runAfterCommit(
         request.lastCommit,
@@ -130,6 +147,7 @@ final class SubqueryService implements AutoCloseable {
         () -> {
           if (isStoreInProcess
               || header.bulk()
+              || header.includesHiddenRows()
               || !conflicts.isEmpty()
               || !batcher.trySubmit(request)) {
             scheduler.schedule(subquery, header.bulk(), call.getDeadline(), request);
@@ -170,6 +188,7 @@ final class SubqueryService implements AutoCloseable {
     private final Subquery<?> subquery;
     private final long snapshot;
     private final long lastCommit;
+    private final boolean includesHiddenRows;
     private final IdConflicts conflicts;
     private final long startNanos = System.nanoTime();
 
@@ -178,7 +197,9 @@ final class SubqueryService implements AutoCloseable {
         Subquery<?> subquery,
         long snapshot,
         long lastCommit,
+        boolean includesHiddenRows,
         IdConflicts conflicts) {
+      this.includesHiddenRows = includesHiddenRows;
       this.call = call;
       this.conflicts = conflicts;
       this.subquery = subquery;
@@ -231,7 +252,10 @@ final class SubqueryService implements AutoCloseable {
         throw new DocfedException(
             ErrorCode.SOURCE_UNREACHABLE, "a node of " + source + " is recovering");
       }
-      Object result = data.versions.execute(subquery, snapshot, deadline);
+      Object result =
+          includesHiddenRows
+              ? data.versions.executeWithHiddenRows(subquery, snapshot, deadline)
+              : data.versions.execute(subquery, snapshot, deadline);
       if (!conflicts.isEmpty()) {
         conflicts.checkResult(
             source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));

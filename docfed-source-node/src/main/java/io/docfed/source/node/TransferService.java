@@ -4,13 +4,16 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
@@ -200,15 +203,20 @@ final class TransferService implements AutoCloseable {
     private final long snapshot;
     private final DocumentEncoder encoder;
     private final List<RowProjection> projections =
-        shard.source().views().stream()
-            .map(view -> RowProjection.of(view.fragment(), view.fields()))
-            .toList();
+        shard.source().views().stream().map(this::createProjection).toList();
 
     Export(ServerCall call, ShardData data, long snapshot) {
       this.call = call;
       this.data = data;
       this.snapshot = snapshot;
       encoder = new DocumentEncoder(chunk -> sendItem(call, chunk));
+    }
+
+    /** Includes items without a header, which a later create joins, but no row outside the view. */
+    private RowProjection createProjection(FragmentView view) {
+      List<FieldFilter> filters = shard.source().hasOwnerRows() ? view.selection() : List.of();
+      return new RowProjection(
+          new Atom(view.fragment(), filters), view.fields(), Integer.MAX_VALUE);
     }
 
     void sendDocuments() {
@@ -274,7 +282,7 @@ final class TransferService implements AutoCloseable {
               throw new DocfedException(
                   ErrorCode.SOURCE_UNREACHABLE, "the store of " + shard + " was reopened");
             }
-            return data.versions.execute(subquery, snapshot, call.getDeadline());
+            return data.versions.executeWithHiddenRows(subquery, snapshot, call.getDeadline());
           });
     }
   }

@@ -1,7 +1,7 @@
 package io.docfed.source.version;
 
 import com.google.common.collect.Iterators;
-import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -41,12 +41,11 @@ final class SnapshotRead {
   private final ChangedDocuments changed;
   private final ReadOptions options;
 
-  SnapshotRead(
-      Source source, Store store, ChangedDocuments changed, long snapshot, Deadline deadline) {
+  SnapshotRead(Source source, Store store, ChangedDocuments changed, ReadOptions options) {
     this.source = source;
     this.store = store;
     this.changed = changed;
-    options = new ReadOptions(deadline, snapshot, IdList.EMPTY);
+    this.options = options;
   }
 
   FindResult find(Subquery.Find find) {
@@ -215,7 +214,8 @@ final class SnapshotRead {
   private ReadOptions exclude(IdList ids) {
     return ids.isEmpty()
         ? options
-        : new ReadOptions(options.deadline(), options.maxImportPosition(), ids);
+        : new ReadOptions(
+            options.deadline(), options.maxImportPosition(), ids, options.includesHiddenRows());
   }
 
   private IdList selectMatches(Selection selection, IdList ids) {
@@ -251,9 +251,12 @@ final class SnapshotRead {
     return sum != null && sum.bitLength() < Long.SIZE ? (Object) sum.longValue() : sum;
   }
 
+  /** A partition hides the remaining items as soon as a large commit has deleted their header. */
   private Iterator<Row> readRows(DocumentId id, Atom atom, @Nullable Object afterKey) {
-    List<Field> fields = source.getView(atom.fragment()).fields();
-    return new PatchedRows(
-        store, changed, options, id, new RowProjection(atom, fields, Integer.MAX_VALUE), afterKey);
+    FragmentView view = source.getView(atom.fragment());
+    RowProjection projection = new RowProjection(atom, view.fields(), Integer.MAX_VALUE);
+    Iterator<Row> rows =
+        new PatchedRows(store, changed, options.withHiddenRows(), id, projection, afterKey);
+    return options.includesHiddenRows() ? rows : Iterators.filter(rows, view::selects);
   }
 }

@@ -97,22 +97,31 @@ public final class VersionedStore {
    *
    * @throws DocfedException SNAPSHOT_EXPIRED if the before-images for {@code snapshot} have expired
    */
-  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
   public <R> R execute(Subquery<R> subquery, long snapshot, Deadline deadline) {
+    return executeWithOptions(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY));
+  }
+
+  /** Like {@link #execute}, with {@link ReadOptions#includesHiddenRows}. */
+  public <R> R executeWithHiddenRows(Subquery<R> subquery, long snapshot, Deadline deadline) {
+    return executeWithOptions(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY, true));
+  }
+
+  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
+  private <R> R executeWithOptions(Subquery<R> subquery, ReadOptions options) {
     if (subquery instanceof Subquery.Statistics(int sampleSize)) {
-      return (R) store.getStatistics(sampleSize, ReadOptions.createLatest(deadline));
+      return (R) store.getStatistics(sampleSize, ReadOptions.createLatest(options.deadline()));
     }
+    long snapshot = options.maxImportPosition();
     history.checkReadable(snapshot);
     Object result =
         switch (subquery) {
-          case Subquery.Find find -> beginRead(find.selection(), snapshot, deadline).find(find);
+          case Subquery.Find find -> beginRead(find.selection(), options).find(find);
           case Subquery.Count(Selection selection) ->
-              beginRead(selection, snapshot, deadline).count(selection);
+              beginRead(selection, options).count(selection);
           case Subquery.Bounds(Selection selection) ->
-              beginRead(selection, snapshot, deadline).getBounds(selection);
+              beginRead(selection, options).getBounds(selection);
           case Subquery.Fetch fetch ->
-              beginRead(new Selection(IdRange.ALL, fetch.ids(), List.of()), snapshot, deadline)
-                  .fetch(fetch);
+              beginRead(new Selection(IdRange.ALL, fetch.ids(), List.of()), options).fetch(fetch);
           case Subquery.Statistics _ -> throw new AssertionError();
         };
     history.checkReadable(snapshot);
@@ -151,10 +160,11 @@ public final class VersionedStore {
         };
   }
 
-  private SnapshotRead beginRead(Selection selection, long snapshot, Deadline deadline) {
+  private SnapshotRead beginRead(Selection selection, ReadOptions options) {
     ChangedDocuments changed =
-        new ChangedDocuments(history, snapshot, selection.range(), selection.ids());
-    return new SnapshotRead(source, store, changed, snapshot, deadline);
+        new ChangedDocuments(
+            history, options.maxImportPosition(), selection.range(), selection.ids());
+    return new SnapshotRead(source, store, changed, options);
   }
 
   /** Applies commit {@code number}, which must be above the position. */

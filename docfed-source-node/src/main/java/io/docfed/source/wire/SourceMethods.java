@@ -55,5 +55,8 @@ public final class SourceMethods {
    */
   public static final int COPY_FILES = 121;
 
+  /** A {@link #SUBQUERY} to a managed source that also reads the rows that its views hide. */
+  public static final int STORED_ROWS_SUBQUERY = 135;
+
   private SourceMethods() {}
 }

@@ -24,10 +24,13 @@ public abstract class ScanningStore extends ReadableStore {
   public static final int MAX_SCAN_IDS = 1000;
 
   private final Shard shard;
+  private final Shard unrestrictedShard;
 
   protected ScanningStore(Shard shard) {
     super(shard.source());
     this.shard = shard;
+    unrestrictedShard =
+        new Shard(shard.index(), shard.source().withoutRestrictions(), shard.number());
   }
 
   /**
@@ -102,7 +105,10 @@ public abstract class ScanningStore extends ReadableStore {
   private <T> T scan(ReadOptions options, Function<CheckedScanner, T> subquery) {
     options.deadline().check();
     try (RowScanner scanner = openScanner(options)) {
-      T result = subquery.apply(new CheckedScanner(shard, scanner, options));
+      T result =
+          subquery.apply(
+              new CheckedScanner(
+                  options.includesHiddenRows() ? unrestrictedShard : shard, scanner, options));
       scanner.verifyResult();
       return result;
     } catch (RuntimeException e) {

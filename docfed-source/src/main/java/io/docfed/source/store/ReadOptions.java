@@ -9,8 +9,19 @@ import io.docfed.model.id.IdList;
  * @param maxImportPosition imports that were attached at a later position are invisible
  * @param excludedIds documents that the read treats as absent, because the wrapper evaluates them
  *     itself
+ * @param includesHiddenRows whether a managed store also reads the stored rows that the source's
+ *     views do not select: those outside a selection, and a partition's items without a header
  */
-public record ReadOptions(Deadline deadline, long maxImportPosition, IdList excludedIds) {
+public record ReadOptions(
+    Deadline deadline, long maxImportPosition, IdList excludedIds, boolean includesHiddenRows) {
+  public ReadOptions(Deadline deadline, long maxImportPosition, IdList excludedIds) {
+    this(deadline, maxImportPosition, excludedIds, false);
+  }
+
+  public ReadOptions withHiddenRows() {
+    return new ReadOptions(deadline, maxImportPosition, excludedIds, true);
+  }
+
   public static ReadOptions createLatest(Deadline deadline) {
     return new ReadOptions(deadline, Long.MAX_VALUE, IdList.EMPTY);
   }

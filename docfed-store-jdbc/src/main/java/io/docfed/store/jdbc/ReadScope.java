@@ -25,6 +25,11 @@ record ReadScope(
     throw new IllegalArgumentException("the source does not hold " + fragment);
   }
 
+  /** Returns the item of a FROM clause that has the table's rows for this read. */
+  Sql getRelation(MappedTable table) {
+    return options.includesHiddenRows() ? table.getRelation() : table.getSelectedRelation();
+  }
+
   /** Returns the conditions on an id expression that do not depend on the subquery. */
   Sql matchVisible(String id) {
     return importTable == null
@@ -44,7 +49,7 @@ record ReadScope(
     MappedTable table = getTable(atom.fragment());
     return Sql.of(
         "FROM {} r WHERE {}",
-        table.getRelation(),
+        getRelation(table),
         Sql.and(
             table.getIdentity().matchExpression("r", id), table.matchFilters("r", atom.filters())));
   }

@@ -131,7 +131,7 @@ final class SelectionQuery {
     return Sql.of(
         "SELECT {} FROM {} r WHERE {} GROUP BY 1 ORDER BY 1 {} LIMIT (SELECT {})",
         Sql.join(", ", selectList),
-        firstTable.getRelation(),
+        scope.getRelation(firstTable),
         Sql.and(
             scope.matchVisible(identity.getValue("r")), identity.probeIds("r", toExternalIds(ids))),
         find.order().descending() ? "DESC" : "ASC",
@@ -186,7 +186,10 @@ final class SelectionQuery {
         orderField != null
             || !headerFields.isEmpty()
             || atoms.stream().anyMatch(atom -> atom.fragment().isHeader());
-    if (needsHeader || (atoms.isEmpty() && firstTable.isHeader())) {
+    if (needsHeader
+        || (atoms.isEmpty()
+            && firstTable.listsAllDocuments()
+            && !scope.options().includesHiddenRows())) {
       return selectFromTable(
           firstTable,
           atoms.stream().filter(atom -> atom.fragment().isHeader()).toList(),
@@ -233,7 +236,7 @@ final class SelectionQuery {
         table.isHeader() ? "" : "DISTINCT ",
         identity.getSortKey("t"),
         outputs,
-        table.getRelation(),
+        scope.getRelation(table),
         Sql.and(conditions));
   }
 

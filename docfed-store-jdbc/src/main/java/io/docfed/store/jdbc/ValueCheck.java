@@ -309,7 +309,8 @@ final class ValueCheck {
   private List<Atom> listAtoms(Selection selection) {
     List<Atom> atoms = new ArrayList<>(selection.atoms());
     Fragment first = tables.getFirst().getMapping().getFragment();
-    if (first.isHeader() && atoms.stream().noneMatch(atom -> atom.fragment().isHeader())) {
+    if (tables.getFirst().listsAllDocuments()
+        && atoms.stream().noneMatch(atom -> atom.fragment().isHeader())) {
       atoms.add(Atom.of(first));
     }
     return atoms.stream()

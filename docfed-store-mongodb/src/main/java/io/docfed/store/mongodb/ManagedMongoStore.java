@@ -129,6 +129,10 @@ final class ManagedMongoStore extends MongoStore {
     database.run(
         () ->
             fragments.forEach(
+                fragment -> new UnselectedRows(database, fragment).checkInserts(changes)));
+    database.run(
+        () ->
+            fragments.forEach(
                 fragment -> new OwnerValidator(database, fragment).checkChanges(changes)));
     return List.of();
   }
@@ -235,7 +239,10 @@ final class ManagedMongoStore extends MongoStore {
         () ->
             fragments.stream()
                 .flatMap(
-                    fragment -> UnmappedProperties.listNames(database, fragment, deadline).stream())
+                    fragment ->
+                        Stream.concat(
+                            UnmappedProperties.listNames(database, fragment, deadline).stream(),
+                            new UnselectedRows(database, fragment).listNames(deadline).stream()))
                 .toList());
   }
 

@@ -32,6 +32,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ public final class DocumentBatch implements Iterable<Document> {
   private final Queue<Rows> rowResponses = new ConcurrentLinkedQueue<>();
   private final Queue<Sums> sumResponses = new ConcurrentLinkedQueue<>();
 
+  private final Set<DocumentId> invalidIds = new TreeSet<>();
   private volatile boolean isPartial;
 
   private DocumentBatch(ReadPlan plan, SourceCalls calls, IdList ids) {
@@ -114,6 +117,14 @@ public final class DocumentBatch implements Iterable<Document> {
                         .getIds()
                         .select(index -> rows.result().getTotalCount(index, 0) > 0))
             .toList());
+  }
+
+  /**
+   * Returns the documents that iteration has omitted so far because two partitions hold items with
+   * one key. They must be gaps, so that the sources report them.
+   */
+  public IdList listInvalidIds() {
+    return IdList.copyOf(invalidIds);
   }
 
   IdList getIds() {
@@ -259,12 +270,19 @@ public final class DocumentBatch implements Iterable<Document> {
     List<List<Row>> rows =
         new ArrayList<>(Collections.nCopies(view.schema().fragments().size(), List.of()));
 
+    boolean hasDuplicateKey = false;
     for (Part part = firstPart; part != null; part = part.next()) {
       List<RowProjection> projections = part.rows().read().projections();
       for (int block = 0; block < projections.size(); block++) {
         int fragmentIndex = projections.get(block).getFragment().index();
-        rows.set(
-            fragmentIndex, StreamedRows.merge(rows.get(fragmentIndex), readBlock(id, part, block)));
+        List<Row> earlierRows = rows.get(fragmentIndex);
+        List<Row> merged = StreamedRows.merge(earlierRows, readBlock(id, part, block));
+        hasDuplicateKey |=
+            fragmentIndex != Schema.HEADER_INDEX
+                && !earlierRows.isEmpty()
+                && merged.size() > earlierRows.size()
+                && StreamedRows.hasDuplicateKey(merged);
+        rows.set(fragmentIndex, merged);
       }
     }
     Atom filter = view.filter();
@@ -272,6 +290,10 @@ public final class DocumentBatch implements Iterable<Document> {
     if (rows.getFirst().isEmpty()
         || (filter != null
             && !Iterables.any(rows.get(filter.fragment().index()), filter::matches))) {
+      return null;
+    }
+    if (hasDuplicateKey) {
+      invalidIds.add(id);
       return null;
     }
     for (int index : plan.rowAggregates()) {

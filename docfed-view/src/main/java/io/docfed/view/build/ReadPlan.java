@@ -11,9 +11,11 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoredAggregate;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
+import io.docfed.planner.rewrite.ViewSelector;
 import io.docfed.view.storage.ViewFingerprints;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -94,13 +96,18 @@ public record ReadPlan(
         rowAggregates);
   }
 
-  /** A source counts items, not values, so it cannot give the count of a nullable field's sum. */
+  /**
+   * A source counts items, not values, so it cannot give the count of a nullable field's sum. Only
+   * the rows show whether two partitions share a key.
+   */
   private static boolean isPushed(
       Federation federation, MaterializedView view, StoredAggregate aggregate) {
     Field summedField = aggregate.summedField();
+    Fragment collection = aggregate.items().fragment();
     return !listFields(aggregate).stream().allMatch(view::holds)
+        && !ViewSelector.mayShareKeys(federation.getGroup(collection).sources(), collection)
         && (summedField == null || !summedField.nullable())
-        && federation.getGroup(aggregate.items().fragment()).sources().stream()
+        && federation.getGroup(collection).sources().stream()
             .map(Source::capabilities)
             .allMatch(
                 capabilities ->

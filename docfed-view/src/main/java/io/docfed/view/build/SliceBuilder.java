@@ -11,6 +11,8 @@ import io.docfed.source.store.BulkLoad;
 import io.docfed.view.storage.Slice;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ final class SliceBuilder {
   private final SourceCalls calls;
   private final BuildSettings settings;
   private final BuildThrottle throttle;
+  private final List<DocumentId> invalidIds = new ArrayList<>();
   private long documentCount;
 
   SliceBuilder(ReadPlan plan, SourceCalls calls, BuildSettings settings, BuildThrottle throttle) {
@@ -52,7 +55,7 @@ final class SliceBuilder {
       readMillis = stopwatch.elapsed().toMillis();
       throttle.runStep(load::finish);
     }
-    slice.completeBuild(range, position);
+    slice.completeBuild(range, position, invalidIds);
     LOG.info(
         "Built {} at snapshot {}: {} documents, {} bytes, {} ms, of which {} ms reading",
         slice,
@@ -105,5 +108,6 @@ final class SliceBuilder {
       load.add(document);
       documentCount++;
     }
+    batch.listInvalidIds().forEach(invalidIds::add);
   }
 }

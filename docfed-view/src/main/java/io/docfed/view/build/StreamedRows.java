@@ -1,6 +1,7 @@
 package io.docfed.view.build;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
@@ -65,6 +66,11 @@ final class StreamedRows extends AbstractList<Row> {
             Iterables.mergeSorted(
                 List.of(left, right), Comparator.comparing(Row::getKey, Values::compare)),
             left.size() + right.size());
+  }
+
+  /** Returns whether two consecutive rows have the same key. */
+  static boolean hasDuplicateKey(List<Row> rows) {
+    return !Comparators.isInStrictOrder(rows, Comparator.comparing(Row::getKey, Values::compare));
   }
 
   @Override

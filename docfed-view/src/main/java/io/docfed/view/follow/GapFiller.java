@@ -88,7 +88,7 @@ public final class GapFiller {
     }
   }
 
-  /** Returns false if a document may lie in an unreachable partition. */
+  /** Returns false if a document may lie in an unreachable partition, or is invalid. */
   private boolean fillBatch(SliceWriter writer, IdList ids, Deadline deadline) {
     Slice slice = writer.getSlice();
     Snapshot snapshot = environment.log().readSnapshot(deadline);
@@ -120,9 +120,9 @@ public final class GapFiller {
     long lastCommit = snapshot.getLastCommit(ids.getRange());
     follower.awaitProgress(
         () -> slice.getState().position().number() < lastCommit, RETRY_DELAY.toNanos());
-    IdList closedIds = fetchedIds;
+    IdList closedIds = fetchedIds.subtract(batch.listInvalidIds());
     slice.runOrDiscard(() -> writer.closeGaps(closedIds, documents, snapshot));
-    return decidedIds.size() == ids.size();
+    return decidedIds.size() == ids.size() && batch.listInvalidIds().isEmpty();
   }
 
   /** Reads the collections that are streamed from their sources. */

@@ -48,7 +48,7 @@ final class SliceWriter {
   private final MaterializedView view;
   private final int maxRowCount;
 
-  /** False if an external database may hold items of a document from before its creation. */
+  /** False if a source may hold items of a document from before its creation. */
   private final boolean creationListsAllRows;
 
   /** The last commit to each open gap's document. A fetch at an older snapshot is outdated. */
@@ -67,7 +67,7 @@ final class SliceWriter {
     view = slice.getView();
     creationListsAllRows =
         ViewFingerprints.listInputSources(federation, view).stream()
-            .noneMatch(source -> source.store().getProperties().hasExternalDatabase());
+            .noneMatch(federation::mayHoldOrphanRows);
     SliceState state = slice.getState();
     state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
   }

@@ -7,6 +7,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,11 +119,20 @@ public final class Slice implements AutoCloseable {
     return store.beginLoad(IMPORT_ID);
   }
 
-  /** Makes the finished load, which has the documents of {@code range} at position, durable. */
-  public void completeBuild(IdRange range, LogPosition position) throws IOException {
+  /**
+   * Makes the finished load durable. It has the documents of {@code range} at position, except
+   * {@code gapIds}.
+   */
+  public void completeBuild(IdRange range, LogPosition position, List<DocumentId> gapIds)
+      throws IOException {
+    // Any start up to the build's version means the same, and each gap needs its own.
+    List<SliceState.Gap> gaps =
+        IntStream.range(0, gapIds.size())
+            .mapToObj(i -> new SliceState.Gap(gapIds.get(i), -1L - i, SliceState.Gap.OPEN))
+            .toList();
     versions.attachCopy(
-        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, List.of()));
-    publishState(position, List.of());
+        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps));
+    publishState(position, gaps);
     descriptor = new SliceDescriptor(range, descriptor.fingerprint());
     descriptor.save(directory);
     measureContent();

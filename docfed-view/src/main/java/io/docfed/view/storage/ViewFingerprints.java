@@ -18,6 +18,9 @@ import java.util.Map;
  * without a commit. Thread-safe.
  */
 public final class ViewFingerprints {
+  /** Rebuilds the slices of earlier releases, which may have copied owners' rows wrongly. */
+  private static final String ORPHAN_ROWS_REVISION = "orphan-rows-2";
+
   private record Entry(Map<String, byte[]> metadata, Map<String, Long> fingerprintsByView) {}
 
   private final Federation federation;
@@ -62,6 +65,9 @@ public final class ViewFingerprints {
     Map<String, Long> fingerprints = new HashMap<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
       List<String> parts = new ArrayList<>(List.of(view.describeContent()));
+      if (listInputSources(federation, view).stream().anyMatch(federation::mayHoldOrphanRows)) {
+        parts.add(ORPHAN_ROWS_REVISION);
+      }
       listInputSources(federation, view).stream()
           .filter(source -> source.store().getProperties().hasExternalDatabase())
           .flatMap(source -> ViewRegistry.listContentKeys(federation, source, metadata).stream())

@@ -79,6 +79,9 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
   /** Calls for which this holds fail as if their source were down. */
   volatile Predicate<Subquery<?>> isRefused = _ -> false;
 
+  /** The sources whose rows an amendment leaves as they are, as if it did not know them. */
+  final Set<String> unamendedSources = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong clockMillis = new AtomicLong();
   private final List<Store> stores = new ArrayList<>();
   private final List<VersionedStore> versions = new ArrayList<>();
@@ -167,7 +170,8 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     List<ChangePart> parts = new ArrayList<>();
     for (Source source : sources) {
       Shard shard = federation.getShard(source, id);
-      List<RowChange> changes = listChanges(source, before, after);
+      List<RowChange> changes =
+          unamendedSources.contains(source.name()) ? List.of() : listChanges(source, before, after);
       for (List<RowChange> chunk : Lists.partition(changes, ROWS_PER_CHUNK)) {
         ShardChange change = new ShardChange(shard.getName(), new DocumentChange(id, chunk));
         parts.add(

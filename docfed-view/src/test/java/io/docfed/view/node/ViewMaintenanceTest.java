@@ -73,6 +73,22 @@ class ViewMaintenanceTest extends ViewFixture {
   }
 
   @Test
+  void createdDocumentJoinsTheItemsOfARemovedSourcesDocument() throws IOException {
+    startSources(Orders.CONFIG + "removed_sources: [former]");
+    DocumentId id = DocumentId.of(5);
+    Document order = Orders.createOrder(id, "N", Orders.createItems(2, "SALE"));
+    sources.importDocuments(List.of(order));
+    sources.unamendedSources.addAll(List.of("archive", "shop"));
+    sources.amendDocument(id, null);
+    ViewHost host = startHost();
+    waitUntilComplete(host);
+
+    sources.amendDocument(id, order);
+
+    waitUntilComplete(host);
+  }
+
+  @Test
   void sliceDoesNotCoverSnapshotsBeforeItsBuild() throws IOException {
     startSources(Orders.CONFIG);
     importOrders(LongStream.range(0, 20));

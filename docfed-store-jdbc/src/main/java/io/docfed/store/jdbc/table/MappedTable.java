@@ -40,6 +40,7 @@ public final class MappedTable {
   private final DocumentId smallestId;
   private final boolean isFiltered;
   private final Sql relation;
+  private final Sql selectedRelation;
   private final Map<Field, SqlField> fields = new HashMap<>();
   private final List<MappedColumn> columns = new ArrayList<>();
 
@@ -75,26 +76,28 @@ public final class MappedTable {
         documentTable == null
             ? new ComputedField.Constant(0L)
             : new ComputedField.Version(identity, documentTable));
-    // Managed mode checks once that every row is in the view, and the guard keeps that true.
-    Sql selection = documentTable == null ? matchView(header) : Sql.TRUE;
-    isFiltered = !selection.equals(Sql.TRUE);
-    relation =
-        isFiltered
-            ? Sql.of(
-                "(SELECT {} FROM {} t WHERE {})", joinNames(listColumns()), getSqlName(), selection)
-            : Sql.of("{}", getSqlName());
+    Sql view = Sql.and(matchFilters("t", mapping.view().selection()), matchHeader(header));
+    // Managed mode checks once that every row passes the filters, and the guard keeps that true.
+    isFiltered = documentTable == null && !view.equals(Sql.TRUE);
+    relation = selectRows(isFiltered ? view : Sql.TRUE);
+    selectedRelation = documentTable == null ? relation : selectRows(matchHeader(header));
+  }
+
+  private Sql selectRows(Sql condition) {
+    return condition.equals(Sql.TRUE)
+        ? Sql.of("{}", getSqlName())
+        : Sql.of(
+            "(SELECT {} FROM {} t WHERE {})", joinNames(listColumns()), getSqlName(), condition);
   }
 
   /** The header's selection also decides which documents' items the source holds. */
-  private Sql matchView(@Nullable MappedTable header) {
-    return Sql.and(
-        matchFilters("t", mapping.view().selection()),
-        header == null || !header.isFiltered
-            ? Sql.TRUE
-            : Sql.of(
-                "EXISTS (SELECT FROM {} h WHERE {})",
-                header.relation,
-                header.identity.matchExpression("h", identity.getValue("t"))));
+  private Sql matchHeader(@Nullable MappedTable header) {
+    return header == null || header.mapping.view().selection().isEmpty()
+        ? Sql.TRUE
+        : Sql.of(
+            "EXISTS (SELECT FROM {} h WHERE {})",
+            header.relation,
+            header.identity.matchExpression("h", identity.getValue("t")));
   }
 
   private MappedColumn bindColumn(FieldMapping field, boolean isWritten) {
@@ -128,9 +131,24 @@ public final class MappedTable {
     return catalog.sqlName();
   }
 
-  /** Returns the item of a FROM clause that has the view's rows. */
+  /** Like {@link #getSelectedRelation}, but has all rows of a managed table. */
   public Sql getRelation() {
     return relation;
+  }
+
+  /** Returns the item of a FROM clause that has the view's rows. */
+  public Sql getSelectedRelation() {
+    return selectedRelation;
+  }
+
+  /**
+   * Returns whether each document at the source has a row in this table. A document may lack a
+   * header part that is neither the root nor a partition, and still have items there.
+   */
+  public boolean listsAllDocuments() {
+    return isHeader()
+        && (mapping.view().fields().contains(Schema.VERSION_FIELD)
+            || !mapping.view().selection().isEmpty());
   }
 
   /** Returns whether {@link #getRelation} is a whole table, which TABLESAMPLE needs. */
