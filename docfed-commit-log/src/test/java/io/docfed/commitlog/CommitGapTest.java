@@ -32,6 +32,24 @@ class CommitGapTest {
   }
 
   @Test
+  void twoRestoresAtTheSameTimeShareNoNumber() {
+    long firstNumber = commitAfterRestore(0x1234_5678_9abc_def0L);
+    long secondNumber = commitAfterRestore(0x0fed_cba9_8765_4321L);
+    assertThat(Math.abs(firstNumber - secondNumber)).isGreaterThan(1L << 32);
+    assertThat(List.of(firstNumber, secondNumber))
+        .allMatch(number -> Long.toString(number).length() == 16);
+  }
+
+  private static long commitAfterRestore(long logId) {
+    LogStateMachine restored = new LogStateMachine(new MemoryKeyValueStore());
+    restored.openCommitGap();
+    EntryTime time = new EntryTime(0, 1000, 0);
+    var _ = restored.apply(1, time, new Command.AssignLogId(logId));
+    var _ = restored.apply(2, time, new Command.Import("import", 0, Map.of(), IdRange.ALL));
+    return restored.getArchive().getLastCommit(null);
+  }
+
+  @Test
   void numbersIncreaseAndFitADoubleWithAnyClock() {
     commitImport("2027");
     for (String year : List.of("2028", "2020", "9999", "2029")) {

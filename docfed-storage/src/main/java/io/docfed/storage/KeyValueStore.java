@@ -24,6 +24,9 @@ public interface KeyValueStore extends AutoCloseable {
   /** Makes all earlier writes durable, if the store has a write-ahead log. */
   void sync();
 
+  /** Reads all table files, if the store has any, and throws if one is damaged. */
+  default void verifyChecksums() {}
+
   /** Creates the directory target with the current entries, if the store has files. */
   void createCheckpoint(Path target);
 

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -81,6 +82,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     settings.tuning().accept(options);
     try {
       deleteTemporaryCopies();
+      RocksDirectories.verifyContinuity(directory);
       database = openDatabase(directory);
     } catch (IOException e) {
       close();
@@ -165,6 +167,26 @@ public final class RocksKeyValueStore implements KeyValueStore {
         });
   }
 
+  /** Makes all earlier writes durable, also without a write-ahead log. */
+  public void flush() {
+    execute(
+        open -> {
+          try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            open.flush(flushOptions);
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public void verifyChecksums() {
+    execute(
+        open -> {
+          open.verifyChecksum();
+          return true;
+        });
+  }
+
   /** Flushes, and hard-links the files into target, which must not exist. */
   @Override
   public void createCheckpoint(Path target) {
@@ -182,6 +204,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
    * content, the new one or none.
    */
   public void restoreCheckpoint(Path checkpoint) throws IOException {
+    RocksDirectories.verifyCheckpoint(checkpoint);
     deleteTemporaryCopies();
     Files.createDirectory(staged);
     for (Path file : MoreFiles.listFiles(checkpoint)) {
@@ -191,11 +214,6 @@ public final class RocksKeyValueStore implements KeyValueStore {
           file.toString().endsWith(".sst")
               ? Files.createLink(target, file)
               : Files.copy(file, target));
-    }
-    try (RocksDB candidate = openDatabase(staged)) {
-      candidate.verifyChecksum();
-    } catch (RocksDBException e) {
-      throw new IOException("snapshot " + checkpoint + " is corrupt: " + e.getMessage(), e);
     }
     DurableFiles.syncFile(staged);
     lock.writeLock().lock();

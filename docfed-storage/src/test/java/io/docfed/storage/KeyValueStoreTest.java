@@ -3,9 +3,12 @@ package io.docfed.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +59,83 @@ class KeyValueStoreTest {
     KeyValueStore store = openStore("store");
     store.close();
     assertThatThrownBy(store::sync).hasMessage("store is closed");
+  }
+
+  @Test
+  void storeWithoutItsCurrentFileIsRefusedAtEveryStart() throws IOException {
+    writeTablesAndLog();
+    Path current = directory.resolve("store/CURRENT");
+    Path saved = Files.move(current, directory.resolve("saved"));
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> openStore("store")).hasMessageContaining("no file named CURRENT");
+    }
+    Files.move(saved, current);
+    assertThat(countKeys("store")).isEqualTo(4);
+  }
+
+  @Test
+  void noShortenedManifestLeavesAGapInTheWrites() throws IOException {
+    writeTablesAndLog();
+    Path manifest = findManifest("store");
+    byte[] bytes = Files.readAllBytes(manifest);
+    int refusalCount = 0;
+    for (int length = 0; length < bytes.length; length += 7) {
+      Path copy = Files.createDirectory(directory.resolve("copy-" + length));
+      for (Path file : MoreFiles.listFiles(directory.resolve("store"))) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+      Files.write(copy.resolve(manifest.getFileName()), Arrays.copyOf(bytes, length));
+      try {
+        assertThat(countKeys("copy-" + length)).as("length %d", length).isEqualTo(4);
+      } catch (IOException _) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isPositive();
+    assertThat(countKeys("store")).isEqualTo(4);
+  }
+
+  @Test
+  void noShortenedManifestPassesForACheckpoint() throws IOException {
+    writeTablesAndLog();
+    try (RocksKeyValueStore store = openStore("store")) {
+      store.createCheckpoint(directory.resolve("checkpoint"));
+      Path manifest = findManifest("checkpoint");
+      byte[] bytes = Files.readAllBytes(manifest);
+      for (int length = 0; length < bytes.length; length += 7) {
+        Files.write(manifest, Arrays.copyOf(bytes, length));
+        try {
+          store.restoreCheckpoint(directory.resolve("checkpoint"));
+        } catch (IOException e) {
+          assertThat(e).hasMessageContaining("is corrupt");
+        }
+        assertThat(store.scanKeys(toBytes(0), toBytes(9), false, 9)).hasSize(4);
+      }
+    }
+  }
+
+  /** Leaves two keys in table files, and two in the write-ahead log. */
+  private void writeTablesAndLog() throws IOException {
+    try (RocksKeyValueStore store = openStore("store")) {
+      for (int key = 1; key <= 4; key++) {
+        store.write(List.of(createEntry(key)));
+        if (key <= 2) {
+          store.createCheckpoint(directory.resolve("flush-" + key));
+        }
+      }
+    }
+  }
+
+  private Path findManifest(String name) throws IOException {
+    return directory
+        .resolve(name)
+        .resolve(Files.readString(directory.resolve(name).resolve("CURRENT")).strip());
+  }
+
+  private int countKeys(String name) throws IOException {
+    try (KeyValueStore store = openStore(name)) {
+      return store.scanKeys(toBytes(0), toBytes(9), false, 9).size();
+    }
   }
 
   private RocksKeyValueStore openStore(String name) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
+import io.docfed.storage.FileDamage;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
@@ -90,6 +91,7 @@ class BackupTest {
           .requireSuccess();
       assertThat(cluster.getDataDirectory().resolve("nodes/tariff")).doesNotExist();
       MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+      failRestoreAndStart(backup);
       cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
       cluster.runUp().requireSuccess();
       assertThat(readAllDossiers()).isEqualTo(atBackup).isNotEqualTo(latest);
@@ -116,6 +118,19 @@ class BackupTest {
       assertNumberIsRefused(lostNumber);
       assertNumberIsRefused(thirdLostNumber);
     }
+  }
+
+  /** The directories of a failed restore must not start as a new cluster. */
+  private void failRestoreAndStart(String backup) throws Exception {
+    Path logFile = Path.of(backup, "commit-log.zip");
+    byte[] intact = Files.readAllBytes(logFile);
+    FileDamage.TRUNCATE.applyTo(logFile);
+    assertThat(cluster.runCommand("restore", "--from", backup, "--all").standardError())
+        .contains("cannot restore");
+    Files.write(logFile, intact);
+
+    assertThat(cluster.runUp().standardError()).contains("did not finish");
+    cluster.runCommand("cluster", "down").requireSuccess();
   }
 
   private void restoreCluster(String backup) throws Exception {

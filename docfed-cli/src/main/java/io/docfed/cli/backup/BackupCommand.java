@@ -1,7 +1,6 @@
 package io.docfed.cli.backup;
 
 import com.google.common.collect.Iterators;
-import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.io.CommandException;
@@ -24,7 +23,6 @@ import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,10 +65,8 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = ClusterDirectory.open(dataDirectory.getPath()).loadConfig();
-    if (Files.exists(outputDirectory) && !MoreFiles.listFiles(outputDirectory).isEmpty()) {
-      throw new CommandException("--output " + outputDirectory + " is not empty");
-    }
     BackupDirectory backup = new BackupDirectory(outputDirectory);
+    backup.checkEmpty();
     try (ClusterConnection connection = new ClusterConnection(config);
         CommitLog log =
             CommitLogs.connect(
@@ -81,7 +77,7 @@ public final class BackupCommand implements Callable<Integer> {
               .toList();
       Map<Shard, String> unmappedNamesByShard = checkUnmappedData(connection, shards);
       LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
-      DurableFiles.createPrivateDirectory(outputDirectory);
+      backup.claim();
       List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
       tasks.add(_ -> backUpLog(connection, log, head, backup));
       for (Shard shard : shards) {

@@ -1,11 +1,13 @@
 package io.docfed.cli.backup;
 
+import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,6 +34,26 @@ record BackupDirectory(Path path) {
 
   private Path getManifestFile() {
     return path.resolve("backup.properties");
+  }
+
+  void checkEmpty() throws IOException {
+    if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
+      throw createNotEmptyError();
+    }
+  }
+
+  /** Creates the directory and its first file. Of concurrent backups, only one succeeds. */
+  void claim() throws IOException {
+    DurableFiles.createPrivateDirectory(path);
+    try {
+      Files.createFile(getFederationFile());
+    } catch (FileAlreadyExistsException _) {
+      throw createNotEmptyError();
+    }
+  }
+
+  private CommandException createNotEmptyError() {
+    return new CommandException("--output " + path + " is not empty");
   }
 
   void writeManifest(long snapshot, Map<Shard, String> unmappedNamesByShard) throws IOException {

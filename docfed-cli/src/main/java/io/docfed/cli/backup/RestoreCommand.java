@@ -19,6 +19,7 @@ import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.node.ShardStorage;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * {@code docfed restore}. The backup and all targets are checked before the first change to a
- * node's data.
+ * node's data. Each target is marked until all are restored, so that the command can be repeated.
  */
 @Command(
     name = "restore",
@@ -107,21 +108,28 @@ public final class RestoreCommand implements Callable<Integer> {
             NodeDirectory.open(
                 cluster.getDirectory().getNodeDirectory(node.getName()), config, node));
       }
-      Function<NodeConfig, Path> getPath =
-          node -> Objects.requireNonNull(directories.get(node)).getDataDirectory();
+      Function<NodeConfig, NodeDirectory> getDirectory =
+          node -> Objects.requireNonNull(directories.get(node));
+      claimLogDirectories(
+          filterByRole(nodes, Topology.Role.COMMIT_LOG).stream().map(getDirectory).toList());
       ParallelTasks.runAll(
-          nodes, THREAD_COUNT, node -> checkNode(config, node, backup, getPath.apply(node)));
+          filterByRole(nodes, Topology.Role.SOURCE),
+          THREAD_COUNT,
+          node -> checkSourceNode(config, node, backup, getDirectory.apply(node)));
       Progress progress = new Progress("restore");
       AtomicInteger restoredCount = new AtomicInteger();
       // The log comes first: its file is only verified as it is read.
       for (Topology.Role role : List.of(Topology.Role.COMMIT_LOG, Topology.Role.SOURCE)) {
         ParallelTasks.runAll(
-            nodes.stream().filter(node -> node.getRole() == role).toList(),
+            filterByRole(nodes, role),
             THREAD_COUNT,
             node -> {
-              restoreNode(config, node, backup, getPath.apply(node));
+              restoreNode(config, node, backup, getDirectory.apply(node));
               progress.update(restoredCount.incrementAndGet(), nodes.size());
             });
+      }
+      for (NodeDirectory directory : directories.values()) {
+        directory.endRestore();
       }
       progress.finish(nodes.size() + " nodes at snapshot " + snapshot + "; start them now");
       if (restoresAllNodes) {
@@ -180,25 +188,50 @@ public final class RestoreCommand implements Callable<Integer> {
         && !SourceNode.getShard(config.federation(), node.node()).source().readOnly();
   }
 
-  private void checkNode(ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path)
-      throws IOException {
-    if (node.getRole() == Topology.Role.SOURCE) {
-      Shard shard = SourceNode.getShard(config.federation(), node.node());
-      Path shardFile = backup.getShardFile(shard);
-      if (!Files.exists(shardFile)) {
+  private static List<NodeConfig> filterByRole(List<NodeConfig> nodes, Topology.Role role) {
+    return nodes.stream().filter(node -> node.getRole() == role).toList();
+  }
+
+  /** Marks the directories before anything can fail, so that none starts as a new, empty log. */
+  private static void claimLogDirectories(List<NodeDirectory> directories) throws IOException {
+    boolean isRepeated =
+        directories.stream()
+            .anyMatch(
+                directory ->
+                    directory.isRestoring()
+                        || CommitLogBackup.isPartlyRestored(directory.getDataDirectory()));
+    for (NodeDirectory directory : directories) {
+      Path path = directory.getDataDirectory();
+      if (Files.exists(path)
+          && !MoreFiles.listFiles(path).isEmpty()
+          && !(isRepeated && CommitLogBackup.hasNeverStarted(path))) {
         throw new CommandException(
-            ("%s does not exist; if the backup is older than the source %s, restore it into a new"
-                    + " cluster created from %s")
-                .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
+            path
+                + " holds a commit log, which may have newer commits than the backup; move it away to discard them");
       }
-      checkUnmappedData(config.federation().getSchema(), shard, backup);
-      ShardStorage.checkCopyTarget(config.federation().getSchema(), shard);
-      ShardBackup.verify(shardFile, shard);
-    } else if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
-      throw new CommandException(
-          path
-              + " holds a commit log, which may have newer commits than the backup; move it away to discard them");
     }
+    for (NodeDirectory directory : directories) {
+      directory.beginRestore();
+    }
+  }
+
+  private void checkSourceNode(
+      ClusterConfig config, NodeConfig node, BackupDirectory backup, NodeDirectory directory)
+      throws IOException {
+    Shard shard = SourceNode.getShard(config.federation(), node.node());
+    Path shardFile = backup.getShardFile(shard);
+    if (!Files.exists(shardFile)) {
+      throw new CommandException(
+          ("%s does not exist; if the backup is older than the source %s, restore it into a new"
+                  + " cluster created from %s")
+              .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
+    }
+    checkUnmappedData(config.federation().getSchema(), shard, backup);
+    // An interrupted restore has found the database empty, and may have filled it.
+    if (!directory.isRestoring()) {
+      ShardStorage.checkCopyTarget(config.federation().getSchema(), shard);
+    }
+    ShardBackup.verify(shardFile, shard);
   }
 
   private void checkUnmappedData(Schema schema, Shard shard, BackupDirectory backup)
@@ -225,11 +258,15 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static void restoreNode(
-      ClusterConfig config, NodeConfig node, BackupDirectory backup, Path path) throws IOException {
+      ClusterConfig config, NodeConfig node, BackupDirectory backup, NodeDirectory directory)
+      throws IOException {
+    Path path = directory.getDataDirectory();
     if (node.getRole() == Topology.Role.SOURCE) {
+      directory.beginRestore();
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       ShardBackup.restore(backup.getShardFile(shard), config.federation().getSchema(), shard, path);
     } else {
+      DurableFiles.deleteDirectory(path);
       CommitLogBackup.restore(
           backup.getLogFile(), config.getTopology(), node.getName(), path, Accounts::suspendAccess);
     }

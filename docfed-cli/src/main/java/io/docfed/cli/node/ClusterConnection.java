@@ -61,10 +61,14 @@ public final class ClusterConnection implements AutoCloseable {
               ? null
               : status.state().name().toLowerCase(Locale.ROOT) + ": " + status.reason();
         }
-        case COMMIT_LOG ->
-            LogNodeStatus.fetch(getPeer(node), deadline).ready()
-                ? null
-                : "catching up with the other commit-log nodes";
+        case COMMIT_LOG -> {
+          LogNodeStatus status = LogNodeStatus.fetch(getPeer(node), deadline);
+          yield status.ready()
+              ? null
+              : status.reason().isEmpty()
+                  ? "catching up with the other commit-log nodes"
+                  : status.reason();
+        }
         case VIEW ->
             ViewHostStatus.fetch(getPeer(node), deadline).isReady()
                 ? null

@@ -1,5 +1,7 @@
 package io.docfed.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationChange;
@@ -18,6 +20,8 @@ import java.nio.file.StandardOpenOption;
  */
 public final class NodeDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
+  private static final String DATA_DIRECTORY = "data";
+  private static final String RESTORE_MARKER = "restoring";
 
   private final Path path;
   private final FileChannel lock;
@@ -49,7 +53,22 @@ public final class NodeDirectory implements AutoCloseable {
 
   /** Returns the directory that belongs to the node's role. */
   public Path getDataDirectory() {
-    return path.resolve("data");
+    return path.resolve(DATA_DIRECTORY);
+  }
+
+  /** Returns whether a restore of this node has begun and not ended. */
+  public boolean isRestoring() {
+    return Files.exists(path.resolve(RESTORE_MARKER));
+  }
+
+  public void beginRestore() throws IOException {
+    DurableFiles.writeString(path.resolve(RESTORE_MARKER), "");
+  }
+
+  public void endRestore() throws IOException {
+    if (Files.deleteIfExists(path.resolve(RESTORE_MARKER))) {
+      DurableFiles.syncFile(path);
+    }
   }
 
   @Override
@@ -76,17 +95,25 @@ public final class NodeDirectory implements AutoCloseable {
                         .getShards(source)
                         .get(node.node().shardIndex())
                         .describeIds());
-    if (!Files.exists(file)) {
-      DurableFiles.writeString(file, identity + "\n");
-    } else if (!Files.readString(file).strip().equals(identity)) {
-      throw new CommandException(
-          file.getParent()
-              + " holds \""
-              + Files.readString(file).strip()
-              + "\", but this node is \""
-              + identity
-              + "\"");
+    String stored = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).strip() : "";
+    if (stored.equals(identity)) {
+      return;
     }
+    // Mediators and view nodes keep nothing whose meaning depends on the node's name.
+    boolean holdsData =
+        (node.getRole() == Topology.Role.SOURCE || node.getRole() == Topology.Role.COMMIT_LOG)
+            && Files.exists(file.resolveSibling(DATA_DIRECTORY));
+    if (!stored.isEmpty()) {
+      throw new CommandException(
+          "%s holds \"%s\", but this node is \"%s\"".formatted(file.getParent(), stored, identity));
+    }
+    if (holdsData) {
+      throw new CommandException(
+          ("%s is missing or empty, so the data beside it may be another node's. Empty the"
+                  + " directory or, if it is this node's and whole, write \"%s\" to that file")
+              .formatted(file, identity));
+    }
+    DurableFiles.writeString(file, identity + "\n");
   }
 
   private static void checkFederation(Path file, String text) throws IOException {

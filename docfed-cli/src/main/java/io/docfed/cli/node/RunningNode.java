@@ -3,10 +3,12 @@ package io.docfed.cli.node;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.rpc.Credentials;
+import io.docfed.rpc.Topology;
 import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
 import io.docfed.server.ServerOptions;
@@ -53,6 +55,13 @@ public final class RunningNode implements AutoCloseable {
     NodeConfig node = config.getNode(name);
     NodeDirectory directory = NodeDirectory.open(path, config, node);
     try {
+      // A source node compares its store with the log, but an empty log passes for a new one.
+      if (node.getRole() == Topology.Role.COMMIT_LOG && directory.isRestoring()) {
+        throw new CommandException(
+            "the restore of %s did not finish: run docfed restore --all again, or empty that directory"
+                .formatted(path));
+      }
+      directory.endRestore();
       return new RunningNode(
           directory, startService(config, node, directory.getDataDirectory(), logDecorator));
     } catch (IOException | RuntimeException e) {

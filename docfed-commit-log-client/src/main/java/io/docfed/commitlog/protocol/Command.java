@@ -35,6 +35,9 @@ public sealed interface Command {
   record UpdateMetadata(long updateId, long readVersion, Map<String, Optional<byte[]>> changes)
       implements Command {}
 
+  /** Gives the log a positive id, unless it has one. A leader proposes this itself. */
+  record AssignLogId(long logId) implements Command {}
+
   default byte[] encode() {
     ByteWriter output = new ByteWriter(512);
     switch (this) {
@@ -77,6 +80,10 @@ public sealed interface Command {
         output.writeVarLong(update.readVersion());
         Codecs.writeMap(output, update.changes(), Command::writeValue);
       }
+      case AssignLogId(long logId) -> {
+        output.writeByte(7);
+        output.writeVarLong(logId);
+      }
     }
     return output.toByteArray();
   }
@@ -108,6 +115,7 @@ public sealed interface Command {
       case 5 ->
           new UpdateMetadata(
               input.readVarLong(), input.readVarLong(), Codecs.readMap(input, Command::readValue));
+      case 7 -> new AssignLogId(input.readVarLong());
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

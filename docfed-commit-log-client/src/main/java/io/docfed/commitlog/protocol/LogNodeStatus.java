@@ -12,9 +12,20 @@ import java.util.stream.LongStream;
  *
  * @param ready whether it has caught up since its start and knows a leader
  * @param raftEntryCount the entries in its Raft log, which compaction bounds
+ * @param reason why it is not ready, if it knows a cause, or else empty
  */
 public record LogNodeStatus(
-    boolean ready, boolean leader, long term, long commitNumber, long raftEntryCount) {
+    boolean ready,
+    boolean leader,
+    long term,
+    long commitNumber,
+    long raftEntryCount,
+    String reason) {
+  public LogNodeStatus(
+      boolean ready, boolean leader, long term, long commitNumber, long raftEntryCount) {
+    this(ready, leader, term, commitNumber, raftEntryCount, "");
+  }
+
   public static LogNodeStatus fetch(Peer peer, Deadline deadline) {
     ByteReader input =
         new ByteReader(peer.call(Lane.INTERACTIVE, Methods.STATUS, new byte[0], deadline));
@@ -23,7 +34,8 @@ public record LogNodeStatus(
         input.readBoolean(),
         input.readVarLong(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        input.readString());
   }
 
   public byte[] encode() {
@@ -31,6 +43,7 @@ public record LogNodeStatus(
     output.writeBoolean(ready);
     output.writeBoolean(leader);
     LongStream.of(term, commitNumber, raftEntryCount).forEach(output::writeVarLong);
+    output.writeString(reason);
     return output.toByteArray();
   }
 }

@@ -11,7 +11,7 @@ public final class Methods {
   /** A {@link Query} in, its answer out. Only the leader answers. */
   public static final int QUERY = 3;
 
-  /** Nothing in, a recovery probe out. Any member answers, also while it recovers. */
+  /** A {@link LogPosition} in, a recovery probe out. Any member answers, also while it recovers. */
   public static final int PROBE = 4;
 
   /** Nothing in, a {@link LogNodeStatus} out. Any member answers. */

@@ -1,10 +1,11 @@
 package io.docfed.commitlog.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import io.docfed.commitlog.CommitLog;
@@ -29,6 +30,7 @@ import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RocksDirectories;
 import io.docfed.storage.RocksKeyValueStore;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -41,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -110,7 +113,7 @@ public final class CommitLogBackup {
     try {
       LogDirectory.prepare(directory, nodeName, memberNames);
       Path scratch = LogDirectory.getScratch(directory);
-      Path extracted = Files.createDirectories(scratch.resolve("extracted"));
+      Path extracted = Files.createDirectories(LogDirectory.getExtractedBackup(directory));
       extractFiles(file, extracted);
       // Edited in scratch, so that a killed restore never leaves an archive with the old metadata.
       Path edited = scratch.resolve("edited");
@@ -133,8 +136,23 @@ public final class CommitLogBackup {
     }
   }
 
+  /** Returns whether the directory holds a part of a restore, which another one may delete. */
+  public static boolean isPartlyRestored(Path directory) {
+    return Files.exists(LogDirectory.getExtractedBackup(directory));
+  }
+
+  /** Returns whether no node has run in the directory, which therefore has no commit of its own. */
+  public static boolean hasNeverStarted(Path directory) {
+    return Files.notExists(MemberOptions.getLogDirectory(directory))
+        && Files.notExists(MemberOptions.getVoteDirectory(directory));
+  }
+
   static void sendArchive(
-      ServerCall call, Archive archive, RocksKeyValueStore store, Path directory)
+      ServerCall call,
+      Archive archive,
+      RocksKeyValueStore store,
+      Path directory,
+      Consumer<IOException> damageListener)
       throws IOException {
     ByteReader request = new ByteReader(call.getPayload());
     long minCommit = request.readVarLong();
@@ -155,6 +173,12 @@ public final class CommitLogBackup {
       zip.setLevel(Deflater.NO_COMPRESSION);
       Path checkpoint = scratch.resolve("checkpoint");
       store.createCheckpoint(checkpoint);
+      try {
+        RocksDirectories.verifyCheckpoint(checkpoint);
+      } catch (IOException e) {
+        damageListener.accept(e);
+        throw e;
+      }
       for (Path path : MoreFiles.listFiles(checkpoint)) {
         zip.putNextEntry(new ZipEntry(path.getFileName().toString()));
         Files.copy(path, zip);
@@ -211,17 +235,18 @@ public final class CommitLogBackup {
     memberNames.forEach(name -> meta.addPeers(MemberOptions.createPeerId(name).toString()));
     RaftOptions options = new RaftOptions();
     options.setSyncMeta(true);
-    LocalSnapshotStorage storage =
-        new LocalSnapshotStorage(MemberOptions.getSnapshotUri(directory), null, options);
+    SnapshotFiles storage = new SnapshotFiles(MemberOptions.getSnapshotUri(directory), options);
     if (!storage.init(null)) {
       throw new IOException("cannot create " + MemberOptions.getSnapshotUri(directory));
     }
-    try (SnapshotWriter writer = storage.create()) {
-      Status status = RaftStateMachine.saveSnapshot(store, writer);
+    try (SnapshotWriter writer = requireNonNull(storage.create())) {
+      Status status = SnapshotFiles.saveCheckpoint(store, writer);
       if (!status.isOk()) {
         throw new IOException(status.getErrorMsg());
       }
-      writer.saveMeta(meta.build());
+      if (!writer.saveMeta(meta.build())) {
+        throw new IOException("cannot write to " + writer.getPath());
+      }
     }
   }
 

@@ -1,10 +1,13 @@
 package io.docfed.commitlog.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
@@ -17,13 +20,17 @@ import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksKeyValueStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +46,10 @@ public final class CommitLogNode implements AutoCloseable {
   /** The Raft log keeps one to two such intervals, and older entries remain in the archive. */
   private static final long SNAPSHOT_INTERVAL_BYTES = 128 << 20;
 
+  private static final String REMEDY =
+      "Free disk space, or empty the directory if it is corrupt, and start the node again";
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final int EVENT_LOOP_COUNT = 2;
   private static final long BACKOFF_SAMPLE_MILLIS = 200;
 
@@ -51,8 +62,11 @@ public final class CommitLogNode implements AutoCloseable {
   /** In the order of closing. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
+  private final CountDownLatch constructed = new CountDownLatch(1);
+  private final RaftStorage storage = new RaftStorage(this::stopOnFailure);
   private final NodeImpl node;
   private final LogMember member;
+  private volatile boolean isRaftStarted;
   private volatile boolean closing;
 
   /**
@@ -92,17 +106,24 @@ public final class CommitLogNode implements AutoCloseable {
       closers.push(store::close);
 
       RecoveryGate gate = new RecoveryGate();
-      RaftNetwork network = new RaftNetwork(peers, gate);
-      RaftStorage storage = new RaftStorage(this::stopOnFailure);
+      RaftNetwork network =
+          new RaftNetwork(peers, gate, storage.getDiskMonitor(), this::verifySnapshot);
       RaftStateMachine stateMachine =
-          new RaftStateMachine(store, snapshotIntervalBytes, createOwner(network));
+          new RaftStateMachine(
+              store, snapshotIntervalBytes, storage.getDiskMonitor(), createOwner(network));
       MemberOptions options = new MemberOptions(memberNames, directory, network);
       options.setServiceFactory(storage);
       options.setFsm(stateMachine);
       closers.push(this::stopRaft);
       if (!node.init(options)) {
-        throw new IOException("Raft cannot load its log, vote or snapshot", failure.getNow(null));
+        IOException cause = failure.getNow(null);
+        throw new IOException(
+            cause == null
+                ? "Raft cannot load its log, vote or snapshot"
+                : requireNonNull(cause.getCause()).getMessage(),
+            cause);
       }
+      isRaftStarted = true;
       // JRaft and RocksDB sync the files in their directories, but not those directories' entries.
       DurableFiles.syncFile(directory);
 
@@ -117,14 +138,20 @@ public final class CommitLogNode implements AutoCloseable {
       Future<?> _ =
           timer.scheduleAtFixedRate(
               stateMachine.getQueryServer()::endPolls, 0, Query.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      Future<?> _ =
+          timer.scheduleWithFixedDelay(
+              member::logDiskStall, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
       Routes routes = new Routes();
       member.addRoutes(routes);
       network.addRoutes(routes, node);
       routes.addStream(
           Methods.BACKUP,
-          call -> CommitLogBackup.sendArchive(call, stateMachine.getArchive(), store, directory));
+          call ->
+              CommitLogBackup.sendArchive(
+                  call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       closers.push(transport.listen(topology.getNode(nodeName), routes)::close);
-      Thread recovery = Thread.startVirtualThread(new Recovery(peers, gate, member));
+      Thread recovery =
+          Thread.startVirtualThread(new Recovery(peers, gate, member, this::stopAsForeign));
       closers.push(
           () -> {
             recovery.interrupt();
@@ -133,8 +160,11 @@ public final class CommitLogNode implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       close();
       throw new IOException(
-          "commit-log node " + nodeName + " cannot start in " + directory + ": " + e.getMessage(),
+          "commit-log node %s cannot start in %s: %s%s"
+              .formatted(nodeName, directory, e.getMessage(), isRaftStarted ? "" : ". " + REMEDY),
           e);
+    } finally {
+      constructed.countDown();
     }
   }
 
@@ -152,6 +182,11 @@ public final class CommitLogNode implements AutoCloseable {
     return failure;
   }
 
+  @VisibleForTesting
+  DiskMonitor getDiskMonitor() {
+    return storage.getDiskMonitor();
+  }
+
   private RaftStateMachine.NodeCallbacks createOwner(RaftNetwork network) {
     return new RaftStateMachine.NodeCallbacks() {
       @Override
@@ -165,28 +200,72 @@ public final class CommitLogNode implements AutoCloseable {
       }
 
       @Override
+      public void propose(Task task) {
+        node.apply(task);
+      }
+
+      @Override
       public void stopOnFailure(Throwable cause) {
         CommitLogNode.this.stopOnFailure(cause);
       }
     };
   }
 
-  private void stopOnFailure(Throwable cause) {
-    IOException error =
+  private boolean verifySnapshot(long index) {
+    try {
+      SnapshotFiles.verifySnapshot(directory, index);
+      return true;
+    } catch (IOException e) {
+      // JRaft releases the snapshot if the node stops leading, and a newer one then replaces it.
+      if (Files.exists(SnapshotFiles.getPath(directory, index))) {
+        stopOnFailure(e);
+      }
+      return false;
+    }
+  }
+
+  private void stopAsForeign(Set<String> memberNames) {
+    stop(
         new IOException(
-            ("the commit log's storage in %s failed: %s. Free disk space, or empty the directory"
-                    + " if it is corrupt, and start the node again")
-                .formatted(directory, cause.getMessage()),
-            cause);
+            ("%s holds another history of the commit log than %s: it is from another cluster, or"
+                    + " from before a restore. Move it away, and start the node again")
+                .formatted(directory, String.join(" and ", memberNames))));
+  }
+
+  private void stopOnFailure(Throwable cause) {
+    stop(
+        new IOException(
+            "the commit log's storage in %s failed: %s. %s"
+                .formatted(directory, cause.getMessage(), REMEDY),
+            cause));
+  }
+
+  private void stop(IOException error) {
     if (!closing && failure.complete(error)) {
-      LOG.error("Stopping: {}", error.getMessage(), cause);
-      Thread.ofPlatform().name("commit-log-stop").start(this::close);
+      LOG.error("Stopping: {}", error.getMessage(), error.getCause());
+      Thread.ofPlatform()
+          .name("commit-log-stop")
+          .start(
+              () -> {
+                Uninterruptibles.awaitUninterruptibly(constructed);
+                close();
+              });
     }
   }
 
   /** A leader transfers leadership to its most current follower. */
   private void stopRaft() {
     node.shutdown();
+    // JRaft waits without end for a thread that never started, or that its storage blocks.
+    if (isRaftStarted) {
+      Uninterruptibles.joinUninterruptibly(
+          Thread.ofPlatform().daemon().name("raft-stop").start(this::joinRaft), STOP_TIMEOUT);
+    } else {
+      storage.closeLog();
+    }
+  }
+
+  private void joinRaft() {
     try {
       node.join();
     } catch (InterruptedException _) {

@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.MoreFiles;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,9 @@ final class LogDirectory {
     String expected =
         "commit-log format %d, member %s of %s"
             .formatted(FORMAT_VERSION, nodeName, new TreeSet<>(memberNames));
+    if (CommitLogBackup.isPartlyRestored(directory)) {
+      throw new IOException("the restore of " + directory + " was interrupted: run it again");
+    }
     DurableFiles.deleteDirectory(getScratch(directory));
     Path marker = directory.resolve("FORMAT");
     if (Files.exists(marker)) {
@@ -30,6 +34,10 @@ final class LogDirectory {
             "%s says \"%s\", expected \"%s\"".formatted(marker, actual, expected));
       }
       return;
+    }
+    if (Files.exists(directory)
+        && MoreFiles.listFiles(directory).stream().anyMatch(Files::isDirectory)) {
+      throw new IOException(marker + " is missing: empty the directory, and start the node again");
     }
     DurableFiles.writeString(marker, expected + "\n");
   }
@@ -41,5 +49,10 @@ final class LogDirectory {
   /** Returns the directory for temporary files, which a start empties. */
   static Path getScratch(Path directory) {
     return directory.resolve("scratch");
+  }
+
+  /** Returns the directory that exists only while a restore runs. */
+  static Path getExtractedBackup(Path directory) {
+    return getScratch(directory).resolve("extracted");
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
-import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
@@ -13,14 +12,11 @@ import io.docfed.commitlog.protocol.MemberReport;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveAnswers;
-import io.docfed.commitlog.state.EntryTime;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +28,8 @@ final class LogMember {
   /** Far below the transport's frame limit, so that a batch of entries always fits an append. */
   static final int MAX_COMMAND_BYTES = 16 << 20;
 
+  static final String STALLED_REASON = "its disk has not completed a write for several seconds";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
   private final NodeImpl node;
@@ -41,6 +39,8 @@ final class LogMember {
   private final GroupCommit groupCommit;
   private final ElectionBackoff backoff = new ElectionBackoff();
   private volatile boolean caughtUp;
+  private volatile String recoveryProblem = "";
+  private boolean wasStalled;
 
   LogMember(
       NodeImpl node,
@@ -60,18 +60,55 @@ final class LogMember {
         .addInline(Methods.READ_HEAD, call -> call.respond(createReport(call).encode()))
         .addInline(Methods.PROPOSE, this::proposeCommand)
         .addInline(Methods.QUERY, this::answerQuery)
-        .addBlocking(Methods.PROBE, _ -> createProbe().encode())
+        .addBlocking(Methods.PROBE, call -> answerProbe(call).encode())
         .addBlocking(Methods.STATUS, _ -> getStatus().encode());
   }
 
   LogNodeStatus getStatus() {
+    long commitNumber = stateMachine.getArchive().getLastCommit(null);
+    // A blocked write may hold the node's lock.
+    if (storage.getDiskMonitor().isStalled()) {
+      return new LogNodeStatus(
+          false, findLeadership() != null, storage.getTerm(), commitNumber, 0, STALLED_REASON);
+    }
     boolean isLeader = findLeadership() != null;
     return new LogNodeStatus(
         caughtUp && (isLeader || (node.getLeaderId() != null && !node.isLeader())),
         isLeader,
         storage.getTerm(),
-        stateMachine.getArchive().getLastCommit(null),
-        storage.countEntries());
+        commitNumber,
+        storage.countEntries(),
+        caughtUp ? "" : recoveryProblem);
+  }
+
+  void setRecoveryProblem(String problem) {
+    recoveryProblem = problem;
+  }
+
+  /** Logs the start and the end of a stall. One thread calls this periodically. */
+  void logDiskStall() {
+    boolean isStalled = storage.getDiskMonitor().isStalled();
+    if (isStalled != wasStalled) {
+      wasStalled = isStalled;
+      LOG.warn(isStalled ? "Not ready: " + STALLED_REASON : "The disk completes writes again");
+    }
+  }
+
+  MemberHistory readHistory() {
+    // Entries follow a snapshot, so reading them first never pairs them with an older archive.
+    boolean hasRaftEntries = storage.countEntries() > 0;
+    return MemberHistory.of(stateMachine.getArchive(), hasRaftEntries);
+  }
+
+  /** Returns whether this member has reached the position's number, and does not contain it. */
+  boolean hasDivergedFrom(LogPosition position) {
+    Archive archive = stateMachine.getArchive();
+    return position.number() <= archive.getLastCommit(null) && !archive.contains(position);
+  }
+
+  private ProbeAnswer answerProbe(ServerCall call) {
+    LogPosition position = LogPosition.read(new ByteReader(call.getPayload()));
+    return new ProbeAnswer(createProbe(), readHistory(), hasDivergedFrom(position));
   }
 
   /** Returns whether the log holds, or has held, all that the others had when this node started. */
@@ -121,11 +158,12 @@ final class LogMember {
     }
     // A malformed entry would stop every member, so it is refused before it is appended.
     boolean isUpload = Command.read(new ByteReader(command)) instanceof Command.Upload;
-    RaftStateMachine.Leadership leadership = getLeadership();
-    EntryTime time = leadership.readTime(stateMachine.getArchive().getLastCommit(null));
-    byte[] entry = Bytes.concat(Codecs.encode(time::write), command);
     Task task =
-        new Task(ByteBuffer.wrap(entry), new RaftStateMachine.Proposal(call), leadership.term());
+        getLeadership()
+            .createTask(
+                stateMachine.getArchive().getLastCommit(null),
+                command,
+                new RaftStateMachine.Proposal(call));
     // A large amendment sends its chunks one after another, so a delay would add up.
     if (isUpload) {
       node.apply(task);
@@ -166,7 +204,11 @@ final class LogMember {
 
   private RaftStateMachine.@Nullable Leadership findLeadership() {
     RaftStateMachine.Leadership leadership = stateMachine.getLeadership();
-    return leadership != null && leadership.term() == storage.getTerm() ? leadership : null;
+    return leadership != null
+            && leadership.term() == storage.getTerm()
+            && !storage.getDiskMonitor().shouldWithdraw()
+        ? leadership
+        : null;
   }
 
   @CanIgnoreReturnValue

@@ -20,8 +20,8 @@ final class MemberOptions extends NodeOptions {
   MemberOptions(List<String> memberNames, Path directory, RaftNetwork network) {
     this.network = network;
     setInitialConf(new Configuration(Lists.transform(memberNames, MemberOptions::createPeerId)));
-    setLogUri(directory.resolve("raft-log").toString());
-    setRaftMetaUri(directory.resolve("raft-meta").toString());
+    setLogUri(getLogDirectory(directory).toString());
+    setRaftMetaUri(getVoteDirectory(directory).toString());
     setSnapshotUri(getSnapshotUri(directory));
     setElectionTiming(ElectionBackoff.MIN_TIMEOUT_MILLIS);
     // The state machine requests snapshots by the bytes applied, not by time.
@@ -49,6 +49,14 @@ final class MemberOptions extends NodeOptions {
     setElectionTimeoutMs(timeoutMillis);
     getRaftOptions().setMaxElectionDelayMs(timeoutMillis * 5 / 8);
     getRaftOptions().setElectionHeartbeatFactor(timeoutMillis / HEARTBEAT_MILLIS);
+  }
+
+  static Path getLogDirectory(Path directory) {
+    return directory.resolve("raft-log");
+  }
+
+  static Path getVoteDirectory(Path directory) {
+    return directory.resolve("raft-meta");
   }
 
   static String getSnapshotUri(Path directory) {

@@ -17,19 +17,23 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +50,29 @@ final class RaftNetwork {
 
   private final Map<String, Peer> peers;
   private final RecoveryGate gate;
+  private final DiskMonitor monitor;
+  private final LongPredicate snapshotVerifier;
   private final AtomicInteger pendingInstallCount = new AtomicInteger();
 
   /** Distinguishes an install that a member has begun from an attempt on an unreachable one. */
   private volatile boolean hasServedSnapshotFile;
 
+  /** The Raft index of the snapshot that was verified, and has not been sent since. */
+  private volatile long verifiedSnapshotIndex;
+
+  @VisibleForTesting
   RaftNetwork(Map<String, Peer> peers, RecoveryGate gate) {
+    this(peers, gate, new DiskMonitor(System::nanoTime), _ -> true);
+  }
+
+  /** The verifier returns whether the snapshot that ends at a Raft index is intact. */
+  RaftNetwork(
+      Map<String, Peer> peers,
+      RecoveryGate gate,
+      DiskMonitor monitor,
+      LongPredicate snapshotVerifier) {
+    this.monitor = monitor;
+    this.snapshotVerifier = snapshotVerifier;
     this.peers = peers;
     this.gate = gate;
   }
@@ -66,6 +87,49 @@ final class RaftNetwork {
       runCallback(callback, createVoteRefusal(), null);
       return;
     }
+    if (monitor.shouldWithdraw()) {
+      // Without heartbeats, the other members elect a leader.
+      runCallback(callback, null, new RemotingException(LogMember.STALLED_REASON));
+    } else if (request instanceof InstallSnapshotRequest install) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("snapshot-verifier")
+          .start(() -> sendSnapshot(memberName, install, callback, timeoutMillis));
+    } else {
+      sendMessage(memberName, request, callback, timeoutMillis);
+    }
+  }
+
+  /** Verifies the snapshot first, so that damage stops its holder and not its receiver. */
+  private void sendSnapshot(
+      String memberName,
+      InstallSnapshotRequest request,
+      InvokeCallback callback,
+      long timeoutMillis) {
+    long index = request.getMeta().getLastIncludedIndex();
+    if (index != verifiedSnapshotIndex
+        && !(isReachable(memberName) && snapshotVerifier.test(index))) {
+      runCallback(callback, null, new RemotingException("snapshot " + index + " was not sent"));
+      return;
+    }
+    verifiedSnapshotIndex = index;
+    sendMessage(memberName, request, callback, timeoutMillis);
+  }
+
+  /** Saves reading each new snapshot while a member is down. */
+  private boolean isReachable(String memberName) {
+    try {
+      var _ =
+          LogNodeStatus.fetch(
+              requireNonNull(peers.get(memberName)), Deadline.afterMillis(MIN_CALL_TIMEOUT_MILLIS));
+      return true;
+    } catch (DocfedException e) {
+      return !(e instanceof PeerUnavailableException);
+    }
+  }
+
+  private void sendMessage(
+      String memberName, Message request, InvokeCallback callback, long timeoutMillis) {
     RaftMethod method = RaftMethod.getForRequest(request);
     if (method == RaftMethod.INSTALL_SNAPSHOT && pendingInstallCount.getAndIncrement() == 0) {
       hasServedSnapshotFile = false;
@@ -127,6 +191,9 @@ final class RaftNetwork {
 
   private void serveRequest(RaftServerService node, RaftMethod method, ServerCall call)
       throws InvalidProtocolBufferException {
+    if (monitor.shouldWithdraw()) {
+      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, LogMember.STALLED_REASON);
+    }
     CallContext context = new CallContext(call);
     RpcRequestClosure done = new RpcRequestClosure(context, method.getResponseType());
     Message response =
@@ -157,6 +224,7 @@ final class RaftNetwork {
                   : node.handleRequestVoteRequest(request);
           case Message request -> {
             hasServedSnapshotFile = true;
+            verifiedSnapshotIndex = 0;
             yield FileService.getInstance().handleGetFile((GetFileRequest) request, done);
           }
         };

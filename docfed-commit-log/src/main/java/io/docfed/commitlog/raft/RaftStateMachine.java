@@ -5,20 +5,23 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.RaftOutter;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.DecisionCodec;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.EntryTime;
+import io.docfed.commitlog.state.LogState;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
 import io.docfed.rpc.ServerCall;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksKeyValueStore;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +38,12 @@ import org.slf4j.LoggerFactory;
 /** Runs the {@link LogStateMachine} on JRaft's applying thread, and saves and loads snapshots. */
 final class RaftStateMachine extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(RaftStateMachine.class);
-  private static final String CHECKPOINT_DIRECTORY = "archive";
 
   /** What the state machine asks of its node. Calls come from the applying thread. */
   interface NodeCallbacks {
     void requestSnapshot();
+
+    void propose(Task task);
 
     void stopOnFailure(Throwable cause);
   }
@@ -59,18 +64,29 @@ final class RaftStateMachine extends StateMachineAdapter {
       return new EntryTime(
           startLogMillis + elapsedMillis, System.currentTimeMillis(), appliedNumber);
     }
+
+    Task createTask(long appliedNumber, byte[] command, @Nullable Proposal proposal) {
+      byte[] entry = Bytes.concat(Codecs.encode(readTime(appliedNumber)::write), command);
+      return new Task(ByteBuffer.wrap(entry), proposal, term);
+    }
   }
 
   private final RocksKeyValueStore store;
   private final LogStateMachine stateMachine;
   private final QueryServer queryServer;
   private final long snapshotIntervalBytes;
+  private final DiskMonitor monitor;
   private final NodeCallbacks owner;
   private long bytesSinceSnapshot;
   private volatile @Nullable Leadership leadership;
   private volatile RecoveryGate.LogEnd snapshotEnd = RecoveryGate.LogEnd.EMPTY;
 
-  RaftStateMachine(RocksKeyValueStore store, long snapshotIntervalBytes, NodeCallbacks owner) {
+  RaftStateMachine(
+      RocksKeyValueStore store,
+      long snapshotIntervalBytes,
+      DiskMonitor monitor,
+      NodeCallbacks owner) {
+    this.monitor = monitor;
     this.store = store;
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     this.owner = owner;
@@ -99,6 +115,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   public void onApply(Iterator entries) {
     try {
       for (; entries.hasNext(); entries.next()) {
+        monitor.beginApply(entries.getIndex());
         applyEntry(entries);
       }
     } catch (RuntimeException e) {
@@ -106,6 +123,8 @@ final class RaftStateMachine extends StateMachineAdapter {
       owner.stopOnFailure(e);
       entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", e));
       return;
+    } finally {
+      monitor.endApply();
     }
     queryServer.signalCommits();
     if (bytesSinceSnapshot >= snapshotIntervalBytes) {
@@ -124,8 +143,13 @@ final class RaftStateMachine extends StateMachineAdapter {
     byte[] bytes = new byte[data.remaining()];
     data.get(data.position(), bytes);
     ByteReader input = new ByteReader(bytes);
-    Decision decision =
-        stateMachine.apply(entry.getIndex(), EntryTime.read(input), Command.read(input));
+    EntryTime time = EntryTime.read(input);
+    Command command = Command.read(input);
+    Decision decision = stateMachine.apply(entry.getIndex(), time, command);
+    // Recovery reads the id before any entry is applied again.
+    if (command instanceof Command.AssignLogId) {
+      store.flush();
+    }
     if (entry.done() instanceof Proposal proposal) {
       proposal.call().respond(DecisionCodec.encodeDecision(decision));
     }
@@ -138,27 +162,14 @@ final class RaftStateMachine extends StateMachineAdapter {
     Thread.ofPlatform()
         .daemon()
         .name("raft-snapshot")
-        .start(() -> done.run(saveSnapshot(store, writer)));
-  }
-
-  static Status saveSnapshot(RocksKeyValueStore store, SnapshotWriter writer) {
-    Path checkpoint = Path.of(writer.getPath(), CHECKPOINT_DIRECTORY);
-    try {
-      store.createCheckpoint(checkpoint);
-      for (Path file : MoreFiles.listFiles(checkpoint)) {
-        writer.addFile(CHECKPOINT_DIRECTORY + "/" + file.getFileName());
-      }
-      return Status.OK();
-    } catch (IOException | RuntimeException e) {
-      return new Status(RaftError.EIO, "cannot save %s: %s", checkpoint, e);
-    }
+        .start(() -> done.run(SnapshotFiles.saveCheckpoint(store, writer)));
   }
 
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
     RaftOutter.SnapshotMeta meta = reader.load();
     try {
-      Path checkpoint = Path.of(reader.getPath(), CHECKPOINT_DIRECTORY);
+      Path checkpoint = SnapshotFiles.openCheckpoint(reader);
       // JRaft syncs the files that it copies, but not their directory.
       DurableFiles.syncFile(checkpoint);
       if (meta.getLastIncludedIndex() > getArchive().getState().getAppliedIndex()) {
@@ -176,7 +187,14 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
-    leadership = new Leadership(term, getArchive().getState().getLogMillis(), System.nanoTime());
+    LogState state = getArchive().getState();
+    Leadership started = new Leadership(term, state.getLogMillis(), System.nanoTime());
+    // Proposed before any client's command, so that the id precedes every commit.
+    if (state.getIdentity().id() == 0) {
+      Command command = new Command.AssignLogId(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+      owner.propose(started.createTask(state.getPosition().number(), command.encode(), null));
+    }
+    leadership = started;
     LOG.info("Leading term {} from commit {}", term, getArchive().getLastCommit(null));
   }
 

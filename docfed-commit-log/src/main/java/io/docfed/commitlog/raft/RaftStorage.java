@@ -5,39 +5,41 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.storage.RocksDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.DBOptions;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** JRaft's own storage, with the term and the log's end readable without the node's lock. */
 final class RaftStorage extends DefaultJRaftServiceFactory {
   private final Consumer<Throwable> failureListener;
+  private final DiskMonitor monitor = new DiskMonitor(System::nanoTime);
   private volatile long term;
+  private volatile boolean isLogOpen;
   private @Nullable LogStorage log;
 
   /** The listener is notified of every failed read of the log, such as a checksum mismatch. */
   RaftStorage(Consumer<Throwable> failureListener) {
     this.failureListener = failureListener;
+  }
+
+  DiskMonitor getDiskMonitor() {
+    return monitor;
   }
 
   /** Returns the current term. It rises before the member votes or accepts entries in a new one. */
@@ -67,9 +69,40 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    verifyChecksums(uri);
+    try {
+      // JRaft finds the log's ends and its configuration with iterators whose errors it ignores.
+      RocksDirectories.verifyTables(Path.of(uri));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
     LogStorage storage =
         new RocksDBLogStorage(uri, options) {
+          @Override
+          public boolean init(LogStorageOptions storageOptions) {
+            isLogOpen = super.init(storageOptions);
+            return isLogOpen;
+          }
+
+          @Override
+          public void shutdown() {
+            synchronized (RaftStorage.this) {
+              if (isLogOpen) {
+                isLogOpen = false;
+                super.shutdown();
+              }
+            }
+          }
+
+          @Override
+          public int appendEntries(List<LogEntry> entries) {
+            monitor.beginAppend(entries.getFirst().getId().getIndex());
+            try {
+              return super.appendEntries(entries);
+            } finally {
+              monitor.endAppend();
+            }
+          }
+
           /** JRaft would only log the failure, and then treat the entry as absent. */
           @Override
           protected byte @Nullable [] getValueFromRocksDB(byte[] key) throws RocksDBException {
@@ -85,29 +118,16 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
     return storage;
   }
 
-  /** JRaft finds the log's ends and its configuration with iterators whose errors it ignores. */
-  private static void verifyChecksums(String path) {
-    if (!Files.exists(Path.of(path, "CURRENT"))) {
-      return;
+  /** Closes the log of a node that did not start, because JRaft cannot stop such a node. */
+  void closeLog() {
+    if (isLogOpen) {
+      requireNonNull(log).shutdown();
     }
-    RocksDB.loadLibrary();
-    List<ColumnFamilyHandle> handles = new ArrayList<>();
-    try (Options listOptions = new Options();
-        DBOptions options = new DBOptions();
-        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
-      List<ColumnFamilyDescriptor> families =
-          RocksDB.listColumnFamilies(listOptions, path).stream()
-              .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
-              .toList();
-      try (RocksDB database = RocksDB.openReadOnly(options, path, families, handles)) {
-        handles.forEach(ColumnFamilyHandle::close);
-        database.verifyChecksum();
-      }
-    } catch (RocksDBException e) {
-      throw new UncheckedIOException(
-          "%s is corrupt, so empty the node's directory: %s".formatted(path, e.getMessage()),
-          new IOException(e));
-    }
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new SnapshotFiles(options.getSnapshotUri(), options.getRaftOptions());
   }
 
   @Override

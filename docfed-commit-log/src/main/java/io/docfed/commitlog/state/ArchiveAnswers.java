@@ -60,7 +60,7 @@ public final class ArchiveAnswers {
       case Query.Commits commits -> writePage(commits, archive, output);
       case Query.ShardHeads(long number) -> {
         Codecs.writeMap(output, archive.resolveSnapshot(number), ByteWriter::writeVarLong);
-        output.writeBoolean(state.isSkipped(number));
+        output.writeBoolean(state.isLost(number));
       }
       case Query.ContainsPosition(LogPosition position) ->
           output.writeBoolean(archive.contains(position));

@@ -17,27 +17,47 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
   static final CommitGaps NONE = new CommitGaps(ImmutableSortedMap.of());
   private static final long OPEN = Long.MAX_VALUE;
 
-  /** Keeps commit numbers below 2^53, where a JSON client's doubles are exact. */
-  private static final long CLOCK_MODULUS = 1L << 52;
+  /** Commit numbers stay below 2^53, where a JSON client's doubles are exact. */
+  private static final long NUMBER_LIMIT = 1L << 53;
 
-  private static final long MAX_FALLBACK_GAP = 1L << 44;
+  /** The least number with 16 digits. No log reaches it without a restore. */
+  private static final long MIN_RESTORED_NUMBER = 1_000_000_000_000_000L;
+
+  /** A gap takes at most this share of the remaining numbers. */
+  private static final int GAP_DIVISOR = 64;
+
+  private static final long MAX_PLAUSIBLE_LEAD = 1L << 20;
 
   CommitGaps openAfter(long headNumber) {
     return withGap(headNumber, OPEN);
   }
 
   /**
-   * Ends an open gap at the time in epoch microseconds. No log commits once a microsecond, so that
-   * is above every number of every earlier history, including those of earlier restores.
+   * Ends an open gap at a number that the log's random id selects from about 10^14. Each restore
+   * gets a new id, so the numbers of two histories are disjoint with high probability.
    */
-  CommitGaps closeAfter(long headNumber, long wallMillis) {
+  CommitGaps closeAfter(long headNumber, long wallMillis, long logId) {
     if (getNextNumber(headNumber) != OPEN) {
       return this;
     }
-    long micros = Math.floorMod(wallMillis * 1000, CLOCK_MODULUS);
-    // The head is above the clock only if this clock, or that of an earlier restore, was wrong.
-    return withGap(
-        headNumber, micros > headNumber ? micros : headNumber + 1 + micros % MAX_FALLBACK_GAP);
+    // Earlier releases ended a gap at this time, and their entries must give the same numbers.
+    long micros = Math.floorMod(wallMillis * 1000, NUMBER_LIMIT / 2);
+    long minNumber = micros > headNumber ? micros : headNumber + 1 + micros % (1L << 44);
+    if (logId == 0) {
+      return withGap(headNumber, minNumber);
+    }
+    long start = Math.max(minNumber, MIN_RESTORED_NUMBER);
+    return withGap(headNumber, start + logId % Math.max(1, (NUMBER_LIMIT - start) / GAP_DIVISOR));
+  }
+
+  /** Returns the first number of the last gap, or 0. */
+  long getLastStart() {
+    return nextByPrevious.isEmpty() ? 0 : nextByPrevious.lastKey() + 1;
+  }
+
+  /** Returns whether another restore of the same backup is the likely origin of the number. */
+  boolean isUnreachable(long number, long headNumber) {
+    return !nextByPrevious.isEmpty() && number - headNumber > MAX_PLAUSIBLE_LEAD;
   }
 
   private CommitGaps withGap(long previousNumber, long nextNumber) {

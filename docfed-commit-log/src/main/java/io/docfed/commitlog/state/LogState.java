@@ -22,6 +22,7 @@ public final class LogState {
   long lastCreate;
   Retention retention = Retention.INITIAL;
   CommitGaps gaps = CommitGaps.NONE;
+  LogIdentity identity = new LogIdentity(0, 0);
   Map<String, Long> lastCommitByShard = Map.of();
 
   /** Returns the Raft index of the last entry applied. */
@@ -35,6 +36,10 @@ public final class LogState {
 
   public LogPosition getPosition() {
     return position;
+  }
+
+  public LogIdentity getIdentity() {
+    return identity;
   }
 
   public long getEpoch() {
@@ -58,6 +63,11 @@ public final class LogState {
     return gaps.contains(number);
   }
 
+  /** Returns whether the number is in a gap, or can only be from a history that a restore lost. */
+  public boolean isLost(long number) {
+    return isSkipped(number) || gaps.isUnreachable(number, position.number());
+  }
+
   LogState copy() {
     LogState copy = new LogState();
     copy.appliedIndex = appliedIndex;
@@ -69,11 +79,12 @@ public final class LogState {
     copy.lastCreate = lastCreate;
     copy.retention = retention;
     copy.gaps = gaps;
+    copy.identity = identity;
     copy.lastCommitByShard = lastCommitByShard;
     return copy;
   }
 
-  /** Writes everything but the shards' last commits, which have their own keys. */
+  /** Writes everything but the identity and the shards' last commits, which have their own keys. */
   void write(ByteWriter output) {
     output.writeVarLong(appliedIndex);
     output.writeVarLong(logMillis);
@@ -101,6 +112,12 @@ public final class LogState {
       state.retention = Retention.read(input);
       state.gaps = CommitGaps.read(input);
     }
+    byte[] identity = store.get(Table.IDENTITY.getStartKey());
+    // The restores of earlier releases left only their gaps.
+    state.identity =
+        identity == null
+            ? new LogIdentity(0, state.gaps.getLastStart())
+            : LogIdentity.read(new ByteReader(identity));
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
     return state;

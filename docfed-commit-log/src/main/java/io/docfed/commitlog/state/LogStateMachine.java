@@ -2,6 +2,7 @@ package io.docfed.commitlog.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.hash.Hashing;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.model.io.Codecs;
@@ -43,12 +44,26 @@ public final class LogStateMachine {
     return decision;
   }
 
-  /** Makes a restored log skip the commit numbers that may have been issued since its backup. */
+  /**
+   * Makes a restored log a new history, which has no id yet and skips the commit numbers that may
+   * have been issued since its backup.
+   */
   public void openCommitGap() {
     LogState state = archive.getState().copy();
+    long origin =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putBytes(Codecs.encode(state::write))
+            .putBytes(Codecs.encode(state.identity::write))
+            .hash()
+            .asLong();
+    state.identity = new LogIdentity(0, origin | 1);
     state.gaps = state.gaps.openAfter(state.position.number());
     store.write(
-        List.of(new KeyValueStore.Entry(Table.STATE.getStartKey(), Codecs.encode(state::write))));
+        List.of(
+            new KeyValueStore.Entry(Table.STATE.getStartKey(), Codecs.encode(state::write)),
+            new KeyValueStore.Entry(
+                Table.IDENTITY.getStartKey(), Codecs.encode(state.identity::write))));
     archive = archive.advanceTo(state);
   }
 }

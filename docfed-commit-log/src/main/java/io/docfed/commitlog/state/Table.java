@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 enum Table {
   /** The {@link LogState}. */
   STATE('S'),
+  /** The {@link LogIdentity}. */
+  IDENTITY('I'),
   /** Commit number to {@link CommitRecord}. Kept permanently. */
   COMMITS('C'),
   /** Shard name and commit number, for each commit that touched the shard. */

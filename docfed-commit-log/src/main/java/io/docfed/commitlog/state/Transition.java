@@ -56,6 +56,7 @@ final class Transition {
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
       case Command.PutMetadata entry -> putMetadata(entry);
       case Command.UpdateMetadata update -> updateMetadata(update);
+      case Command.AssignLogId(long logId) -> assignLogId(logId);
     };
   }
 
@@ -64,6 +65,14 @@ final class Transition {
     put(Table.STATE.getStartKey(), Codecs.encode(state::write));
     store.write(writes);
     return state;
+  }
+
+  private Decision assignLogId(long logId) {
+    if (state.identity.id() == 0) {
+      state.identity = new LogIdentity(logId, state.identity.origin());
+      put(Table.IDENTITY.getStartKey(), Codecs.encode(state.identity::write));
+    }
+    return new Decision.Accepted(0);
   }
 
   private Decision putMetadata(Command.PutMetadata entry) {
@@ -191,7 +200,8 @@ final class Transition {
   }
 
   private long appendRecord(CommitRecord.Body body) {
-    state.gaps = state.gaps.closeAfter(state.position.number(), time.wallMillis());
+    state.gaps =
+        state.gaps.closeAfter(state.position.number(), time.wallMillis(), state.identity.id());
     long number = state.gaps.getNextNumber(state.position.number());
     CommitRecord record = CommitRecord.createAfter(state.position, number, time.wallMillis(), body);
     byte[] encoded = record.encode();

@@ -6,10 +6,13 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.DurableFiles;
@@ -17,8 +20,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
@@ -29,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** The data directory of a source node. Its store is never closed or replaced while in use. */
 public final class ShardStorage implements AutoCloseable {
   private static final long MIN_FREE_BYTES = 64 << 20;
+
+  /** The journal record, with its log position, of a copy that is staged and being attached. */
+  private static final String ATTACHING_COPY_KEY = "attaching-copy";
 
   private final Schema schema;
   private final Shard shard;
@@ -93,6 +101,22 @@ public final class ShardStorage implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     data = ShardData.open(schema, shard, storeDirectory);
+    if (!shard.source().readOnly()) {
+      run(ShardStorage::finishInterruptedCopy);
+    }
+  }
+
+  /** An external database may attach a copy in several transactions. */
+  private static void finishInterruptedCopy(ShardData current) {
+    long pendingNumber = current.store.getPendingImportPosition();
+    if (pendingNumber != 0 && current.versions.getPosition() == 0) {
+      List<LogPosition> positions = new ArrayList<>();
+      current.store.scanJournal(
+          ATTACHING_COPY_KEY, (_, value) -> positions.add(LogPosition.read(new ByteReader(value))));
+      if (!positions.isEmpty() && positions.getFirst().number() == pendingNumber) {
+        attachCopy(current, positions.getFirst());
+      }
+    }
   }
 
   private void closeStore() {
@@ -154,7 +178,17 @@ public final class ShardStorage implements AutoCloseable {
     if (Files.exists(storeDirectory) && !Files.exists(previousDirectory)) {
       Files.move(storeDirectory, previousDirectory);
     }
-    DurableFiles.deleteDirectory(storeDirectory);
+    discardDirectory(storeDirectory);
+  }
+
+  /** Renames first, so that a crash never leaves a part of a store under its name. */
+  private void discardDirectory(Path path) throws IOException {
+    if (Files.exists(path)) {
+      Files.createDirectories(transferDirectory);
+      Path discarded = Files.move(path, createTransferPath());
+      DurableFiles.syncFile(directory);
+      DurableFiles.deleteDirectory(discarded);
+    }
   }
 
   /** Returns an unused path on the store's file system. */
@@ -168,21 +202,38 @@ public final class ShardStorage implements AutoCloseable {
   }
 
   private void loadCopy(ShardData current, LogPosition position, Iterator<byte[]> chunks) {
+    // The database already holds this copy if an interrupted restore is repeated.
+    if (position.number() != 0 && current.readLogPosition().equals(position)) {
+      return;
+    }
     // An external database holds its owner's documents even at position 0.
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.createUnlimited())) {
       throw createNotEmptyError(shard);
     }
-    String importId = "copy-" + position.number();
+    String importId = formatCopyId(position);
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {
       DocumentDecoder decoder = new DocumentDecoder(schema, shard.source(), load);
       chunks.forEachRemaining(decoder::readChunk);
       decoder.finish();
     }
+    ByteWriter encoded = new ByteWriter();
+    position.write(encoded);
+    current.versions.writeJournal(
+        new JournalUpdate(Map.of(ATTACHING_COPY_KEY, encoded.toByteArray()), List.of()));
+    attachCopy(current, position);
+    current.store.sync();
+  }
+
+  private static void attachCopy(ShardData current, LogPosition position) {
     current.versions.attachCopy(
         position.number(),
-        importId,
-        Adoption.addCopyMarker(ShardData.advanceTo(position, List.of())));
+        formatCopyId(position),
+        Adoption.addCopyMarker(ShardData.advanceTo(position, List.of(ATTACHING_COPY_KEY))));
+  }
+
+  private static String formatCopyId(LogPosition position) {
+    return "copy-" + position.number();
   }
 
   /** Throws unless the shard's external database, if any, can take a copy. Changes nothing. */
@@ -202,8 +253,10 @@ public final class ShardStorage implements AutoCloseable {
             + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
   }
 
+  /** Deletes the files that were kept until the store proved to be current. */
   void deletePreviousStore() throws IOException {
-    DurableFiles.deleteDirectory(previousDirectory);
+    discardDirectory(previousDirectory);
+    run(current -> current.store.deleteQuarantinedFiles());
   }
 
   @Override

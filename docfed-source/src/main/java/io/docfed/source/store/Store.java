@@ -122,6 +122,15 @@ public interface Store extends AutoCloseable {
     throw new UnsupportedOperationException("the store has no files of its own");
   }
 
+  /** Reads all files of the store's own, and throws if one is damaged. */
+  default void verifyFiles() {}
+
+  /**
+   * Deletes the files that the store did not list when it opened. Call this once its state is known
+   * to be current, because an older state lacks the files of later imports.
+   */
+  default void deleteQuarantinedFiles() {}
+
   /** Deletes the staged documents of an import that was not attached. */
   void discardImport(String importId);
 

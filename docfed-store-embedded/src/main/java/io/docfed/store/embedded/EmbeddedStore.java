@@ -1,7 +1,6 @@
 package io.docfed.store.embedded;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Sets;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
@@ -15,6 +14,7 @@ import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RocksDirectories;
 import io.docfed.store.embedded.search.Fetcher;
 import io.docfed.store.embedded.search.ReadContext;
 import io.docfed.store.embedded.search.Sampler;
@@ -193,16 +193,42 @@ final class EmbeddedStore implements Store {
     scrubber.verifyChecksums();
     // A segment is deleted only after a transition has replaced it, or a discard.
     staging.runLocked(() -> holder.runLocked(() -> linkCurrentFiles(target)));
+    try {
+      RocksDirectories.verifyCheckpoint(target.resolve("manifest"));
+    } catch (IOException e) {
+      scrubber.recordFailure(new UncheckedIOException(e));
+      scrubber.verifyChecksums();
+    }
   }
 
   private void linkCurrentFiles(Path target) {
     try {
       Path segments = Files.createDirectories(target.resolve("segments"));
       manifest.linkFiles(target.resolve("manifest"));
-      for (String name :
-          Sets.union(manifest.readSegments().keySet(), manifest.readStagedSegments().keySet())) {
+      for (String name : manifest.listSegmentNames()) {
         Files.createLink(segments.resolve(name), directory.path().resolve(name));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Lets a node that gets no reads or writes stop on damage too. */
+  @Override
+  public void checkConnection() {
+    scrubber.verifyChecksums();
+  }
+
+  @Override
+  public void verifyFiles() {
+    scrubber.scrub();
+    scrubber.verifyChecksums();
+  }
+
+  @Override
+  public void deleteQuarantinedFiles() {
+    try {
+      DurableFiles.deleteDirectory(StoreRecovery.getQuarantine(directory));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded;
 
+import com.google.common.collect.Sets;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -20,6 +21,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -120,12 +122,21 @@ final class Manifest implements AutoCloseable {
         (key, value) -> consumer.accept(key.substring(JOURNAL_PREFIX.length()), value));
   }
 
+  /** Returns the file names of the attached and the staged segments. */
+  Set<String> listSegmentNames() {
+    return Sets.union(readSegments().keySet(), readStagedSegments().keySet());
+  }
+
   Batch beginBatch() {
     return new Batch();
   }
 
   void linkFiles(Path target) {
     records.createCheckpoint(target);
+  }
+
+  void verifyChecksums() {
+    records.verifyChecksums();
   }
 
   void sync() {

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies all segments daily, which finds damage in blocks that nothing reads, while another
- * replica still has them.
+ * Verifies all files daily, which finds damage in blocks that nothing reads, while another replica
+ * still has them.
  */
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -68,9 +68,18 @@ final class Scrubber implements AutoCloseable {
     LOG.error("The store in {} is damaged", directory.path(), cause);
   }
 
-  /** Verifies every attached segment in full. */
+  /** Verifies the manifest and every segment in full. */
   void scrub() {
-    for (String name : manifest.readSegments().keySet()) {
+    try {
+      manifest.verifyChecksums();
+      scrubSegments();
+    } catch (UncheckedIOException e) {
+      recordFailure(e);
+    }
+  }
+
+  private void scrubSegments() {
+    for (String name : manifest.listSegmentNames()) {
       if (closed.getCount() == 0) {
         return;
       }
@@ -78,8 +87,8 @@ final class Scrubber implements AutoCloseable {
       try {
         Segment.verify(file);
       } catch (IOException e) {
-        // A merge may have deleted the file.
-        if (manifest.readSegments().containsKey(name)) {
+        // A merge or a discard may have deleted the file.
+        if (manifest.listSegmentNames().contains(name)) {
           recordFailure(new UncheckedIOException(e));
         }
       } catch (CorruptSegmentException e) {

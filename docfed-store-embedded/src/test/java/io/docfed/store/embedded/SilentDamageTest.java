@@ -15,6 +15,7 @@ import io.docfed.source.store.conformance.RandomDocuments;
 import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.source.store.conformance.ReferenceStore;
 import io.docfed.source.store.conformance.TestCatalog;
+import io.docfed.storage.FileDamage;
 import io.docfed.store.embedded.segment.CorruptSegmentException;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
@@ -131,6 +132,43 @@ class SilentDamageTest {
     try (EmbeddedStore store = openStore()) {
       Files.write(makeWritable(importSegment(store)), new byte[0]);
       assertReadFails(store, directory + " cannot be read");
+    }
+  }
+
+  @Test
+  void olderManifestDoesNotDeleteTheSegmentsOfALaterImport() throws IOException {
+    openStore().close();
+    Path manifest = directory.resolve("manifest");
+    Path older = Files.move(manifest, directory.resolve("older"));
+    try (EmbeddedStore store = openStore()) {
+      var _ = importSegment(store);
+    }
+    Path newer = Files.move(manifest, directory.resolve("newer"));
+    Files.move(older, manifest);
+    openStore().close();
+
+    Files.move(manifest, older);
+    Files.move(newer, manifest);
+    try (EmbeddedStore store = openStore()) {
+      workload.checkContent(store);
+      store.deleteQuarantinedFiles();
+      assertThat(directory.resolve("quarantine")).doesNotExist();
+    }
+  }
+
+  @Test
+  void scrubFindsDamageInTheManifest() throws IOException {
+    try (EmbeddedStore store = openStore()) {
+      workload.applyWrites(store, 20);
+    }
+    try (EmbeddedStore store = openStore()) {
+      for (Path file : FileDamage.listFiles(directory)) {
+        if (file.toString().endsWith(".sst")) {
+          invertBlock(directory.resolve(file), 0);
+        }
+      }
+      assertThatThrownBy(store::verifyFiles).hasMessageContaining(".sst");
+      assertThatThrownBy(store::checkConnection).hasMessageContaining(".sst");
     }
   }
 
