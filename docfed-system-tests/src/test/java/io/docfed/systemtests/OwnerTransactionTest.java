@@ -32,13 +32,13 @@ class OwnerTransactionTest {
       """
       document: claims
       identity: {id: BIGINT}
-      fields: {total: INTEGER, parity: INTEGER}
+      fields: {total: INTEGER, parity: INTEGER, status: INTEGER}
       collections:
-        lines: {n: INTEGER, amount: INTEGER, parity: INTEGER}
+        lines: {n: INTEGER, amount: INTEGER, parity: INTEGER, price: INTEGER}
         notes: {n: INTEGER, kind: VARCHAR, amount: INTEGER}
       sources:
         owner:
-          view: SELECT id, total, parity, lines, notes FROM claims WHERE notes.kind = 'own'
+          view: SELECT id, total, parity, status, lines, notes FROM claims WHERE notes.kind = 'own'
           read_only: true
           capabilities: {equality: [parity, lines.parity], aggregates: true, count: true}
         other:
@@ -63,7 +63,9 @@ class OwnerTransactionTest {
         INSERT INTO claims VALUES (2, 0, 0);
         INSERT INTO lines VALUES (1, 1, 0, 0), (2, 3000, 0, 0);
         INSERT INTO lines SELECT 2, i, 0, 2 FROM generate_series(1, 2999) i;
-        INSERT INTO notes VALUES (1, 1, 'own', 0), (2, 1, 'own', 0)""");
+        INSERT INTO notes VALUES (1, 1, 'own', 0), (2, 1, 'own', 0);
+        ALTER TABLE claims ADD status integer DEFAULT 0;
+        ALTER TABLE lines ADD price integer DEFAULT 0""");
     ObjectNode config = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
     config
         .withObject("/sources/owner/store")
@@ -128,6 +130,25 @@ class OwnerTransactionTest {
       assertThat(List.of(row.get("line_sum").asLong(), row.get("note_sum").asLong()))
           .containsOnly(row.get("total").asLong());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM claims WHERE status IS NULL",
+        "SELECT count(*) FROM claims WHERE status IS NOT NULL",
+        "SELECT count(price) FROM lines",
+        "SELECT n FROM lines WHERE price IS NULL"
+      })
+  void nullTestReportsANullInARequiredField(String sql) throws Exception {
+    String update = "UPDATE claims SET status = %1$s; UPDATE lines SET price = %1$s WHERE n = 2";
+    fixture.getServer().execute("owner", update.formatted("NULL"));
+    try {
+      federation.getClient(0).sendQuery(sql).requireError(502, "SOURCE_ERROR");
+    } finally {
+      fixture.getServer().execute("owner", update.formatted("0"));
+    }
+    federation.getClient(0).sendQuery(sql).requireSuccess();
   }
 
   @Test

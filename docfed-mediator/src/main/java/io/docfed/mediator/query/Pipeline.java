@@ -214,7 +214,7 @@ final class Pipeline {
     Field field = scanOrder.order().field();
     if (resumeKey != null && scanOrder.separatesDocuments()) {
       after = scanOrder.getPosition(resumeKey);
-    } else if (resumeKey != null && field != null && !field.nullable()) {
+    } else if (resumeKey != null && field != null && !field.mayReadAsNull()) {
       ComparisonOperator operator =
           scanOrder.order().descending()
               ? ComparisonOperator.LESS_OR_EQUAL

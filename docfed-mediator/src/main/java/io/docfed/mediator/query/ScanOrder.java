@@ -48,7 +48,7 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
     // short.
     if (!(firstKey instanceof HeaderField(Field field))
         || field.type().isText()
-        || (field.nullable() && first.nullsFirst() != first.descending())) {
+        || (field.mayReadAsNull() && first.nullsFirst() != first.descending())) {
       return UNSORTED;
     }
     Order order = new Order(field, first.descending());

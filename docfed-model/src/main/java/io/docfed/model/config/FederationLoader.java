@@ -3,6 +3,7 @@ package io.docfed.model.config;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
@@ -53,7 +54,33 @@ public final class FederationLoader {
         "sources",
         "removed_sources",
         "materialized_views");
-    Schema schema = SchemaReader.readSchema(root);
+    Federation declared = read(root, SchemaReader.readSchema(root));
+    // The sources refer to the fields, whose presence depends on the sources.
+    return declared.getSources().stream().anyMatch(FederationLoader::hasOtherWriters)
+        ? read(root, declared.getSchema().withPresence(field -> findPresence(declared, field)))
+        : declared;
+  }
+
+  /** Returns whether the source may have rows that the engine has not written. */
+  private static boolean hasOtherWriters(Source source) {
+    return source.readOnly() || source.store().getProperties().hasExternalDatabase();
+  }
+
+  private static Field.Presence findPresence(Federation federation, Field field) {
+    ViewGroup group = federation.getGroup(field);
+    if (field.isHeaderField()
+        && !group.isRoot()
+        && Stream.concat(group.sources().stream(), federation.getRootGroup().sources().stream())
+            .anyMatch(FederationLoader::hasOtherWriters)) {
+      return Field.Presence.OPTIONAL_ROW;
+    }
+    // The first field is the version or the key, without which there is no row.
+    return field.index() > 0 && group.sources().stream().anyMatch(Source::readOnly)
+        ? Field.Presence.UNCHECKED
+        : Field.Presence.ENSURED;
+  }
+
+  private static Federation read(ConfigNode root, Schema schema) {
     Map<String, ConfigNode> templates = root.getMap("templates");
     templates.values().forEach(template -> template.checkKeys(SourceReader.TEMPLATE_KEYS));
     ConfigNode sourcesNode = root.get("sources");

@@ -2,8 +2,36 @@ package io.docfed.model.schema;
 
 import org.jspecify.annotations.Nullable;
 
-/** A field of a fragment. The index is its position in that fragment's rows. */
-public record Field(int fragmentIndex, int index, String name, DataType type, boolean nullable) {
+/**
+ * A field of a fragment. The index is its position in that fragment's rows.
+ *
+ * @param nullable whether a stored row may hold NULL
+ */
+public record Field(
+    int fragmentIndex, int index, String name, DataType type, boolean nullable, Presence presence) {
+  /** What the sources ensure of a field that is not nullable. */
+  public enum Presence {
+    ENSURED,
+    /** The owner of a read-only source may store NULL, which is an error once it is read. */
+    UNCHECKED,
+    /** The part of the header that holds the field may have no row, which reads as NULL. */
+    OPTIONAL_ROW
+  }
+
+  public Field(int fragmentIndex, int index, String name, DataType type, boolean nullable) {
+    this(fragmentIndex, index, name, type, nullable, Presence.ENSURED);
+  }
+
+  /** Returns whether a query may see NULL as the field's value. */
+  public boolean mayReadAsNull() {
+    return nullable || presence == Presence.OPTIONAL_ROW;
+  }
+
+  /** Returns whether a test for NULL is false without reading the field. */
+  public boolean isNeverNull() {
+    return !nullable && presence == Presence.ENSURED;
+  }
+
   public boolean isHeaderField() {
     return fragmentIndex == Schema.HEADER_INDEX;
   }

@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,31 @@ public record Schema(
 
   public Fragment getCollection(String collectionName) {
     return Objects.requireNonNull(findCollection(collectionName), collectionName);
+  }
+
+  /** Returns this schema with the presence that the function gives each field. */
+  public Schema withPresence(Function<Field, Field.Presence> presence) {
+    UnaryOperator<Field> mapper =
+        field ->
+            new Field(
+                field.fragmentIndex(),
+                field.index(),
+                field.name(),
+                field.type(),
+                field.nullable(),
+                presence.apply(field));
+    return new Schema(
+        name,
+        identityName,
+        identityType,
+        fragments.stream()
+            .map(
+                fragment ->
+                    new Fragment(
+                        fragment.index(),
+                        fragment.name(),
+                        fragment.fields().stream().map(mapper).toList()))
+            .toList());
   }
 
   /** Numbers fragments and fields. Fields go to the header until the first collection begins. */

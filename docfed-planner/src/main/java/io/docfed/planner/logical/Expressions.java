@@ -208,7 +208,7 @@ public final class Expressions {
     return switch (expression) {
       case Literal literal -> literal.value() != null;
       case Identity _, Exists _, IsNull _ -> true;
-      case HeaderField(Field field) -> !field.nullable();
+      case HeaderField(Field field) -> field.isNeverNull();
       case And _, Or _, Not _, Comparison _, InList _, Like _ ->
           expression.children().stream().allMatch(Expressions::isNeverNull);
       case Call call ->

@@ -110,7 +110,7 @@ public final class JoinNormalizer {
             node ->
                 (node instanceof IsNull(ItemField reference)
                         && reference.variable().equals(variable)
-                        && !reference.field().nullable())
+                        && reference.field().isNeverNull())
                     ? Expressions.FALSE
                     : node));
   }

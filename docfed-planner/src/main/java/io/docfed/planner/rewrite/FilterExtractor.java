@@ -70,7 +70,7 @@ final class FilterExtractor {
           matchAny(field, in.values().stream().<@Nullable Object>map(this::evaluate).toList());
       case Expression.Like like when !negated && !like.ignoreCase() ->
           matchPattern(field, (String) evaluate(like.pattern()));
-      case Expression.IsNull _ when !negated && !field.nullable() -> List.of();
+      case Expression.IsNull _ when !negated && field.isNeverNull() -> List.of();
       default -> null;
     };
   }

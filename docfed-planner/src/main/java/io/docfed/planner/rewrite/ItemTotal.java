@@ -25,7 +25,7 @@ public record ItemTotal(Atom items, @Nullable Field summedField) {
     boolean isSum = aggregate.function() == AggregateFunction.SUM && field != null;
     boolean isCount =
         aggregate.function() == AggregateFunction.COUNT
-            && (field == null ? aggregate.argument().equals(Expression.TRUE) : !field.nullable());
+            && (field == null ? aggregate.argument().equals(Expression.TRUE) : field.isNeverNull());
     if (aggregate.distinct() || !(isSum || isCount)) {
       return null;
     }

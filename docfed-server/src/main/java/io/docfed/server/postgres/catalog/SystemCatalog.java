@@ -93,7 +93,7 @@ public final class SystemCatalog {
             field ->
                 columns.add(
                     new Attribute(
-                        columns.size() + 1, field.name(), field.type(), field.nullable())));
+                        columns.size() + 1, field.name(), field.type(), field.mayReadAsNull())));
     if (fragment.isHeader()) {
       access
           .getVisibleCollections()
