@@ -77,7 +77,7 @@ final class ReadOnlyStore extends PostgresStore {
         statements.add(lock);
       }
     }
-    VersionCheck versionCheck = new VersionCheck(version);
+    VersionCheck versionCheck = new VersionCheck(connection, version);
     return new CheckedBinding(
         version,
         tables,
@@ -89,7 +89,7 @@ final class ReadOnlyStore extends PostgresStore {
 
   /**
    * LOCK refuses a foreign table, a materialized view, and a user who may read only some columns.
-   * The {@link CatalogVersion} then reveals a rewrite.
+   * The {@link VersionCheck} then reveals a rewrite.
    */
   private static boolean isPermitted(Connection connection, Sql lock) throws SQLException {
     connection.setAutoCommit(false);

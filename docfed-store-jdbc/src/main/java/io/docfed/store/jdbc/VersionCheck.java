@@ -19,17 +19,32 @@ import java.util.concurrent.ConcurrentHashMap;
 final class VersionCheck implements ReadPipeline.Postcondition {
   private static final int MAX_TIME_COUNT = 1024;
 
+  /**
+   * The files that hold the rows of some relations: theirs, their partitions', and those of the
+   * tables that a view reads. No snapshot hides a new file.
+   */
+  private static final String FILES =
+      """
+      (WITH RECURSIVE r(id) AS (SELECT unnest({}) UNION SELECT child FROM r, LATERAL (
+          SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+          UNION ALL SELECT refobjid FROM pg_rewrite w JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
+            WHERE ev_class = id AND ev_type = '1' AND refclassid = 'pg_class'::regclass) c(child))
+        SELECT string_agg(concat(id, '/', pg_relation_filenode(id)), ' ' ORDER BY id) FROM r)""";
+
   private final CatalogVersion version;
   private final Sql comparison;
   private final Set<Double> verifiedTimes = ConcurrentHashMap.newKeySet();
 
-  VersionCheck(CatalogVersion version) {
+  VersionCheck(Connection connection, CatalogVersion version) throws SQLException {
     this.version = version;
+    Sql files = Sql.of(FILES, version.arguments().getFirst());
     comparison =
         Sql.of(
-            "SELECT WHERE {} = {}",
+            "SELECT WHERE {} = {} AND {} = {}",
             CatalogVersion.formatExpression(version.arguments()),
-            Sql.quoteLiteral(version.text()));
+            Sql.quoteLiteral(version.text()),
+            files,
+            Sql.quoteLiteral(Sql.of("SELECT {}", files).queryStrings(connection).getFirst()));
   }
 
   /** Reads the catalog. */

@@ -98,6 +98,27 @@ class OwnerTransactionTest extends ReadOnlyFixture {
     assertThat(count).isEqualTo(1);
   }
 
+  /** These relations have no file of their own, and the role may not lock them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE orders (LIKE stored) PARTITION BY HASH (id); ALTER TABLE orders ATTACH PARTITION stored FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+        "CREATE VIEW inner_view AS TABLE stored; CREATE VIEW orders AS TABLE inner_view"
+      })
+  void readsRelationWhoseUnderlyingTableIsReloaded(String definition) {
+    String role = "reader_" + source.database;
+    source.execute(
+        "ALTER TABLE orders RENAME TO stored; %3$s; CREATE ROLE %1$s; GRANT SELECT ON lines TO %1$s; GRANT SELECT (id, total) ON orders TO %1$s; ALTER DATABASE %2$s SET role = %1$s"
+            .formatted(role, source.database, definition));
+    Selection selection =
+        Selection.of(Atom.of(source.schema.getHeader(), source.createRange("total", "3", "3")));
+    long count =
+        readDuringCommit(
+            "SET ROLE NONE; TRUNCATE stored; INSERT INTO stored VALUES (1, 3)",
+            store -> store.count(selection, LATEST));
+    assertThat(count).isEqualTo(1);
+  }
+
   /** Runs the owner's statements, starts the read, and commits once the read waits for them. */
   private <T> T readDuringCommit(String ownerSql, Function<Store, T> read) {
     try (Store store = source.openReadOnly("");
