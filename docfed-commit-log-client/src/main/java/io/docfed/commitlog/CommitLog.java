@@ -96,7 +96,7 @@ public interface CommitLog extends AutoCloseable {
    * @param checkMetadata runs if a {@linkplain #commitFence fence} follows checkedSnapshot, with
    *     metadata that is read after the fence. It throws to cancel the import
    * @throws DocfedException ALREADY_EXISTS if such a document is imported, or VERSION_CONFLICT if
-   *     another import committed after checkedSnapshot. Both are final
+   *     another import committed after checkedSnapshot or this one was abandoned. Both are final
    */
   long commitImport(
       String importId,
@@ -129,6 +129,25 @@ public interface CommitLog extends AutoCloseable {
     return commitImport(
         importId, checkedSnapshot, manifestsByShard, IdRange.ALL, isImported, deadline);
   }
+
+  /**
+   * Stores a chunk of an import's documents, and retries through an outage of up to two minutes.
+   * The log keeps it permanently if the import commits, and abandons an import a day after its last
+   * chunk.
+   *
+   * @throws DocfedException VERSION_CONFLICT if the import was abandoned, or LIMIT_EXCEEDED if the
+   *     log's disk is nearly full
+   */
+  void uploadImportChunk(ImportChunkId id, byte[] bytes, Deadline deadline);
+
+  /** Returns a chunk of a committed import. */
+  byte[] readImportChunk(ImportChunkId id, Deadline deadline);
+
+  /**
+   * Returns the commit number of importId. If it has none, deletes its chunks, makes every later
+   * {@link #commitImport} of it fail, and returns 0.
+   */
+  long abandonImport(String importId, Deadline deadline);
 
   /**
    * Commits a fence, and returns its commit number. The log then rejects every write that read an

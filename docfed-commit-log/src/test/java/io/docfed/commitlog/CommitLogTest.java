@@ -262,6 +262,35 @@ class CommitLogTest {
     assertThat(commitImportUnlessKeyExists("other")).isEqualTo(2);
   }
 
+  @Test
+  void importKeepsItsChunksOnlyIfItCommitsBeforeItIsAbandoned() {
+    for (String importId : List.of("kept", "abandoned", "idle")) {
+      uploadImportChunk(importId);
+    }
+    advanceClock(Duration.ofHours(3));
+    assertThat(log.abandonImport("abandoned", NO_DEADLINE)).isZero();
+    assertThat(commitImport("kept", 1)).isEqualTo(1);
+    uploadImportChunk("kept");
+    assertThat(log.abandonImport("kept", NO_DEADLINE)).isEqualTo(1);
+    advanceClock(Duration.ofHours(30));
+
+    assertThat(readImportChunk("kept")).containsExactly(7);
+    for (String importId : List.of("abandoned", "idle")) {
+      assertThatThrownBy(() -> readImportChunk(importId))
+          .hasMessageContaining("not in the archive");
+      assertThatThrownBy(() -> uploadImportChunk(importId)).hasMessageContaining("been abandoned");
+      assertThatThrownBy(() -> commitImport(importId, 2)).hasMessageContaining("been abandoned");
+    }
+  }
+
+  private void uploadImportChunk(String importId) {
+    log.uploadImportChunk(new ImportChunkId(importId, "west", 0), new byte[] {7}, NO_DEADLINE);
+  }
+
+  private byte[] readImportChunk(String importId) {
+    return log.readImportChunk(new ImportChunkId(importId, "west", 0), NO_DEADLINE);
+  }
+
   private long commitImportUnlessKeyExists(String key) {
     return log.commitImport(
         key,

@@ -10,6 +10,7 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -29,6 +30,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link CommitLog}, composed from commands, queries and head reads. */
 final class CommitLogClient implements CommitLog {
+  private static final Duration UPLOAD_RETRY_TIMEOUT = Duration.ofMinutes(2);
+
   private final HeadTracker tracker;
   private final LogConnection connection;
   private volatile Query.Metadata.MetadataSnapshot metadata =
@@ -189,6 +193,9 @@ final class CommitLogClient implements CommitLog {
       if (decision instanceof Decision.Duplicate duplicate) {
         return duplicate.number();
       }
+      if (decision instanceof Decision.Aborted) {
+        throw createAbandonedError(importId);
+      }
       boolean hasFence = false;
       CommitPage page;
       do {
@@ -209,6 +216,45 @@ final class CommitLogClient implements CommitLog {
         checkMetadata.accept(readMetadata(deadline));
       }
     }
+  }
+
+  private static DocfedException createAbandonedError(String importId) {
+    return new DocfedException(
+        ErrorCode.VERSION_CONFLICT,
+        "import " + importId + " was inactive for too long, and has been abandoned: run it again");
+  }
+
+  @Override
+  public void uploadImportChunk(ImportChunkId id, byte[] bytes, Deadline deadline) {
+    Deadline retryDeadline = Deadline.after(UPLOAD_RETRY_TIMEOUT);
+    while (true) {
+      try {
+        if (connection.propose(new Command.UploadImport(id, bytes), deadline)
+            instanceof Decision.Aborted) {
+          throw createAbandonedError(id.importId());
+        }
+        return;
+      } catch (DocfedException e) {
+        if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE
+            || e instanceof LogDivergedException
+            || retryDeadline.isExpired()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public byte[] readImportChunk(ImportChunkId id, Deadline deadline) {
+    return connection.query(new Query.ImportChunk(id), 0, deadline);
+  }
+
+  @Override
+  public long abandonImport(String importId, Deadline deadline) {
+    return connection.propose(new Command.AbandonImport(importId), deadline)
+            instanceof Decision.Duplicate duplicate
+        ? duplicate.number()
+        : 0;
   }
 
   @Override

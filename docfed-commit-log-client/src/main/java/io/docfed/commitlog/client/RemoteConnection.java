@@ -65,14 +65,17 @@ final class RemoteConnection implements LogConnection {
 
   @Override
   public Decision propose(Command command, Deadline deadline) {
-    Lane lane = command instanceof Command.Upload ? Lane.BULK : Lane.INTERACTIVE;
+    Lane lane = command.isUpload() ? Lane.BULK : Lane.INTERACTIVE;
     return DecisionCodec.decodeDecision(
         callLeader(lane, Methods.PROPOSE, command.encode(), deadline));
   }
 
   @Override
   public <R> R query(Query<R> query, long minimumNumber, Deadline deadline) {
-    Lane lane = query instanceof Query.ChunkContent ? Lane.BULK : Lane.INTERACTIVE;
+    Lane lane =
+        query instanceof Query.ChunkContent || query instanceof Query.ImportChunk
+            ? Lane.BULK
+            : Lane.INTERACTIVE;
     byte[] request = query.encodeRequest(minimumNumber);
     return query.readAnswer(new ByteReader(callLeader(lane, Methods.QUERY, request, deadline)));
   }

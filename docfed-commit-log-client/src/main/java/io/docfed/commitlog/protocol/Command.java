@@ -3,6 +3,7 @@ package io.docfed.commitlog.protocol;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -37,6 +38,17 @@ public sealed interface Command {
 
   /** Gives the log a positive id, unless it has one. A leader proposes this itself. */
   record AssignLogId(long logId) implements Command {}
+
+  /** Stores a chunk of an import's documents, unless the import was abandoned. */
+  record UploadImport(ImportChunkId id, byte[] bytes) implements Command {}
+
+  /** Deletes the chunks of an import that has not committed, and keeps it from committing. */
+  record AbandonImport(String importId) implements Command {}
+
+  /** Returns whether this is one of many large commands that follow each other. */
+  default boolean isUpload() {
+    return this instanceof Upload || this instanceof UploadImport;
+  }
 
   default byte[] encode() {
     ByteWriter output = new ByteWriter(512);
@@ -80,6 +92,15 @@ public sealed interface Command {
         output.writeVarLong(update.readVersion());
         Codecs.writeMap(output, update.changes(), Command::writeValue);
       }
+      case UploadImport(ImportChunkId id, byte[] bytes) -> {
+        output.writeByte(8);
+        id.write(output);
+        output.writeByteArray(bytes);
+      }
+      case AbandonImport(String importId) -> {
+        output.writeByte(9);
+        output.writeString(importId);
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -116,6 +137,8 @@ public sealed interface Command {
           new UpdateMetadata(
               input.readVarLong(), input.readVarLong(), Codecs.readMap(input, Command::readValue));
       case 7 -> new AssignLogId(input.readVarLong());
+      case 8 -> new UploadImport(ImportChunkId.read(input), input.readByteArray());
+      case 9 -> new AbandonImport(input.readString());
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

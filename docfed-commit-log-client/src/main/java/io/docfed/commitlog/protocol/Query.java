@@ -1,6 +1,7 @@
 package io.docfed.commitlog.protocol;
 
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -47,6 +48,7 @@ public sealed interface Query<R> {
       case 4 -> new ChunkContent(ChangePart.read(input));
       case 5 -> new Metadata();
       case 6 -> new ContainsPosition(LogPosition.read(input));
+      case 7 -> new ImportChunk(ImportChunkId.read(input));
       case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
       case 16 -> new Commits(null, IdRange.read(input), LogPosition.read(input));
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
@@ -167,6 +169,20 @@ public sealed interface Query<R> {
     public void write(ByteWriter output) {
       output.writeByte(4);
       part.write(output);
+    }
+
+    @Override
+    public byte[] readAnswer(ByteReader input) {
+      return input.readByteArray();
+    }
+  }
+
+  /** The bytes of a committed import's chunk. */
+  record ImportChunk(ImportChunkId id) implements Query<byte[]> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(7);
+      id.write(output);
     }
 
     @Override

@@ -131,7 +131,8 @@ public final class CommitLogNode implements AutoCloseable {
           Executors.newSingleThreadScheduledExecutor(
               Thread.ofPlatform().daemon().name("log-timer").factory());
       closers.push(timer::shutdownNow);
-      member = new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer));
+      member =
+          new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer), directory);
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);

@@ -17,6 +17,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class LogMember {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
+  private static final long MIN_FREE_BYTES = 64 << 20;
+  private static final long MAX_REQUIRED_FREE_BYTES = 1 << 30;
+
+  private final Path directory;
   private final NodeImpl node;
   private final RaftStorage storage;
   private final RaftStateMachine stateMachine;
@@ -47,7 +52,9 @@ final class LogMember {
       RaftStorage storage,
       RaftStateMachine stateMachine,
       RecoveryGate gate,
-      GroupCommit groupCommit) {
+      GroupCommit groupCommit,
+      Path directory) {
+    this.directory = directory;
     this.groupCommit = groupCommit;
     this.node = node;
     this.storage = storage;
@@ -157,7 +164,10 @@ final class LogMember {
           "a log entry has %d bytes, the limit is %d".formatted(command.length, MAX_COMMAND_BYTES));
     }
     // A malformed entry would stop every member, so it is refused before it is appended.
-    boolean isUpload = Command.read(new ByteReader(command)) instanceof Command.Upload;
+    Command decoded = Command.read(new ByteReader(command));
+    if (decoded instanceof Command.UploadImport upload) {
+      checkFreeSpace((upload.id().index() + 1) * upload.bytes().length);
+    }
     Task task =
         getLeadership()
             .createTask(
@@ -165,10 +175,24 @@ final class LogMember {
                 command,
                 new RaftStateMachine.Proposal(call));
     // A large amendment sends its chunks one after another, so a delay would add up.
-    if (isUpload) {
+    if (decoded.isUpload()) {
       node.apply(task);
     } else {
       groupCommit.submit(task);
+    }
+  }
+
+  /**
+   * A full disk would stop all members. An import also needs room in the Raft log, and to compact.
+   */
+  private void checkFreeSpace(long importBytes) {
+    long requiredBytes = Math.min(MIN_FREE_BYTES + importBytes, MAX_REQUIRED_FREE_BYTES);
+    long freeBytes = directory.toFile().getUsableSpace();
+    if (freeBytes < requiredBytes) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the commit log's disk is too full to keep this import: %d bytes are free, and it needs %d"
+              .formatted(freeBytes, requiredBytes));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
@@ -169,6 +170,10 @@ public final class Archive {
 
   public byte @Nullable [] findChunk(ChangePart.Chunk chunk) {
     return store.get(Table.CHUNKS.createKey(chunk));
+  }
+
+  public byte @Nullable [] findImportChunk(ImportChunkId id) {
+    return store.get(Table.IMPORT_CHUNKS.createKey(id));
   }
 
   /** Returns the entries of one version, which is this archive's or a later one. */

@@ -1,6 +1,7 @@
 package io.docfed.commitlog.state;
 
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.HeadUpdate;
@@ -79,6 +80,15 @@ public final class ArchiveAnswers {
         byte[] bytes = part instanceof ChangePart.Chunk chunk ? archive.findChunk(chunk) : null;
         if (bytes == null) {
           throw new DocfedException(ErrorCode.SNAPSHOT_EXPIRED, part + " is not in the archive");
+        }
+        output.writeByteArray(bytes);
+      }
+      case Query.ImportChunk(ImportChunkId id) -> {
+        byte[] bytes = archive.findImportChunk(id);
+        // A deposed leader may lack it.
+        if (bytes == null) {
+          throw new DocfedException(
+              ErrorCode.COMMIT_LOG_UNAVAILABLE, id + " is not in the archive");
         }
         output.writeByteArray(bytes);
       }

@@ -3,6 +3,7 @@ package io.docfed.commitlog.state;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
@@ -29,6 +30,12 @@ enum Table {
   AMENDMENTS('a'),
   /** Import id to commit number. */
   IMPORTS('i'),
+  /** Import id, shard name and index to a chunk of the import's documents. */
+  IMPORT_CHUNKS('f'),
+  /** Import id to the log's time at its last chunk, until it commits or is abandoned. */
+  PENDING_IMPORTS('p'),
+  /** The ids of the imports that can never commit. */
+  ABANDONED_IMPORTS('A'),
   /** Amendment id to the epoch of its last abort. */
   ABORTS('e'),
   /** Epoch to the amendment id that it aborted, for expiry. */
@@ -76,6 +83,13 @@ enum Table {
 
   byte[] createKey(ChangePart.Chunk chunk) {
     return appendNumber(createKey(chunk.readSnapshot()), chunk.nonce());
+  }
+
+  byte[] createKey(ImportChunkId id) {
+    ByteWriter output = new ByteWriter();
+    output.writeByte(tag);
+    id.write(output);
+    return output.toByteArray();
   }
 
   /** Returns the key with the same parts in this table. */

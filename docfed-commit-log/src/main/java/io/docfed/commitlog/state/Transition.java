@@ -9,6 +9,7 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
@@ -37,11 +38,13 @@ final class Transition {
   private final EntryTime time;
   private final LogState state;
   private final List<KeyValueStore.Entry> writes = new ArrayList<>();
+  private final ImportUploads imports;
 
   Transition(KeyValueStore store, Archive archive, long index, EntryTime time) {
     this.store = store;
     this.archive = archive;
     this.time = time;
+    imports = new ImportUploads(store, archive, writes);
     state = archive.getState().copy();
     state.appliedIndex = index;
     state.logMillis = Math.max(state.logMillis, time.logMillis());
@@ -49,7 +52,13 @@ final class Transition {
   }
 
   Decision execute(Command command) {
+    if (!state.retention.equals(archive.getState().retention)) {
+      imports.expireImports(state.logMillis, getImportId(command));
+    }
     return switch (command) {
+      case Command.UploadImport(ImportChunkId id, byte[] bytes) ->
+          imports.storeChunk(id, bytes, state.logMillis);
+      case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
       case Command.Amend(AmendmentBatch batch) -> commitAmendments(batch);
       case Command.Upload upload -> storeChunk(upload);
       case Command.Import request -> commitImport(request);
@@ -57,6 +66,14 @@ final class Transition {
       case Command.PutMetadata entry -> putMetadata(entry);
       case Command.UpdateMetadata update -> updateMetadata(update);
       case Command.AssignLogId(long logId) -> assignLogId(logId);
+    };
+  }
+
+  private static String getImportId(Command command) {
+    return switch (command) {
+      case Command.UploadImport upload -> upload.id().importId();
+      case Command.Import request -> request.importId();
+      default -> "";
     };
   }
 
@@ -177,6 +194,9 @@ final class Transition {
     if (number != 0) {
       return new Decision.Duplicate(0, number);
     }
+    if (imports.isAbandoned(request.importId())) {
+      return new Decision.Aborted(0);
+    }
     if (request.checkedSnapshot() < Math.max(state.lastImport, state.lastCreate)) {
       return new Decision.Conflict();
     }
@@ -185,6 +205,7 @@ final class Transition {
             new CommitRecord.Import(
                 request.importId(), request.manifestsByShard(), request.idBounds()));
     putNumber(key, state.lastImport);
+    imports.endUpload(request.importId());
     return new Decision.Accepted(state.lastImport);
   }
 

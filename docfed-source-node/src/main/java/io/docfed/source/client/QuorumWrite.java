@@ -6,9 +6,11 @@ import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.source.wire.WriteAcknowledgement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one write to some replicas of a shard, and completes when a write quorum has it. */
@@ -20,6 +22,8 @@ final class QuorumWrite {
 
   private final ReplicaSet replicaSet;
   private final List<Replica> acknowledged = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
+  private volatile long quorumNanos;
   private int pendingCount;
   private int requiredCount;
   private @Nullable DocfedException lastFailure;
@@ -54,6 +58,25 @@ final class QuorumWrite {
     }
   }
 
+  /**
+   * Completes after the quorum with the replicas that have acknowledged. The others get as long
+   * again as the quorum took, and at least minGracePeriod.
+   */
+  CompletableFuture<List<Replica>> awaitSlowReplicas(Duration minGracePeriod) {
+    return quorumReached
+        .thenCompose(
+            _ ->
+                allAnswered.completeOnTimeout(
+                    List.of(),
+                    Math.max(minGracePeriod.toNanos(), quorumNanos - startNanos),
+                    TimeUnit.NANOSECONDS))
+        .thenApply(_ -> listAcknowledged());
+  }
+
+  private synchronized List<Replica> listAcknowledged() {
+    return List.copyOf(acknowledged);
+  }
+
   private synchronized void recordResponse(Replica replica, WriteAcknowledgement acknowledgement) {
     acknowledged.add(replica);
     if (acknowledgement == WriteAcknowledgement.NEEDS_MAJORITY) {
@@ -73,6 +96,7 @@ final class QuorumWrite {
   private void countOutcome() {
     pendingCount--;
     if (acknowledged.size() >= requiredCount) {
+      quorumNanos = quorumReached.isDone() ? quorumNanos : System.nanoTime();
       quorumReached.complete(null);
     } else if (acknowledged.size() + pendingCount < requiredCount) {
       quorumReached.completeExceptionally(

@@ -28,11 +28,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages an import on all replicas of a shard. One that fails a message gets no more, and copies a
- * peer when it reaches the import in the log.
+ * Stages an import on all replicas of a shard. One that fails a message, or falls far behind the
+ * quorum, gets no more, and copies a peer when it reaches the import in the log.
  */
 final class RemoteImport implements ShardImport {
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A replica that is dropped must later copy the whole shard. */
+  private static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(10);
 
   private final ReplicaSet replicaSet;
   private final String importId;
@@ -139,8 +142,7 @@ final class RemoteImport implements ShardImport {
   }
 
   private void awaitWrite(QuorumWrite write) {
-    deadline.await(write.quorumReached);
-    liveReplicas.retainAll(deadline.await(write.allAnswered));
+    liveReplicas.retainAll(deadline.await(write.awaitSlowReplicas(MIN_GRACE_PERIOD)));
     checkQuorum(liveReplicas);
   }
 

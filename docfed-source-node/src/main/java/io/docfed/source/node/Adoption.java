@@ -77,6 +77,9 @@ final class Adoption {
             && storage.call(data -> hasNoCommit(data) && data.hasDocuments(lifetime)))) {
       return Result.ACCEPTED;
     }
+    if (storage.call(this::hasUnfinishedCopy)) {
+      return Result.DIFFERENT;
+    }
     String ownChecksum = storage.call(this::resolveChecksum);
     if (!ownChecksum.equals(COPY_MARKER) && !ownChecksum.equals(entry.checksum())) {
       if (entry.checksum() == null || mayReplaceEntry(lastCommit)) {
@@ -142,6 +145,13 @@ final class Adoption {
 
   private boolean hasNoCommit(ShardData data) {
     return state.getAppliedCommit() == 0 && data.versions.getPartialCommit() == 0;
+  }
+
+  /** A node saves its checksum before the first commit, and a copy does so with its last write. */
+  private boolean hasUnfinishedCopy(ShardData data) {
+    return state.getAppliedCommit() == 0
+        && data.store.getPendingImportPosition() != 0
+        && data.readJournalText(JOURNAL_KEY) == null;
   }
 
   private String resolveChecksum(ShardData data) {

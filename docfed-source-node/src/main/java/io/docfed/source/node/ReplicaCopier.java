@@ -10,12 +10,14 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +90,17 @@ final class ReplicaCopier {
       var _ = stream.readItem();
       startListener.run();
       storage.replaceWithFiles(stream);
+    } catch (DocfedException e) {
+      if (e.getCode() == ErrorCode.SOURCE_ERROR) {
+        // The replica holds the damage, unless it arose here.
+        replica.send(
+            Lane.BULK,
+            SourceMethods.VERIFY_FILES,
+            new byte[0],
+            Deadline.createUnlimited(),
+            ResponseListener.createCompleting(new CompletableFuture<>()));
+      }
+      throw e;
     }
   }
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -130,6 +131,24 @@ public final class ShardStorage implements AutoCloseable {
       }
     } finally {
       exclusive.unlock();
+    }
+  }
+
+  boolean isInUse() {
+    return gate.isReadLocked();
+  }
+
+  /** Returns once the disk has completed or failed a small write. */
+  void probeDisk() {
+    try {
+      Files.write(
+          directory.resolve("disk-probe"),
+          new byte[1],
+          StandardOpenOption.CREATE,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.DSYNC);
+    } catch (IOException _) {
+      // A disk that refuses a write is not stalled.
     }
   }
 

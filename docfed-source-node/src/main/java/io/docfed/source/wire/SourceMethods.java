@@ -58,5 +58,8 @@ public final class SourceMethods {
   /** A {@link #SUBQUERY} to a managed source that also reads the rows that its views hide. */
   public static final int STORED_ROWS_SUBQUERY = 135;
 
+  /** Has the node read all files of its store, and stop if one is damaged. */
+  public static final int VERIFY_FILES = 129;
+
   private SourceMethods() {}
 }

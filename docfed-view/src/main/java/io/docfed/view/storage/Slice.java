@@ -77,6 +77,8 @@ public final class Slice implements AutoCloseable {
         StoreProvider.forSource(view.source())
             .open(view.schema(), new Shard(0, view.source(), 0), directory, true);
     try {
+      // A view that lacks an import is built again.
+      store.deleteQuarantinedFiles();
       versions = new VersionedStore(view.source(), store, true);
     } catch (RuntimeException e) {
       store.close();
