@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -22,6 +23,29 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PostgresJdbcTest extends JdbcTestBase {
+  @Test
+  void repeatableReadKeepsTheSnapshotOfAFailedFirstStatement() throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    Savepoint start = connection.setSavepoint();
+    assertThatThrownBy(
+            () ->
+                readColumn(
+                    connection, "SELECT 1 / (order_id - 101) FROM orders ORDER BY order_id", 1))
+        .hasMessageContaining("division by zero");
+    connection.rollback(start);
+    admin
+        .post(
+            "/v1/amendments",
+            "{\"amendment_id\": \"late\", \"type\": \"orders\", \"id\": 111, \"set\": {\"customer\": \"late\"}}")
+        .getOk();
+
+    String sql = "SELECT customer FROM orders WHERE order_id = 111";
+    assertThat(readColumn(connection, sql, 1)).containsExactly("c1");
+    connection.commit();
+    assertThat(readColumn(connection, sql, 1)).containsExactly("late");
+  }
+
   @Test
   void runsTheSearchInTextAndThenBinaryFormat() throws SQLException {
     PreparedStatement search =

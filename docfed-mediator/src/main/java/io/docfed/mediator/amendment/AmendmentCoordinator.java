@@ -46,6 +46,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   private final CoordinatorContext context;
   private final DocumentParser documents;
   private final Forwarder forwarder;
+  private final DocumentLeases leases;
   private final DocumentQueues queues;
   private final LargeWritePermits largeRequests = new LargeWritePermits();
   private final Cache<AccessPolicy, PolicyGuard> guards =
@@ -113,11 +114,13 @@ public final class AmendmentCoordinator implements AmendmentService {
             new LargeWritePermits());
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
-    queues = new DocumentQueues(context, forwarder::recordConflict);
+    leases = new DocumentLeases(peers.ownName(), peers.otherMediators());
+    queues = new DocumentQueues(context, leases, forwarder::recordConflict);
   }
 
-  /** Serves the amendments that other mediators forward. */
+  /** Serves the amendments that other mediators forward, and their leases. */
   public void addRoutes(Routes routes) {
+    routes.addBlocking(DocumentLeases.METHOD, leases::recordLease);
     routes.addBlocking(
         Forwarder.METHOD,
         call -> {

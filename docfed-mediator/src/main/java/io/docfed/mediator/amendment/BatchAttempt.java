@@ -110,7 +110,8 @@ final class BatchAttempt {
     writer.addMember(
         amendment.request.info(),
         amendment.epoch,
-        sink -> draft.apply(amendment.request, amendment.guard, sink));
+        sink -> draft.apply(amendment.request, amendment.guard, sink),
+        () -> draft.listTargets(amendment.request));
   }
 
   /**

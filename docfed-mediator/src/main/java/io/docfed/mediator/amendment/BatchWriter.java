@@ -19,6 +19,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.client.RangeRegistry;
 import java.time.Duration;
@@ -28,7 +29,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -70,9 +73,15 @@ final class BatchWriter {
 
   /**
    * Adds the amendment whose changes the producer gives. If that throws, the batch is unchanged.
+   *
+   * @param targets lists the sources that must be writable before the first chunk is uploaded
    */
-  void addMember(AmendmentInfo info, long epoch, Consumer<ChangeRouter.Sink> producer) {
-    MemberChanges changes = new MemberChanges();
+  void addMember(
+      AmendmentInfo info,
+      long epoch,
+      Consumer<ChangeRouter.Sink> producer,
+      Supplier<Set<Source>> targets) {
+    MemberChanges changes = new MemberChanges(targets);
     try {
       producer.accept(changes);
     } finally {
@@ -81,6 +90,7 @@ final class BatchWriter {
       }
     }
     members.add(new AmendmentBatch.Member(info, epoch, changes.finish()));
+    inlineByteCount += Codecs.encode(info::write).length;
   }
 
   /** Returns the members once every affected shard holds their changes durably. */
@@ -106,6 +116,21 @@ final class BatchWriter {
     return members;
   }
 
+  /**
+   * The log keeps the chunks of a refused amendment for minutes, so resends during an outage would
+   * fill its disks.
+   */
+  private void checkWritable(Set<Source> sources) {
+    SourceCalls<Void> calls = new SourceCalls<>();
+    Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
+    sources.forEach(
+        source ->
+            calls.add(
+                source,
+                writer.prepare(federation.getShard(source, id), List.of(), snapshot, deadline)));
+    calls.awaitAll();
+  }
+
   private ShardChange createChange(Source source, List<RowChange> rows) {
     Shard shard = federation.getShard(source, id);
     RangeRegistry.checkWritable(shard, IdRange.closed(id, id), log.getKnownMetadata());
@@ -124,7 +149,12 @@ final class BatchWriter {
   private final class MemberChanges implements ChangeRouter.Sink {
     private final Map<Source, SourceChanges> changesBySource = new LinkedHashMap<>();
     private long itemByteCount;
+    private final Supplier<Set<Source>> targets;
     private boolean holdsPermit;
+
+    MemberChanges(Supplier<Set<Source>> targets) {
+      this.targets = targets;
+    }
 
     @Override
     public void accept(Source source, RowChange change) {
@@ -154,6 +184,7 @@ final class BatchWriter {
             ErrorCode.OVERLOADED, "a large amendment must be alone in its batch");
       }
       if (!holdsPermit) {
+        checkWritable(targets.get());
         uploadPermits.acquire();
         holdsPermit = true;
       }

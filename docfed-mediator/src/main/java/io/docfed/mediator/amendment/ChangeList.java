@@ -10,14 +10,21 @@ import io.docfed.model.value.Row;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the changes that sources see into changes of the document's rows, in arrival order. */
 final class ChangeList {
-  private record RowId(int fragmentIndex, @Nullable Object key) {}
+  private record RowId(int fragmentIndex, @Nullable Object key) {
+    static RowId of(RowChange change) {
+      return new RowId(
+          change.fragmentIndex(),
+          change.fragmentIndex() == Schema.HEADER_INDEX ? null : change.getKey());
+    }
+  }
 
   /** One row. Only the fields that its sources hold are known. */
   static final class Entry {
@@ -35,7 +42,7 @@ final class ChangeList {
   }
 
   private final Schema schema;
-  private final Map<RowId, Entry> entries = new LinkedHashMap<>();
+  private final SequencedMap<RowId, Entry> entries = new LinkedHashMap<>();
 
   ChangeList(Schema schema) {
     this.schema = schema;
@@ -44,9 +51,8 @@ final class ChangeList {
   /** The source is null if the federation no longer has one with that name. */
   void add(String sourceName, @Nullable Source source, RowChange change) {
     Fragment fragment = schema.getFragment(change.fragmentIndex());
-    Object key = fragment.isHeader() ? null : change.getKey();
     Entry entry =
-        entries.computeIfAbsent(new RowId(fragment.index(), key), _ -> new Entry(fragment, key));
+        entries.computeIfAbsent(RowId.of(change), rowId -> new Entry(fragment, rowId.key()));
     FragmentView view = source == null ? null : source.findView(fragment);
     List<Field> fields = view == null ? fragment.fields() : view.fields();
     entry.sourceNames.add(sourceName);
@@ -65,6 +71,26 @@ final class ChangeList {
 
   @Nullable Entry findHeader() {
     return entries.get(new RowId(Schema.HEADER_INDEX, null));
+  }
+
+  /** Returns whether the list has an entry for the change's row. */
+  boolean contains(RowChange change) {
+    return entries.containsKey(RowId.of(change));
+  }
+
+  /** Removes the last entry if it is an item that only moves between sources. */
+  void removeLastIfMoved() {
+    Entry last = entries.isEmpty() ? null : entries.lastEntry().getValue();
+    if (last != null
+        && !last.fragment.isHeader()
+        && last.sourceNames.size() > 1
+        && Objects.equals(last.before, last.after)) {
+      entries.pollLastEntry();
+    }
+  }
+
+  void removeLast() {
+    entries.pollLastEntry();
   }
 
   int size() {

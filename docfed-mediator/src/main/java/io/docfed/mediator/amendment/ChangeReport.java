@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Streams;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
@@ -26,20 +27,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one user's view of past or proposed changes as JSON. */
 final class ChangeReport {
-  /**
-   * Rows that are joined at a time. In a larger amendment, a move shows as a delete and an insert.
-   */
+  /** Rows that are joined at a time, and the most that a preview lists. */
   private static final int WINDOW_SIZE = 10_000;
 
   private static final int MIN_SCANNED_COMMITS = 100;
@@ -70,23 +69,28 @@ final class ChangeReport {
     Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
     draft.readItems(List.of(request));
     ChangeList changes = new ChangeList(schema);
-    AtomicBoolean truncated = new AtomicBoolean();
+
     draft.previewChanges(
         request,
         guard,
         (source, change) -> {
-          if (changes.size() < WINDOW_SIZE) {
+          // The two halves of a row that moves are consecutive. One entry beyond the window may yet
+          // prove unchanged.
+          if (changes.size() <= WINDOW_SIZE || changes.contains(change)) {
             changes.add(source.name(), source, change);
-          } else {
-            truncated.set(true);
+            changes.removeLastIfMoved();
           }
         });
+    boolean isTruncated = changes.size() > WINDOW_SIZE;
+    if (isTruncated) {
+      changes.removeLast();
+    }
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
     json.writeNumberField("snapshot", snapshot.number());
     json.writeObjectField("version", header == null ? null : header.get(Schema.VERSION_FIELD));
     writeChanges(
-        json, changes, Iterators.peekingIterator(Collections.emptyIterator()), truncated.get());
+        json, changes, Iterators.peekingIterator(Collections.emptyIterator()), isTruncated);
     json.writeEndObject();
     json.flush();
   }
@@ -100,13 +104,13 @@ final class ChangeReport {
                 context.log().readHistory(id, before, count, Deadline.createUnlimited());
     List<Commit.Amendment> page = reader.readPage(beforeVersion, limit);
     // The log alone answers an unrestricted user, so history stays readable when a source is down.
-    if (page.isEmpty()
-        && beforeVersion == Long.MAX_VALUE
-        && context
-                .createReader(id, context.log().readSnapshot(Deadline.createUnlimited()))
-                .readHeader()
-            == null) {
-      throw Refusals.createNotFound(schema, id);
+    if (page.isEmpty() && beforeVersion == Long.MAX_VALUE && !guard.hasRowFilter()) {
+      Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
+      // The document may have been created or dropped between the two reads.
+      page = reader.readPage(snapshot.number() + 1, limit);
+      if (page.isEmpty() && context.createReader(id, snapshot).readHeader() == null) {
+        throw Refusals.createNotFound(schema, id);
+      }
     }
     long oldestVersion = page.isEmpty() ? 0 : page.getLast().getNumber();
     boolean hasMore = !page.isEmpty() && !reader.readPage(oldestVersion, 1).isEmpty();
@@ -201,7 +205,24 @@ final class ChangeReport {
   }
 
   private void writeAmendment(JsonGenerator json, Commit.Amendment commit) throws IOException {
-    PeekingIterator<ShardChange> parts = Iterators.peekingIterator(commit.changes().iterator());
+    try (ChangeSorter sorter = new ChangeSorter(commit.documentId())) {
+      // Only an update moves rows. A commit holds the two halves in the parts of different sources.
+      boolean needsSorting =
+          commit.info().kind() == AmendmentInfo.Kind.UPDATE
+              && (commit.isChunked() || countRows(commit) >= WINDOW_SIZE);
+      Iterator<ShardChange> parts =
+          needsSorting ? sorter.sortRows(commit.changes()) : commit.changes().iterator();
+      writeParts(json, commit, Iterators.peekingIterator(parts));
+    }
+  }
+
+  private static long countRows(Commit.Amendment commit) {
+    return Streams.stream(commit.changes()).mapToLong(part -> part.change().rows().size()).sum();
+  }
+
+  private void writeParts(
+      JsonGenerator json, Commit.Amendment commit, PeekingIterator<ShardChange> parts)
+      throws IOException {
     ChangeList changes = new ChangeList(schema);
     fillWindow(changes, parts);
     AmendmentInfo info = commit.info();
@@ -218,7 +239,10 @@ final class ChangeReport {
 
   /** The parts with header rows come first in a commit, and always share the first window. */
   private void fillWindow(ChangeList changes, PeekingIterator<ShardChange> parts) {
-    while (parts.hasNext() && (changes.size() < WINDOW_SIZE || hasHeaderRow(parts.peek()))) {
+    while (parts.hasNext()
+        && (changes.size() < WINDOW_SIZE
+            || hasHeaderRow(parts.peek())
+            || changes.contains(parts.peek().change().rows().getFirst()))) {
       ShardChange part = parts.next();
       Source source = sourcesByShardName.get(part.shardName());
       String sourceName = source == null ? part.shardName() : source.name();

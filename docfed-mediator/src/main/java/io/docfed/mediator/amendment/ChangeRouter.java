@@ -77,6 +77,9 @@ final class ChangeRouter {
   @Nullable StoredHeader routeHeader(
       @Nullable StoredHeader stored, @Nullable Row after, Sink sink) {
     Row before = stored == null ? null : stored.row();
+    if (after != null) {
+      DocumentValidator.checkRowSize(federation.getSchema().getHeader(), before, after);
+    }
     for (ViewGroup group : headerGroups) {
       if (after != null && (before == null || !hasEqualValues(group.fields(), before, after))) {
         DocumentValidator.checkHeaderGroup(group, after);
@@ -120,7 +123,8 @@ final class ChangeRouter {
   void routeItem(RowChange header, RowChange item, Sink sink) {
     Fragment collection = federation.getSchema().getFragment(item.fragmentIndex());
     if (item.after() != null) {
-      validator.checkItem(collection, requireNonNull(header.after()), item.after());
+      validator.checkChangedItem(
+          collection, requireNonNull(header.after()), item.before(), item.after());
     }
     for (Source source : federation.getGroup(collection).sources()) {
       Row before = selectItem(source, collection, header.before(), item.before());

@@ -17,6 +17,7 @@ import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -87,6 +88,43 @@ final class DocumentDraft {
         && update.edits().keySet().stream()
             .flatMap(collection -> router.listHolders(collection, current).stream())
             .anyMatch(source -> sourceNames.contains(source.name()));
+  }
+
+  /** Returns the managed sources that the request makes the document enter or leave. */
+  Set<Source> listTargets(AmendmentRequest request) {
+    Set<Source> targets = new LinkedHashSet<>();
+    switch (request.operation()) {
+      case AmendmentRequest.Create create -> {
+        RowChange header = new RowChange(Schema.HEADER_INDEX, null, create.header());
+        targets.addAll(router.listHolders(schema.getHeader(), create.header()));
+        create
+            .items()
+            .forEachItem(
+                (collection, item) ->
+                    router.routeItem(
+                        header,
+                        new RowChange(collection.index(), null, item),
+                        (source, _) -> targets.add(source)));
+      }
+      case AmendmentRequest.Update update -> {
+        Row before = requireNonNull(getHeader());
+        Row after = update.header().applyTo(before);
+        router.getHeaderSources().stream()
+            .filter(
+                source ->
+                    ChangeRouter.holdsDocument(source, before)
+                        != ChangeRouter.holdsDocument(source, after))
+            .forEach(targets::add);
+      }
+      case AmendmentRequest.Drop _ ->
+          schema
+              .fragments()
+              .forEach(
+                  fragment ->
+                      targets.addAll(router.listHolders(fragment, requireNonNull(getHeader()))));
+    }
+    targets.removeIf(Source::readOnly);
+    return targets;
   }
 
   boolean isVisible(PolicyGuard guard) {

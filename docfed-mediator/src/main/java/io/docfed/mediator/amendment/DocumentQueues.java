@@ -1,10 +1,12 @@
 package io.docfed.mediator.amendment;
 
+import com.google.common.base.Stopwatch;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,14 @@ final class DocumentQueues {
   private static final int MAX_BATCH_SIZE = 256;
   private static final int STRIPE_COUNT = 1024;
 
+  /** An attempt that took this long, and lost, is likely to lose again. */
+  private static final Duration SLOW_ATTEMPT_DURATION = Duration.ofMillis(200);
+
+  /** A lease lasts this long, plus twice as long as the attempt that lost. */
+  private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(5);
+
   private final CoordinatorContext context;
+  private final DocumentLeases leases;
   private final Consumer<DocumentId> conflictListener;
 
   /** Has an entry while a document has a worker. Lists change only inside the map's compute. */
@@ -33,7 +42,9 @@ final class DocumentQueues {
   /** By a hash of the document's id: the last commit that this mediator has made. */
   private final AtomicLongArray lastCommits = new AtomicLongArray(STRIPE_COUNT);
 
-  DocumentQueues(CoordinatorContext context, Consumer<DocumentId> conflictListener) {
+  DocumentQueues(
+      CoordinatorContext context, DocumentLeases leases, Consumer<DocumentId> conflictListener) {
+    this.leases = leases;
     this.context = context;
     this.conflictListener = conflictListener;
   }
@@ -78,10 +89,10 @@ final class DocumentQueues {
   /** Runs one attempt and updates {@code waiting}. Returns false if the queue has been removed. */
   private boolean runBatch(
       DocumentId id, List<PendingAmendment> waiting, @Nullable Snapshot knownSnapshot) {
-    runAttempt(
-        id,
-        List.copyOf(waiting.subList(0, Math.min(waiting.size(), MAX_BATCH_SIZE))),
-        knownSnapshot);
+    List<PendingAmendment> candidates =
+        List.copyOf(waiting.subList(0, Math.min(waiting.size(), MAX_BATCH_SIZE)));
+    leases.runUnlessLeased(
+        id, candidates.getFirst().retryDeadline, () -> runAttempt(id, candidates, knownSnapshot));
     for (PendingAmendment amendment : waiting) {
       if (amendment.isDone()
           && amendment.result.join() instanceof PendingAmendment.Accepted(long number)) {
@@ -94,6 +105,9 @@ final class DocumentQueues {
       }
     }
     waiting.removeIf(PendingAmendment::isDone);
+    if (waiting.stream().noneMatch(amendment -> amendment.hasLease)) {
+      leases.release(id);
+    }
     return takeArrivals(id, waiting);
   }
 
@@ -109,12 +123,14 @@ final class DocumentQueues {
           knownSnapshot == null
               ? context.log().readSnapshot(Deadline.createUnlimited())
               : knownSnapshot;
+      Stopwatch stopwatch = Stopwatch.createStarted();
       BatchAttempt attempt = new BatchAttempt(context, id, snapshot);
       if (knownSnapshot != null) {
         attempt.tryCreateWithoutReading(candidates.getFirst());
       }
       if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
         conflictListener.accept(id);
+        leaseIfSlow(id, candidates, stopwatch.elapsed());
       }
     } catch (DocfedException e) {
       candidates.forEach(amendment -> amendment.refuse(e));
@@ -123,6 +139,17 @@ final class DocumentQueues {
       LOG.error("An amendment of document {} failed", id, e);
       DocfedException error = new DocfedException(ErrorCode.INTERNAL, "internal error", e);
       candidates.forEach(amendment -> amendment.refuse(error));
+    }
+  }
+
+  private void leaseIfSlow(
+      DocumentId id, List<PendingAmendment> candidates, Duration attemptDuration) {
+    PendingAmendment first =
+        candidates.stream().filter(amendment -> !amendment.isDone()).findFirst().orElse(null);
+    if (first != null
+        && (first.maxBatchSize == 1 || attemptDuration.compareTo(SLOW_ATTEMPT_DURATION) >= 0)) {
+      first.recordLease();
+      leases.acquire(id, MIN_LEASE_DURATION.plus(attemptDuration.multipliedBy(2)));
     }
   }
 

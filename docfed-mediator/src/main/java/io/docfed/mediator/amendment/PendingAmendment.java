@@ -34,11 +34,16 @@ final class PendingAmendment {
   final PolicyGuard guard;
   final LogHead startHead;
   final long epoch;
-  final Deadline retryDeadline = Deadline.after(RETRY_TIMEOUT);
+
   final CompletableFuture<Result> result = new CompletableFuture<>();
 
   /** Halved after a batch failed for a reason that may concern only some of its members. */
   int maxBatchSize = Integer.MAX_VALUE;
+
+  Deadline retryDeadline = Deadline.after(RETRY_TIMEOUT);
+
+  /** Whether the mediator holds the document's lease for this request. */
+  boolean hasLease;
 
   private @Nullable SourceReader earlyReader;
 
@@ -61,6 +66,14 @@ final class PendingAmendment {
     SourceReader reader = earlyReader;
     earlyReader = null;
     return reader;
+  }
+
+  /** The first lease restarts the timeout, which one slow attempt may have used up. */
+  void recordLease() {
+    if (!hasLease) {
+      hasLease = true;
+      retryDeadline = Deadline.after(RETRY_TIMEOUT);
+    }
   }
 
   boolean isDone() {

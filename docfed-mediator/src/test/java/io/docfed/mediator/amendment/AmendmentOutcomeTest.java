@@ -10,22 +10,27 @@ import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -295,8 +300,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     assertThat(listRows("south")).hasSize(102);
   }
 
-  @Test
-  void mediatorsRouteContendedDocumentToOneOwnerAndSurviveItsLoss() throws Exception {
+  private static List<Topology.Node> createMediatorNodes() throws IOException {
     List<Topology.Node> nodes = new ArrayList<>();
     for (String name : List.of("mediator-1", "mediator-2", "mediator-3")) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -305,6 +309,79 @@ class AmendmentOutcomeTest extends AmendmentFixture {
                 name, Topology.Role.MEDIATOR, null, 0, "127.0.0.1", socket.getLocalPort()));
       }
     }
+    return nodes;
+  }
+
+  @Test
+  void largeAmendmentCommitsWhileAnotherMediatorKeepsAmendingItsDocument() throws Exception {
+    Topology topology = new Topology(createMediatorNodes());
+    try (Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-test"), 1);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        AmendmentCoordinator slow =
+            createCoordinator(
+                AmendmentCoordinator.Peers.connect(topology, "mediator-1", transport))) {
+      Routes routes = new Routes();
+      coordinator.addRoutes(routes);
+      var _ = transport.listen(topology.getNode("mediator-2"), routes);
+      List<CompletableFuture<AmendmentOutcome>> rivals = new CopyOnWriteArrayList<>();
+      stepListener =
+          step -> {
+            if (step == Step.PREPARED && rivals.stream().allMatch(Future::isDone)) {
+              CompletableFuture<AmendmentOutcome> rival = new CompletableFuture<>();
+              rivals.add(rival);
+              threads.execute(() -> rival.complete(amend("'set': {'total': 2}")));
+              rival
+                  .copy()
+                  .completeOnTimeout(null, rivals.size() == 1 ? 60 : 1, TimeUnit.SECONDS)
+                  .join();
+            }
+          };
+
+      assertThat(
+              send(
+                  slow, createBody("large", formatTags("upsert", 10_000)), Principal.ADMINISTRATOR))
+          .isInstanceOf(AmendmentOutcome.Committed.class);
+
+      assertThat(rivals)
+          .hasSizeGreaterThan(1)
+          .map(CompletableFuture::join)
+          .allMatch(AmendmentOutcome.Committed.class::isInstance);
+    }
+  }
+
+  @Test
+  void largeAmendmentUploadsNothingWhileOneOfItsSourcesIsUnreachable() {
+    commit("'drop': true");
+    String create =
+        formatTags("create", 50_000)
+            .replace("{'tags'", "{'region': 'N', 'total': 1, 'tags'")
+            .replace("]}", "], 'items': [{'number': 1, 'shipped': '2019-01-01'}]}");
+    Set<String> logMethods = ConcurrentHashMap.newKeySet();
+    losesRequest =
+        method -> {
+          logMethods.add(method);
+          return false;
+        };
+    sources.unreachable.add("old");
+
+    assertThat(describeRefusal(amend(create))).startsWith("SOURCE_UNREACHABLE: unreachable: old");
+    assertThat(logMethods).doesNotContain("uploadChunk");
+
+    sources.unreachable.clear();
+    sources.unreachable.add("new");
+    commit(create);
+    assertThat(logMethods).contains("uploadChunk");
+  }
+
+  private static String formatTags(String operation, int count) {
+    return IntStream.range(0, count)
+        .mapToObj("{'tag': 'tag %d'}"::formatted)
+        .collect(Collectors.joining(",", "'" + operation + "': {'tags': [", "]}"));
+  }
+
+  @Test
+  void mediatorsRouteContendedDocumentToOneOwnerAndSurviveItsLoss() throws Exception {
+    List<Topology.Node> nodes = createMediatorNodes();
     Topology topology = new Topology(nodes);
     try (Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-test"), 1);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

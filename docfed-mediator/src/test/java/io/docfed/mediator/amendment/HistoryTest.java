@@ -10,12 +10,15 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.JsonInput;
+import io.docfed.model.value.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +30,65 @@ class HistoryTest extends AmendmentFixture {
   @BeforeEach
   void createOrder() {
     commit(ORDER);
+  }
+
+  @Test
+  void largeMoveListsOnlyTheRowsThatChange() throws IOException {
+    commit("'drop': true");
+    String tags =
+        IntStream.range(0, 30_000)
+            .mapToObj("{'tag': 'a rather long tag %05d'}"::formatted)
+            .collect(Collectors.joining(","));
+    commit("'create': {'region': 'N', 'total': 1, 'tags': [" + tags + "]}");
+    String move = "'set': {'region': 'S'}, 'delete': {'tags': ['a rather long tag 29999']}";
+    ChangeFormat format = new ChangeFormat(0, 100_000, false);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    coordinator.writePreview(
+        toStream(createBody("preview", move)), format, Principal.ADMINISTRATOR, output);
+    commit(move);
+
+    for (JsonNode report :
+        List.of(
+            JsonInput.MAPPER.readTree(output.toByteArray()),
+            readHistory(Long.MAX_VALUE, 1, format, Principal.ADMINISTRATOR).at("/amendments/0"))) {
+      assertThat(report.get("changes").size()).isEqualTo(2);
+      assertThat(report.findValuesAsText("key")).containsExactly("null", "a rather long tag 29999");
+      assertThat(report.get("changes_truncated").asBoolean()).isFalse();
+    }
+  }
+
+  @Test
+  void documentThatIsDroppedDuringTheReadIsFound() throws IOException {
+    DocumentId id = DocumentId.of(2);
+    sources.publishRow(
+        FEDERATION.getShards().getFirst(),
+        id,
+        FEDERATION.getSchema().getHeader(),
+        Row.of(1L, "N", 100L));
+    sources.publishRow(
+        FEDERATION.getShard(FEDERATION.findSource("notes"), id),
+        id,
+        FEDERATION.getSchema().getHeader(),
+        Row.of());
+    losesResponse =
+        method -> {
+          if (method.equals("readHistory")) {
+            losesResponse = _ -> false;
+            assertThat(
+                    send(
+                        coordinator,
+                        "{'amendment_id': 'drop', 'type': 'orders', 'id': 2, 'drop': true}",
+                        Principal.ADMINISTRATOR))
+                .isInstanceOf(AmendmentOutcome.Committed.class);
+          }
+          return false;
+        };
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+    coordinator.writeHistory(
+        id, Long.MAX_VALUE, 1, ChangeFormat.DEFAULT, Principal.ADMINISTRATOR, output);
+
+    assertThat(output.toString(UTF_8)).contains("\"operation\":\"drop\"");
   }
 
   @Test

@@ -150,7 +150,8 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   /** Adds a row to a read-only source, as its owner would. */
   synchronized void publishRow(Shard shard, DocumentId id, Fragment fragment, Row row) {
     getRows(new RowId(shard.getName(), id, fragment.index()))
-        .put(fragment.isHeader() ? "" : row.getKey(), List.of(new Version(0, row)));
+        .put(
+            fragment.isHeader() ? "" : row.getKey(), new ArrayList<>(List.of(new Version(0, row))));
   }
 
   private void applyCommit(Commit.Amendment commit) {

@@ -1,5 +1,6 @@
 package io.docfed.model.json;
 
+import com.google.common.base.Utf8;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -14,14 +15,19 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that rows have their required fields and that some source's view selects them. A failure
  * is INVALID_REQUEST. Thread-safe.
  */
 public final class DocumentValidator {
+  /** A commit holds a changed row before and after in one log entry of at most 16 MiB. */
+  private static final int MAX_ROW_TEXT_BYTES = 15 << 19;
+
   private final Federation federation;
 
   public DocumentValidator(Federation federation) {
@@ -31,6 +37,7 @@ public final class DocumentValidator {
   /** Checks a whole header: each of its fields must have a source. */
   public void checkHeader(Row header) {
     checkRequiredFields(federation.getSchema().getHeader(), header);
+    checkRowSize(federation.getSchema().getHeader(), null, header);
     for (ViewGroup group : federation.getGroups()) {
       if (group.fragment().isHeader()) {
         checkHolder(group, header, header);
@@ -46,8 +53,38 @@ public final class DocumentValidator {
 
   /** Checks a whole item of the document that has this header. */
   public void checkItem(Fragment collection, Row header, Row item) {
+    checkChangedItem(collection, header, null, item);
+  }
+
+  /** Like {@link #checkItem}, for an item that replaces {@code before} unless that is null. */
+  public void checkChangedItem(Fragment collection, Row header, @Nullable Row before, Row item) {
+    checkRowSize(collection, before, item);
     checkRequiredFields(collection, item);
     checkHolder(federation.getGroup(collection), header, item);
+  }
+
+  /** Throws LIMIT_EXCEEDED if the row is, or grows, too large for a later amendment. */
+  public static void checkRowSize(Fragment fragment, @Nullable Row before, Row after) {
+    // A character has at most three bytes, so most rows need no count.
+    if (3 * measureText(fragment, after, String::length) <= MAX_ROW_TEXT_BYTES) {
+      return;
+    }
+    long byteCount = measureText(fragment, after, Utf8::encodedLength);
+    if (byteCount > MAX_ROW_TEXT_BYTES
+        && (before == null || byteCount > measureText(fragment, before, Utf8::encodedLength))) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a row of %s has %d bytes of text, and the limit is %d"
+              .formatted(fragment, byteCount, MAX_ROW_TEXT_BYTES));
+    }
+  }
+
+  private static long measureText(Fragment fragment, Row row, ToIntFunction<String> length) {
+    long total = 0;
+    for (Field field : fragment.fields()) {
+      total += row.get(field) instanceof String text ? length.applyAsInt(text) : 0;
+    }
+    return total;
   }
 
   public static void checkRequiredFields(Fragment fragment, Row row) {

@@ -311,6 +311,7 @@ final class QueryRunner {
         protocol.queries.execute(
             query, request.getPrincipal(), request.start(settings.getTimeoutMillis()));
     portal.result = result;
+    transaction.recordSnapshot(result.getSummary().snapshot());
     if (query.maxCollectionSize() < Integer.MAX_VALUE
         && result.getColumns().stream().anyMatch(ResultColumn::isCollection)) {
       writer.writeWarning(
@@ -327,7 +328,6 @@ final class QueryRunner {
   private void reportProgress(
       Portal portal, ActiveRequest request, QuerySummary summary, boolean hasMore) {
     request.recordResult(portal.sentRowCount, summary.snapshot());
-    transaction.recordSnapshot(summary.snapshot());
     if (!summary.unreachableSources().equals(portal.reportedUnreachableSources)) {
       portal.reportedUnreachableSources = summary.unreachableSources();
       writer.writeWarning(

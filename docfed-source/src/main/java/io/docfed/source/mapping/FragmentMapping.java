@@ -27,6 +27,9 @@ public record FragmentMapping(
     IdMapping ids,
     List<FieldMapping> fields,
     boolean mayBeAbsent) {
+  /** The {@code _version} of a managed document that the engine has never written. */
+  public static final long ADOPTED_VERSION = 1;
+
   /**
    * Reads {@code store.options.mapping}: for each fragment of the source, in order, its {@code
    * name}, {@code identity} and {@code fields}. Whatever is absent keeps its global name.

@@ -21,6 +21,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Values;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScannedRow;
@@ -448,7 +449,9 @@ final class ManagedMongoStore extends MongoStore {
                       row.row()
                           .with(
                               Schema.VERSION_FIELD,
-                              SideCollections.readNumber(record, SideCollections.VERSION)))
+                              Math.max(
+                                  FragmentMapping.ADOPTED_VERSION,
+                                  SideCollections.readNumber(record, SideCollections.VERSION))))
                   : row);
         }
       }

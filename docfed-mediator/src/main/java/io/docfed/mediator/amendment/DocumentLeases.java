@@ -1,0 +1,118 @@
+package io.docfed.mediator.amendment;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.model.Deadline;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
+import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.ServerCall;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Lets a slow amendment pause the other mediators' amendments of its document. The log accepts the
+ * first of two conflicting commits, so a stream of quick ones would otherwise starve it. A lease
+ * only saves retries: the log's conflict check keeps any disagreement safe. Thread-safe.
+ */
+final class DocumentLeases {
+  static final int METHOD = 205;
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private record Lease(String holderName, Deadline expiry) {}
+
+  private final String ownName;
+  private final List<Peer> otherMediators;
+  private final Map<DocumentId, Lease> foreignLeases = new ConcurrentHashMap<>();
+  private final Set<DocumentId> leasedIds = ConcurrentHashMap.newKeySet();
+  private final Set<DocumentId> runningIds = ConcurrentHashMap.newKeySet();
+
+  DocumentLeases(String ownName, List<Peer> otherMediators) {
+    this.ownName = ownName;
+    this.otherMediators = otherMediators;
+  }
+
+  /** Takes or extends the lease, and returns once the others' running attempts have ended. */
+  void acquire(DocumentId id, Duration duration) {
+    leasedIds.add(id);
+    sendLease(id, duration).exceptionally(_ -> null).join();
+  }
+
+  void release(DocumentId id) {
+    if (leasedIds.remove(id)) {
+      CompletableFuture<Void> _ = sendLease(id, Duration.ZERO);
+    }
+  }
+
+  private CompletableFuture<Void> sendLease(DocumentId id, Duration duration) {
+    ByteWriter request = new ByteWriter();
+    id.write(request);
+    request.writeString(ownName);
+    request.writeVarLong(duration.toMillis());
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (Peer peer : otherMediators) {
+      responses.add(new CompletableFuture<>());
+      peer.send(
+          Lane.INTERACTIVE,
+          METHOD,
+          request.toByteArray(),
+          Deadline.after(CALL_TIMEOUT),
+          ResponseListener.createCompleting(responses.getLast()));
+    }
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new));
+  }
+
+  /** Serves {@link #METHOD}. A duration of 0 ends the caller's lease. */
+  byte[] recordLease(ServerCall call) {
+    ByteReader input = new ByteReader(call.getPayload());
+    DocumentId id = DocumentId.read(input);
+    Lease lease = new Lease(input.readString(), Deadline.afterMillis(input.readVarLong()));
+    foreignLeases.compute(
+        id,
+        (_, earlier) ->
+            earlier == null
+                    || !lease.expiry().isExpired()
+                    || earlier.holderName().equals(lease.holderName())
+                ? lease
+                : earlier);
+    foreignLeases.values().removeIf(any -> any.expiry().isExpired());
+    while (isPaused(id) && runningIds.contains(id) && !call.getDeadline().isExpired()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return new byte[0];
+  }
+
+  /** Runs the attempt once no other mediator has the lease, unless {@code deadline} ends first. */
+  void runUnlessLeased(DocumentId id, Deadline deadline, Runnable attempt) {
+    while (true) {
+      runningIds.add(id);
+      try {
+        if (!isPaused(id)) {
+          attempt.run();
+          return;
+        }
+      } finally {
+        runningIds.remove(id);
+      }
+      if (deadline.isExpired()) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /** Two holders ignore each other, so that one of them commits. */
+  private boolean isPaused(DocumentId id) {
+    Lease lease = foreignLeases.get(id);
+    return lease != null && !lease.expiry().isExpired() && !leasedIds.contains(id);
+  }
+}

@@ -1,0 +1,13 @@
+# A row above 8 MiB could be created, but not amended
+
+`leads/large-header-cannot-be-amended`. Found by a model tester who followed earlier leads.
+
+**How it showed.** A document with nine `VARCHAR` fields of almost 1 MiB was created. Every later amendment got 413: a log entry has 18864194 bytes, the limit is 16777216.
+
+**Cause.** A commit holds the header, and each changed item, before and after in one log entry.
+
+**Fix.** A row with more than 7.5 MiB of text is refused by `create`, `set`, `insert`, `upsert` and imports, unless it was already that large and does not grow. Logging only the changed fields would lift the limit, but needs a new format. A batch now counts its members' reasons towards its size too.
+
+**Test.** `RowSizeTest`.
+
+**Cost.** A new limit. A stored or adopted header above 8 MiB still accepts only an amendment that shrinks it, or a `drop`.
