@@ -1,11 +1,14 @@
 package io.docfed.source.node;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
@@ -16,17 +19,35 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The prepared changes of a shard. They make an amendment durable here before it commits, and are
- * never read: the commit carries the changes again. Thread-safe.
+ * never applied: the commit carries the changes again. Thread-safe.
  */
 final class Intents {
   private static final String PREFIX = "intent/";
   private static final int MAX_COUNT = 200_000;
 
+  /** Above this many, undecided changes slow each trial down noticeably. */
+  private static final int MAX_IDLE_UNDECIDED_COUNT = 16;
+
+  /** An intent that is still undecided after this time has most likely been abandoned. */
+  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** A journal key, the snapshot that its change was computed from, and the values it reserves. */
-  record Intent(String key, DocumentId id, long snapshot, List<ConstraintValue> constraintValues) {}
+  record Intent(
+      String key,
+      DocumentId id,
+      long snapshot,
+      List<ConstraintValue> constraintValues,
+      long startNanos) {}
+
+  /**
+   * @param needsMajority whether the changes can conflict with those of other documents
+   */
+  record Trial(List<ConstraintValue> reservedValues, boolean needsMajority) {}
 
   private final Store store;
   private final VersionedStore versions;
@@ -36,14 +57,25 @@ final class Intents {
   /** Held from the check of a change until its values are reserved. */
   private final Object checkLock = new Object();
 
+  private final ChangeTrials trials;
+
+  /** Covers the commits that can have overtaken a prepare. */
+  private final Cache<DocumentId, Long> lastCommitsById =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
+
   private volatile int intentCount;
+
+  /** When an intent last kept another change from being accepted, or null if that is long ago. */
+  private volatile @Nullable Long conflictNanos;
 
   Intents(Store store, VersionedStore versions) {
     this.store = store;
     this.versions = versions;
+    trials = new ChangeTrials(store);
   }
 
   void load() {
+    boolean tracksChanges = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     store.scanJournal(
         PREFIX,
         (key, value) -> {
@@ -54,7 +86,14 @@ final class Intents {
             values.add(ConstraintValue.read(input));
           }
           reservations.reserve(values);
-          track(List.of(new Intent(key, DocumentId.read(input), snapshot, values)));
+          DocumentChange change =
+              tracksChanges
+                  ? DocumentChange.read(input)
+                  : new DocumentChange(DocumentId.read(input), List.of());
+          if (tracksChanges) {
+            trials.addUndecided(change.id(), snapshot, List.of(change));
+          }
+          track(List.of(new Intent(key, change.id(), snapshot, values, System.nanoTime())));
         });
   }
 
@@ -62,13 +101,13 @@ final class Intents {
     return intentCount;
   }
 
-  /** Has the store check the change, and encodes its intent into puts, for {@link #save}. */
-  Intent checkAndEncode(long snapshot, DocumentChange change, Map<String, byte[]> puts) {
-    if (intentCount >= MAX_COUNT) {
-      throw new DocfedException(
-          ErrorCode.OVERLOADED, "the source holds " + intentCount + " uncommitted intents");
-    }
-    List<ConstraintValue> values = checkAndReserve(change);
+  /** Encodes the intent of a change that has passed its trial into puts, for {@link #save}. */
+  Intent encodeIntent(
+      long snapshot,
+      DocumentChange change,
+      List<ConstraintValue> values,
+      Map<String, byte[]> puts) {
+
     String key = PREFIX + snapshot + "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     ByteWriter output = new ByteWriter(512);
     output.writeVarLong(snapshot);
@@ -76,16 +115,79 @@ final class Intents {
     values.forEach(value -> value.write(output));
     change.write(output);
     puts.put(key, output.toByteArray());
-    return new Intent(key, change.id(), snapshot, values);
+    return new Intent(key, change.id(), snapshot, values, System.nanoTime());
   }
 
-  private List<ConstraintValue> checkAndReserve(DocumentChange change) {
+  /**
+   * Has the store try a document's consecutive changes, and reserves what they need. The caller
+   * must save an intent with those values.
+   *
+   * @param isLarge whether the changes may not be kept in memory
+   */
+  Trial checkAndReserve(
+      long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
+    if (intentCount >= MAX_COUNT) {
+      throw new DocfedException(
+          ErrorCode.OVERLOADED, "the source holds " + intentCount + " uncommitted intents");
+    }
+    boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     synchronized (checkLock) {
       long checkedPosition = versions.getPosition();
-      List<ConstraintValue> values = store.checkChanges(List.of(change));
-      reservations.checkAvailable(values, checkedPosition);
+      List<ConstraintValue> values;
+      try {
+        values = store.checkChanges(changes);
+      } catch (DocfedException e) {
+        // The store has judged other rows than the changes expect. The log will reject them, and
+        // the mediator then tries again.
+        if (e.getCode() == ErrorCode.INVALID_REQUEST && getLastCommit(id) > snapshot) {
+          return new Trial(List.of(), false);
+        }
+        throw e;
+      }
+      try {
+        reservations.checkAvailable(values, checkedPosition);
+        if (hasTriggers) {
+          trials.checkAfterUndecided(id, changes, checkedPosition);
+        }
+      } catch (DocfedException e) {
+        conflictNanos = System.nanoTime();
+        throw e;
+      }
       reservations.reserve(values);
-      return values;
+      if (hasTriggers && !isLarge) {
+        trials.addUndecided(id, snapshot, changes);
+        // A slow replica may get the prepare after its commit.
+        trials.markDecided(id, getLastCommit(id));
+      }
+      return new Trial(values, hasTriggers || !values.isEmpty());
+    }
+  }
+
+  /** Returns the recent commit that has last changed the document, or is about to, or else 0. */
+  private long getLastCommit(DocumentId id) {
+    return lastCommitsById.asMap().getOrDefault(id, 0L);
+  }
+
+  /**
+   * Returns whether abandoned intents are blocking or slowing down other amendments, so that a
+   * fence should let them expire before the horizon does.
+   */
+  boolean needsFence() {
+    if (intentCount >= MAX_COUNT / 2) {
+      return true;
+    }
+    Long conflict = conflictNanos;
+    if (conflict == null && trials.getUndecidedCount() <= MAX_IDLE_UNDECIDED_COUNT) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    if (conflict != null && nowNanos - conflict > 2 * STALE_NANOS) {
+      conflictNanos = null;
+    }
+    synchronized (this) {
+      return intentsById.values().stream()
+          .flatMap(List::stream)
+          .anyMatch(intent -> nowNanos - intent.startNanos() > STALE_NANOS);
     }
   }
 
@@ -118,6 +220,8 @@ final class Intents {
    * was computed before that commit is either the commit itself, or conflicts with it.
    */
   synchronized List<String> removeDecided(DocumentId id, long commitNumber) {
+    lastCommitsById.put(id, commitNumber);
+    trials.markDecided(id, commitNumber);
     List<String> keys = new ArrayList<>();
     intentsById.computeIfPresent(
         id, (_, intents) -> removeBelow(intents, commitNumber, keys) ? null : intents);
@@ -134,6 +238,7 @@ final class Intents {
 
   /** Deletes the intents below {@code horizon}. Every commit that the log holds must be applied. */
   void expire(long horizon) {
+    trials.expire(horizon);
     List<String> keys = new ArrayList<>();
     synchronized (this) {
       intentsById.values().removeIf(intents -> removeBelow(intents, horizon, keys));

@@ -1,6 +1,7 @@
 package io.docfed.source.node;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.DocfedException;
@@ -14,6 +15,8 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.wire.WriteAcknowledgement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,13 +127,23 @@ final class PrepareService implements Runnable, AutoCloseable {
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
             input.readVarLong();
-            boolean reservesValues = false;
+            List<DocumentChange> changes = new ArrayList<>();
             while (input.getRemaining() > 0) {
-              DocumentChange change = checkChange(DocumentChange.read(input));
-              intents.add(data.intents.checkAndEncode(snapshot, change, puts));
-              reservesValues |= !intents.getLast().constraintValues().isEmpty();
+              changes.add(checkChange(DocumentChange.read(input)));
             }
-            accepted.put(call, WriteAcknowledgement.of(reservesValues));
+            boolean needsMajority = false;
+            for (Map.Entry<DocumentId, List<DocumentChange>> entry :
+                Multimaps.asMap(Multimaps.index(changes, DocumentChange::id)).entrySet()) {
+              Intents.Trial trial =
+                  data.intents.checkAndReserve(snapshot, entry.getKey(), entry.getValue(), false);
+              List<ConstraintValue> values = trial.reservedValues();
+              for (DocumentChange change : entry.getValue()) {
+                intents.add(data.intents.encodeIntent(snapshot, change, values, puts));
+                values = List.of();
+              }
+              needsMajority |= trial.needsMajority();
+            }
+            accepted.put(call, WriteAcknowledgement.of(needsMajority));
           });
     }
     if (!intents.isEmpty()) {
@@ -145,8 +158,8 @@ final class PrepareService implements Runnable, AutoCloseable {
     input.readVarLong();
     DocumentId id = DocumentId.read(input);
     List<ChangePart> parts = Codecs.readList(input, ChangePart::read);
-    Iterable<DocumentChange> changes =
-        Iterables.transform(
+    List<DocumentChange> changes =
+        Lists.transform(
             parts,
             part -> {
               call.getDeadline().check();
@@ -155,28 +168,51 @@ final class PrepareService implements Runnable, AutoCloseable {
               return checkChange(log.readChange(part, call.getDeadline()));
             });
     try {
-      boolean reservesValues =
+      boolean needsMajority =
           storage.call(
               data ->
                   !data.documents.tryPrepare(ChangePart.findUploadId(parts), id, snapshot, changes)
-                      && saveIntents(data, snapshot, changes));
-      call.respond(WriteAcknowledgement.of(reservesValues).encode());
+                      && saveIntents(data, snapshot, id, changes));
+      call.respond(WriteAcknowledgement.of(needsMajority).encode());
     } catch (RuntimeException e) {
       throw state.classifyStoreFailure(e);
     }
   }
 
-  /** Returns whether the changes reserve constraint values. */
+  /**
+   * Returns whether the changes need a majority. Each access to the list reads a chunk from the
+   * log. A trial of all chunks delays the shard's commits, so independent ones are tried singly.
+   */
   private static boolean saveIntents(
-      ShardData data, long snapshot, Iterable<DocumentChange> changes) {
-    boolean reservesValues = false;
+      ShardData data, long snapshot, DocumentId id, List<DocumentChange> changes) {
+    boolean areIndependent = data.store.getChangeDependence() == ChangeDependence.VALUES;
+    boolean needsMajority =
+        !areIndependent && saveTried(data, snapshot, changes, new DocumentChange(id, List.of()));
     for (DocumentChange change : changes) {
-      Map<String, byte[]> puts = new HashMap<>();
-      Intents.Intent intent = data.intents.checkAndEncode(snapshot, change, puts);
-      data.intents.save(List.of(intent), puts);
-      reservesValues |= !intent.constraintValues().isEmpty();
+      if (areIndependent) {
+        needsMajority |= saveTried(data, snapshot, List.of(change), change);
+      } else {
+        saveIntent(data, snapshot, change, List.of());
+      }
     }
-    return reservesValues;
+    return needsMajority;
+  }
+
+  /**
+   * Tries the changes, saves their values in the intent of savedChange, and returns whether they
+   * need a majority.
+   */
+  private static boolean saveTried(
+      ShardData data, long snapshot, List<DocumentChange> changes, DocumentChange savedChange) {
+    Intents.Trial trial = data.intents.checkAndReserve(snapshot, savedChange.id(), changes, true);
+    saveIntent(data, snapshot, savedChange, trial.reservedValues());
+    return trial.needsMajority();
+  }
+
+  private static void saveIntent(
+      ShardData data, long snapshot, DocumentChange change, List<ConstraintValue> values) {
+    Map<String, byte[]> puts = new HashMap<>();
+    data.intents.save(List.of(data.intents.encodeIntent(snapshot, change, values, puts)), puts);
   }
 
   /** Returns its argument. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.version.JournalUpdate;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -58,6 +59,12 @@ record ReplayBatch(
   }
 
   void applyTo(ShardData data) {
+    // Triggers and deferred constraints would judge a shared transaction differently from the
+    // trials.
+    if (amendments.size() > 1 && data.store.getChangeDependence() != ChangeDependence.VALUES) {
+      amendments.forEach(amendment -> collectPrefix(List.of(amendment)).applyTo(data));
+      return;
+    }
     List<String> intentKeys = new ArrayList<>();
     for (Commit.Amendment amendment : amendments) {
       intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), amendment.getNumber()));

@@ -22,6 +22,7 @@ import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
@@ -57,6 +58,11 @@ public final class MemoryStore implements Store {
 
   /** The values that every change and import needs. */
   public volatile List<ConstraintValue> constraintValues = List.of();
+
+  /** Runs in each trial, which it may fail. */
+  public volatile Consumer<List<DocumentChange>> trialHook = _ -> {};
+
+  public volatile ChangeDependence changeDependence = ChangeDependence.VALUES;
 
   public volatile List<String> unmappedNames = List.of();
 
@@ -110,7 +116,13 @@ public final class MemoryStore implements Store {
 
   @Override
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    trialHook.accept(changes);
     return constraintValues;
+  }
+
+  @Override
+  public ChangeDependence getChangeDependence() {
+    return changeDependence;
   }
 
   @Override
@@ -248,7 +260,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public boolean hasWholeDocumentWrites() {
-    return constraintValues.isEmpty();
+    return constraintValues.isEmpty() && changeDependence == ChangeDependence.VALUES;
   }
 
   @Override

@@ -7,6 +7,12 @@ import io.docfed.model.value.Document;
  * thread.
  */
 public interface BulkLoad extends AutoCloseable {
+  /**
+   * Begins the import id of a replica's copy or a backup, whose rows the source has accepted
+   * already.
+   */
+  String COPY_ID_PREFIX = "copy-";
+
   /** Adds the non-empty part of a document that this shard holds. Ids may come in any order. */
   void add(Document document);
 

@@ -67,7 +67,8 @@ public interface Store extends AutoCloseable {
   void sync();
 
   /**
-   * Throws INVALID_REQUEST if the store could not hold the changed rows. Writes nothing.
+   * Throws INVALID_REQUEST if the store could not apply the changes in order, each in a transaction
+   * of its own. Writes nothing.
    *
    * @return the values that the changes need in constraints that span documents. The wrapper
    *     refuses them to other rows until the changes have committed or expired
@@ -75,6 +76,11 @@ public interface Store extends AutoCloseable {
   @CanIgnoreReturnValue
   default List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     return List.of();
+  }
+
+  /** Returns which other changes the wrapper must include in a {@link #checkChanges}. */
+  default ChangeDependence getChangeDependence() {
+    return ChangeDependence.VALUES;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.docfed.store.jdbc;
 
-import com.google.common.collect.Lists;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
@@ -21,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>The change cannot be undone, so it counts as older than what the owner did in between. Only
  * the objects that refuse it are suspended, within its transaction: a trigger or rule does not fire
  * for it, and a constraint returns as NOT VALID, which still checks every later write.
+ *
+ * <p>A copy of the shard gets this even without override_constraints, but only for triggers and for
+ * constraints that are NOT VALID already, as in pg_restore.
  */
 final class ConstraintOverride {
   private static final Logger LOG = LoggerFactory.getLogger(ConstraintOverride.class);
@@ -31,25 +33,25 @@ final class ConstraintOverride {
         format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
         format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s %4$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %5$L',
           conrelid::regclass, conname, pg_get_constraintdef(oid), CASE WHEN convalidated THEN 'NOT VALID' END,
-          obj_description(oid, 'pg_constraint'))
+          obj_description(oid, 'pg_constraint')), convalidated
       FROM pg_constraint WHERE contype IN ('c', 'f') AND conparentid = 0 AND coninhcount = 0
         AND (conrelid IN (TABLE managed) OR confrelid IN (TABLE managed))
       UNION ALL
       SELECT attname::text, format('NOT NULL of %s.%I is now a NOT VALID check', id, attname),
         format('ALTER TABLE %s ALTER %I DROP NOT NULL', id, attname),
-        format('ALTER TABLE %s ADD CHECK (%I IS NOT NULL) NOT VALID', id, attname)
+        format('ALTER TABLE %s ADD CHECK (%I IS NOT NULL) NOT VALID', id, attname), true
       FROM managed JOIN pg_attribute ON attrelid = id WHERE attnum > 0 AND attnotnull AND attinhcount = 0
         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = id AND indisprimary AND attnum = ANY(indkey))
       UNION ALL
       SELECT '', format('trigger %I of %s was skipped', tgname, id),
         format('ALTER TABLE %s DISABLE TRIGGER %I', id, tgname),
-        format('ALTER TABLE %s ENABLE %s TRIGGER %I', id, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname)
+        format('ALTER TABLE %s ENABLE %s TRIGGER %I', id, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), false
       FROM managed JOIN pg_trigger ON tgrelid = id
       WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
       UNION ALL
       SELECT '', format('rule %I of %s was skipped', rulename, id),
         format('ALTER TABLE %s DISABLE RULE %I', id, rulename),
-        format('ALTER TABLE %s ENABLE %s RULE %I', id, CASE ev_enabled WHEN 'A' THEN 'ALWAYS' END, rulename)
+        format('ALTER TABLE %s ENABLE %s RULE %I', id, CASE ev_enabled WHEN 'A' THEN 'ALWAYS' END, rulename), false
       FROM managed JOIN pg_rewrite ON ev_class = id WHERE ev_enabled IN ('O', 'A')""";
 
   /**
@@ -57,9 +59,10 @@ final class ConstraintOverride {
    *
    * @param errorName the constraint or column that its errors name, or "" for a trigger or rule
    * @param outcome describes its state after restoreSql
+   * @param isWeakened whether that state differs from the present one
    */
   private record OwnerObject(
-      String errorName, String outcome, String suspendSql, String restoreSql) {}
+      String errorName, String outcome, String suspendSql, String restoreSql, boolean isWeakened) {}
 
   private final PostgresSettings settings;
   private final Connection connection;
@@ -164,17 +167,23 @@ final class ConstraintOverride {
   }
 
   private List<OwnerObject> listObjects(List<MappedTable> tables) throws SQLException {
-    Sql tableIds =
-        Sql.join(
-            " UNION ",
-            Lists.transform(
-                tables,
-                table -> Sql.of("SELECT id FROM {}", table.getCatalog().selectDescendants())));
-    return Sql.of(OBJECT_QUERY, tableIds, WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER)
+
+    return Sql.of(
+            OBJECT_QUERY,
+            OwnerRules.selectTableIds(tables),
+            WriteGuard.GUARD_TRIGGER,
+            WriteGuard.ROW_TRIGGER)
         .queryRows(
             connection,
             row ->
                 new OwnerObject(
-                    row.getString(1), row.getString(2), row.getString(3), row.getString(4)));
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5)))
+        .stream()
+        .filter(object -> settings.overridesConstraints() || !object.isWeakened())
+        .toList();
   }
 }

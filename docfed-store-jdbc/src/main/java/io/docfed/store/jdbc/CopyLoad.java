@@ -1,11 +1,15 @@
 package io.docfed.store.jdbc;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.io.ByteArrayInputStream;
@@ -36,6 +40,10 @@ final class CopyLoad implements BulkLoad {
   private final String name = "load_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final StringBuilder idBuffer = new StringBuilder();
   private final List<StringBuilder> rowBuffers;
+
+  /** The staged codes of the columns that {@link MappedColumn#mayRespell}. */
+  private final SetMultimap<MappedColumn, String> codesByColumn = HashMultimap.create();
+
   private boolean isCreated;
   private boolean isFinished;
 
@@ -58,9 +66,17 @@ final class CopyLoad implements BulkLoad {
     Object version = null;
     for (int i = 0; i < tables.size(); i++) {
       MappedTable table = tables.get(i);
+      List<MappedColumn> columns = table.listColumns();
       for (Row row : document.getRows(table.getMapping().getFragment())) {
         version = table.isHeader() ? row.get(Schema.VERSION_FIELD) : version;
-        appendLine(rowBuffers.get(i), table.formatRow(document.id(), row));
+        List<@Nullable String> literals = table.formatRow(document.id(), row);
+        for (int index = 0; index < columns.size(); index++) {
+          String literal = literals.get(index);
+          if (literal != null && columns.get(index).mayRespell()) {
+            codesByColumn.put(columns.get(index), literal);
+          }
+        }
+        appendLine(rowBuffers.get(i), literals);
       }
     }
     appendLine(
@@ -114,8 +130,39 @@ final class CopyLoad implements BulkLoad {
   @Override
   public void finish() {
     runTransaction(this::copyBuffers);
-    runTransaction(connection -> loads.finish(connection, name, importId));
+    runTransaction(
+        connection -> {
+          checkCodes(connection);
+          loads.finish(connection, name, importId);
+        });
     isFinished = true;
+  }
+
+  /** Throws INVALID_REQUEST if a code has been stored as other text, which could not be read. */
+  private void checkCodes(Connection connection) throws SQLException {
+    for (MappedTable table : tables) {
+      for (MappedColumn column : table.listColumns()) {
+        List<String> respelled =
+            !codesByColumn.containsKey(column)
+                ? List.of()
+                : Sql.of(
+                        "SELECT unnest({}) EXCEPT SELECT {} FROM {} t",
+                        Sql.bindArray(List.copyOf(codesByColumn.get(column)), "text"),
+                        column.getValue("t"),
+                        loads.getRowTable(name, table.getMapping()))
+                    .queryStrings(connection);
+        if (!respelled.isEmpty()) {
+          throw new DocfedException(
+              ErrorCode.INVALID_REQUEST,
+              "source %s refuses the data: the type %s of field %s respells the code %s; map the text that PostgreSQL prints instead"
+                  .formatted(
+                      settings.getSource(),
+                      column.getColumnType(),
+                      column.getMapping().getQualifiedName(),
+                      respelled.getFirst()));
+        }
+      }
+    }
   }
 
   private void runTransaction(Step step) {

@@ -40,7 +40,7 @@ record CrossRowConstraint(
             || coalesce(' COLLATE ' || nullif(indcollation[k], 0)::regcollation, '')
           FROM generate_series(0, indnkeyatts - 1) k)
       FROM pg_index i
-      WHERE indrelid = ANY(ARRAY(SELECT relid::oid FROM pg_partition_tree({})) || {}::oid)
+      WHERE indrelid IN (SELECT id FROM {})
         AND (indisexclusion OR (indisunique AND NOT ARRAY(SELECT attname::text FROM pg_attribute
           WHERE attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])) @> {}))
         AND NOT (SELECT relispartition FROM pg_class WHERE oid = indexrelid)""";
@@ -48,7 +48,7 @@ record CrossRowConstraint(
   /** Omits a key that joins two identities, which stays within one document. */
   private static final String FOREIGN_KEY_QUERY =
       """
-      WITH managed(id, identity) AS (SELECT * FROM unnest((SELECT {}), (SELECT {})))
+      WITH managed(id, identity) AS ({})
       SELECT conname::text, kind, NULL::text, false, names, expressions
       FROM pg_constraint JOIN managed child ON child.id = conrelid JOIN managed parent ON parent.id = confrelid,
         LATERAL (VALUES ('REFERENCING', conrelid, conkey), ('REFERENCED', confrelid, confkey)) side(kind, id, numbers),
@@ -60,7 +60,7 @@ record CrossRowConstraint(
             JOIN pg_attribute own ON own.attrelid = side.id AND own.attnum = numbers[n]
             JOIN pg_attribute c ON c.attrelid = conrelid AND c.attnum = conkey[n]
             JOIN pg_attribute p ON p.attrelid = confrelid AND p.attnum = confkey[n]) columns
-      WHERE contype = 'f' AND side.id = {} AND NOT joins_identities""";
+      WHERE contype = 'f' AND conparentid = 0 AND side.id IN (SELECT id FROM {}) AND NOT joins_identities""";
 
   /** What the constraint means for the table's rows. */
   enum Kind {
@@ -75,23 +75,30 @@ record CrossRowConstraint(
   static List<CrossRowConstraint> listAll(
       Connection connection, MappedTable table, List<MappedTable> managedTables)
       throws SQLException {
-    Sql tableId = Sql.bind(table.getSqlName(), "regclass");
+
     List<MappedColumn> key = table.listKeyColumns();
     // An index that contains the key still counts if it can equate two different keys.
     List<String> keyNames =
         key.stream().allMatch(MappedColumn::hasExactEquality)
             ? Lists.transform(key, column -> column.getMapping().getName())
             : List.of("");
-    Sql indexes = Sql.of(INDEX_QUERY, tableId, tableId, Sql.bindArray(keyNames, "text"));
+    Sql indexes =
+        Sql.of(
+            INDEX_QUERY, table.getCatalog().selectDescendants(), Sql.bindArray(keyNames, "text"));
     Sql foreignKeys =
         Sql.of(
             FOREIGN_KEY_QUERY,
-            Sql.bindArray(Lists.transform(managedTables, MappedTable::getSqlName), "regclass"),
-            Sql.bindArray(
+            Sql.join(
+                " UNION ALL ",
                 Lists.transform(
-                    managedTables, managed -> managed.getMapping().identity().getName()),
-                "text"),
-            tableId);
+                    managedTables,
+                    managed ->
+                        Sql.of(
+                            "SELECT id, {} FROM {}",
+                            Sql.bind(managed.getMapping().identity().getName(), "text"),
+                            managed.getCatalog().selectDescendants()))),
+            table.getCatalog().selectDescendants());
+
     return Sql.of("({}) UNION ALL ({})", indexes, foreignKeys)
         .queryRows(connection, row -> readConstraint(row, key));
   }

@@ -173,7 +173,8 @@ final class Database implements AutoCloseable {
   static DocfedException translateError(PostgresSettings settings, SQLException error) {
     String state = Objects.toString(error.getSQLState(), "08");
     // Connection, rollback, resources, object state, operator, system, and a missing database.
-    if (Stream.of("08", "40", "53", "55", "57", "58", "3D").anyMatch(state::startsWith)) {
+    if (Stream.of("08", "40", "53", "55", "57", "58", "3D").anyMatch(state::startsWith)
+        && !isRaised(error)) {
       return createUnreachable(settings, describe(error));
     }
     return new DocfedException(
@@ -185,12 +186,19 @@ final class Database implements AutoCloseable {
   /** Like {@link #translateError}, but a value or a row that a table refuses is INVALID_REQUEST. */
   static DocfedException translateWriteError(PostgresSettings settings, SQLException error) {
     String state = Objects.toString(error.getSQLState(), "");
-    // Data, constraint, size limit, and an exception from a trigger.
-    return Stream.of("22", "23", "54", "P0").anyMatch(state::startsWith)
+    // Data, constraint, size limit, and an exception from a trigger, which may choose any state.
+    return Stream.of("22", "23", "54", "P0").anyMatch(state::startsWith) || isRaised(error)
         ? new DocfedException(
             ErrorCode.INVALID_REQUEST,
             "source %s refuses the data: %s".formatted(settings.getSource(), describe(error)))
         : translateError(settings, error);
+  }
+
+  /** Returns whether a RAISE statement of PL/pgSQL has caused the error. */
+  static boolean isRaised(SQLException error) {
+    ServerErrorMessage message =
+        error instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    return message != null && "exec_stmt_raise".equals(message.getRoutine());
   }
 
   static DocfedException createUnreachable(PostgresSettings settings, String reason) {

@@ -1,6 +1,5 @@
 package io.docfed.store.jdbc;
 
-import com.google.common.collect.Lists;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
@@ -10,6 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks by trial inserts that the owner's tables accept a staged import. For one transaction. */
 final class ImportCheck {
+  /**
+   * An index cannot refuse values of a fixed size, nor text that a check of create_tables limits.
+   */
+  private static final String REFUSING_OBJECT_QUERY =
+      """
+      SELECT FROM pg_class c WHERE oid IN ({}) AND (relkind = 'p' OR relhasrules
+        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}'))
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL
+          OR (SELECT sum(CASE WHEN attlen > 0 OR atttypid = 'numeric'::regtype THEN 0
+              WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND conkey = ARRAY[attnum]
+                AND pg_get_constraintdef(oid) ~ '^CHECK ..octet_length[^ ]* <= 800..$') THEN 1 ELSE 4 END)
+            FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey)) > 3)))""";
+
   private final PostgresSettings settings;
   private final Connection connection;
   private final StagedLoads loads;
@@ -27,8 +39,9 @@ final class ImportCheck {
   }
 
   /**
-   * Inserts the finished loads and undoes that, if a table has rules that a load's own tables
-   * cannot check: a {@link CrossRowConstraint}, a foreign key, a trigger or partition bounds.
+   * Inserts the finished loads and undoes that, unless nothing but a load's own checks can refuse
+   * them. A load's own tables lack the indexes, foreign keys, triggers and partition bounds, each
+   * of which can refuse a row.
    *
    * @return whether a table has a {@link CrossRowConstraint}. The loads are then also tried after
    *     each other staged import, which may commit first
@@ -48,16 +61,16 @@ final class ImportCheck {
         }
       }
     }
-    if (hasConstraints || hasRulesOrPartitions()) {
+    if (hasConstraints || hasRefusingObjects()) {
       checkInsertable(List.of(importId));
     }
     return hasConstraints;
   }
 
-  private boolean hasRulesOrPartitions() throws SQLException {
+  private boolean hasRefusingObjects() throws SQLException {
     return Sql.of(
-            "SELECT FROM pg_class c WHERE oid = ANY({}) AND (relkind = 'p' OR relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}')))",
-            Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"),
+            REFUSING_OBJECT_QUERY,
+            OwnerRules.selectTableIds(tables),
             WriteGuard.GUARD_TRIGGER,
             WriteGuard.ROW_TRIGGER)
         .queryExists(connection);

@@ -14,6 +14,7 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
@@ -43,6 +44,7 @@ final class ManagedStore extends PostgresStore {
   private static final Logger LOG = LoggerFactory.getLogger(ManagedStore.class);
   private static final int JOURNAL_PAGE_SIZE = 256;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record State(
       ManagedTables tables, long position, long importPosition, @Nullable String adoptedChecksum) {}
@@ -60,6 +62,7 @@ final class ManagedStore extends PostgresStore {
   private volatile long position;
   private volatile long importPosition;
   private volatile long checkNanos = System.nanoTime();
+  private volatile long cleanupNanos = checkNanos;
 
   private ManagedStore(PostgresSettings settings, WriterSession writer, State state) {
     super(settings, writer.getDatabase());
@@ -213,6 +216,14 @@ final class ManagedStore extends PostgresStore {
       tables.refreshBinding();
       checkNanos = System.nanoTime();
     }
+    if (System.nanoTime() - cleanupNanos > CLEANUP_INTERVAL_NANOS) {
+      cleanupNanos = System.nanoTime();
+      writer.commit(
+          connection -> {
+            loads.dropUnusedTables(connection);
+            return true;
+          });
+    }
   }
 
   /** Sends the statements together. */
@@ -249,7 +260,10 @@ final class ManagedStore extends PostgresStore {
           binding ->
               writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
     } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.SOURCE_ERROR || !settings.overridesConstraints()) {
+      boolean isCopy =
+          write.attachedImportId() != null
+              && write.attachedImportId().startsWith(BulkLoad.COPY_ID_PREFIX);
+      if (e.getCode() != ErrorCode.SOURCE_ERROR || !(settings.overridesConstraints() || isCopy)) {
         throw e;
       }
       writer.commit(
@@ -368,9 +382,13 @@ final class ManagedStore extends PostgresStore {
     writer.rollBack(
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
+          Sql constraintCheck =
+              changes.size() == 1
+                  ? Sql.of("SET CONSTRAINTS ALL IMMEDIATE")
+                  : OwnerRules.formatConstraintCheck(connection);
           for (DocumentChange change : changes) {
             List<Sql> statements = new ArrayList<>(listStatements(change));
-            statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
+            statements.add(constraintCheck);
             values.addAll(constrained.listRemoved(change));
             executeAll(connection, statements);
             values.addAll(constrained.listEntered(change));
@@ -382,6 +400,13 @@ final class ManagedStore extends PostgresStore {
           return true;
         });
     return values;
+  }
+
+  @Override
+  public ChangeDependence getChangeDependence() {
+    return database.call(
+        Deadline.createUnlimited(),
+        connection -> OwnerRules.readDependence(connection, tables.list()));
   }
 
   @Override

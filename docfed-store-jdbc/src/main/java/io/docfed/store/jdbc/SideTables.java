@@ -38,6 +38,7 @@ final class SideTables {
       """
       CREATE TABLE @.state (format integer NOT NULL, shard text NOT NULL, position bigint NOT NULL,
         import_position bigint NOT NULL, guarded_tables text[] NOT NULL) WITH (fillfactor = 10);
+      ALTER TABLE @.state REPLICA IDENTITY FULL;
       CREATE TABLE @.journal (key text COLLATE "C" PRIMARY KEY, value bytea NOT NULL);
       CREATE TABLE @.documents (id {} PRIMARY KEY, version bigint NOT NULL, import_position bigint NOT NULL);
       CREATE TABLE @.loads (name text PRIMARY KEY, import_id text NOT NULL, is_finished boolean NOT NULL);
@@ -90,6 +91,8 @@ final class SideTables {
     } else {
       create(connection, settings);
     }
+    setReplicaIdentity(connection, settings.getSideTable(STATE));
+
     TableChecksums.createIfAbsent(connection, settings);
     WriteGuard.revokeTriggerPrivileges(connection, settings.getSideTable(CHECKSUMS));
     Sql.of(
@@ -128,6 +131,7 @@ final class SideTables {
             table.getSqlName(),
             settings.getSource());
         table.checkValues(connection);
+        table.checkIdLengths(connection);
         WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }
     }
@@ -150,6 +154,16 @@ final class SideTables {
       throw settings.createError(problem + ", or set side_schema");
     }
     return problem;
+  }
+
+  /** A publication of all tables refuses updates and deletes in a table without a key or this. */
+  static void setReplicaIdentity(Connection connection, String name) throws SQLException {
+    if (!Sql.of(
+            "SELECT FROM pg_class WHERE oid = {} AND relreplident = 'f'",
+            Sql.bind(name, "regclass"))
+        .queryExists(connection)) {
+      Sql.of("ALTER TABLE {} REPLICA IDENTITY FULL", name).execute(connection);
+    }
   }
 
   static boolean hasRows(Connection connection, MappedTable table) throws SQLException {
@@ -197,6 +211,9 @@ final class SideTables {
               .formatted(names.getFirst()));
     }
     WriteGuard.checkNoOtherSource(connection, settings, table);
+    if (!WriteGuard.isGuarded(connection, table)) {
+      OwnerRules.checkForeignKeys(connection, settings, table);
+    }
     List<String> problems = WriteChecks.selectRuleErrors(table).queryStrings(connection);
     if (!problems.isEmpty()) {
       throw settings.createError(problems.getFirst());

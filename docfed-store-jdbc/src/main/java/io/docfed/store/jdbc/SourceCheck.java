@@ -68,6 +68,9 @@ final class SourceCheck {
       if (scansValues) {
         table.checkValues(connection);
       }
+      if (scansValues && isManaged) {
+        table.checkIdLengths(connection);
+      }
     }
     if (scansValues && !isManaged) {
       // checkValues reads only the rows that the views select.

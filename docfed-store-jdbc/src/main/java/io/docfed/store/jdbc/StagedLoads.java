@@ -4,11 +4,13 @@ import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.store.BulkLoad;
 import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.List;
 
 /**
@@ -45,13 +47,16 @@ final class StagedLoads {
             getIdTable(loadName),
             settings.getSideTable(SideTables.DOCUMENTS))
         .execute(connection);
+    SideTables.setReplicaIdentity(connection, getIdTable(loadName));
     WriteGuard.guardNewTable(connection, settings, getIdTable(loadName));
     for (MappedTable table : tables) {
       Sql.of(
-              "CREATE TABLE {} (LIKE {} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
+              "CREATE TABLE {} (LIKE {} {} CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
                   + " WITH (autovacuum_enabled = off)",
               getRowTable(loadName, table.getMapping()),
-              table.getSqlName())
+              table.getSqlName(),
+              // Adopted rows may violate a check that is NOT VALID.
+              importId.startsWith(BulkLoad.COPY_ID_PREFIX) ? "EXCLUDING" : "INCLUDING")
           .execute(connection);
       WriteGuard.guardNewTable(connection, settings, getRowTable(loadName, table.getMapping()));
     }
@@ -94,6 +99,7 @@ final class StagedLoads {
       return;
     }
     for (String name : loadNames) {
+      SideTables.setReplicaIdentity(connection, getIdTable(name));
       dropLiveIds(connection, name, tables);
       Sql.of(
               "INSERT INTO {} SELECT id, coalesce(nullif(version, 0), {}), {} FROM {} ON CONFLICT (id)"
@@ -107,13 +113,14 @@ final class StagedLoads {
     for (MappedTable table : tables) {
       insertRows(connection, loadNames, table);
     }
-    Sql.of("ANALYZE {}", settings.getSideTable(SideTables.DOCUMENTS)).execute(connection);
+    Sql.of("ANALYZE (SKIP_LOCKED) {}", settings.getSideTable(SideTables.DOCUMENTS))
+        .execute(connection);
     dropImport(connection, importId);
   }
 
   void dropLiveIds(Connection connection, String loadName, List<MappedTable> tables)
       throws SQLException {
-    Sql.of("ANALYZE {}", getIdTable(loadName)).execute(connection);
+    Sql.of("ANALYZE (SKIP_LOCKED) {}", getIdTable(loadName)).execute(connection);
     Sql.of(
             "DELETE FROM {} v WHERE {}",
             getIdTable(loadName),
@@ -123,7 +130,10 @@ final class StagedLoads {
 
   private void insertRows(Connection connection, List<String> loadNames, MappedTable table)
       throws SQLException {
-    boolean rebuildsIndexes = settings.createsTables() && !SideTables.hasRows(connection, table);
+    boolean rebuildsIndexes =
+        settings.createsTables()
+            && !SideTables.hasRows(connection, table)
+            && tryLock(connection, table.getSqlName());
     if (rebuildsIndexes) {
       OwnTables.dropIndexes(connection, settings.getSource(), table);
     }
@@ -136,7 +146,7 @@ final class StagedLoads {
     if (rebuildsIndexes) {
       OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());
     }
-    Sql.of("ANALYZE {}", table.getSqlName()).execute(connection);
+    Sql.of("ANALYZE (SKIP_LOCKED) {}", table.getSqlName()).execute(connection);
   }
 
   void copyRows(Connection connection, List<String> loadNames, MappedTable table)
@@ -183,17 +193,45 @@ final class StagedLoads {
   }
 
   private void dropLoads(Connection connection, Sql condition) throws SQLException {
+    Sql.of("DELETE FROM {} WHERE {}", loadTable, condition).execute(connection);
+    dropUnusedTables(connection);
+  }
+
+  /**
+   * Drops the tables of deleted loads, except those that another session locks, as pg_dump does.
+   */
+  void dropUnusedTables(Connection connection) throws SQLException {
     for (String name :
-        Sql.of("DELETE FROM {} WHERE {} RETURNING name", loadTable, condition)
+        Sql.of(
+                "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = {} AND relkind = 'r'"
+                    + " AND relname ~ '^load_[0-9a-f]+(_[0-9]+)?$' AND substring(relname FROM '^load_[0-9a-f]+') NOT IN (SELECT name FROM {})"
+                    + " AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = '{}') AND relname <> ALL({})",
+                Sql.bind(settings.sideSchema(), "regnamespace"),
+                loadTable,
+                WriteGuard.GUARD_TRIGGER,
+                Sql.bindArray(Lists.transform(settings.mappings(), FragmentMapping::name), "name"))
             .queryStrings(connection)) {
-      Sql.of(
-              "DROP TABLE IF EXISTS {}, {}",
-              getIdTable(name),
-              String.join(
-                  ", ",
-                  Lists.transform(settings.mappings(), mapping -> getRowTable(name, mapping))))
-          .execute(connection);
+      if (tryLock(connection, name)) {
+        Sql.of("DROP TABLE {}", name).execute(connection);
+      }
     }
+  }
+
+  /** Takes the exclusive lock, unless the table is in use or has just been dropped. */
+  private static boolean tryLock(Connection connection, String tableName) throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    boolean isLocked = true;
+    try {
+      Sql.of("LOCK TABLE {} NOWAIT", tableName).execute(connection);
+    } catch (SQLException e) {
+      if (!List.of("55P03", "42P01").contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      connection.rollback(savepoint);
+      isLocked = false;
+    }
+    connection.releaseSavepoint(savepoint);
+    return isLocked;
   }
 
   /** Returns the names of all loads, finished or not. */

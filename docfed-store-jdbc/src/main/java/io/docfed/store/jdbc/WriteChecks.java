@@ -72,7 +72,10 @@ final class WriteChecks {
               column.getSqlName(),
               values.get(i),
               raiseFunction,
-              bindMessage(column, "changed the value")));
+              bindMessage(
+                  column,
+                  "changed the value"
+                      + (column.mayRespell() ? ", or the column's type respells the code" : ""))));
     }
     return Sql.of("CASE {} END IS NULL", Sql.join(" ", cases));
   }

@@ -118,7 +118,7 @@ final class WriterSession implements AutoCloseable {
     try {
       return database.callOn(connection, _ -> runAndEnd(work, commits));
     } catch (SQLException e) {
-      if (!commits && LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+      if (!commits && LOCK_NOT_AVAILABLE.equals(e.getSQLState()) && !Database.isRaised(e)) {
         throw new DocfedException(
             ErrorCode.OVERLOADED,
             "source %s: another session of its database holds a lock on the rows or their table"

@@ -45,6 +45,16 @@ class AppendedFieldTest extends ManagedFixture {
   }
 
   @Test
+  void changeThatPrecedesAConstantFieldIsReplayed() {
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store =
+        wider.openManaged("mapping: {orders: {fields: {memo: {constant: fixed}}}}", directory)) {
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+      assertThat(wider.readValues(store, "memo")).containsExactly("fixed", "fixed");
+    }
+  }
+
+  @Test
   void replayOverOtherRowsWritesOnlyTheChangedFields() {
     try (Store store = source.openManaged("", directory)) {
       store.write(createWrite(5, updateFirstOrder(Row.of(1L, "NE", 0L), Row.of(5L, "NE", 250L))));
@@ -112,5 +122,18 @@ class AppendedFieldTest extends ManagedFixture {
         () -> wider.openManaged("time_zone: CET", directory), ErrorCode.SOURCE_ERROR, "placed");
     source.execute("UPDATE orders SET placed = '2026-03-29 03:30'");
     wider.openManaged("time_zone: CET", directory).close();
+  }
+
+  @Test
+  void refusesToAdoptIdThatNoRequestCanName() {
+    source.execute("CREATE TABLE names AS SELECT repeat('x', 257) AS id, 'N' AS region");
+    TestSource texts =
+        source.withSchema(
+            "identity: {id: VARCHAR}, fields: {region: VARCHAR}", "SELECT id, region FROM orders");
+    String options = "mapping: {orders: {name: names}}";
+    assertFails(
+        () -> texts.openManaged(options, directory), ErrorCode.SOURCE_ERROR, "more than 256 bytes");
+    source.execute("UPDATE names SET id = left(id, 256)");
+    texts.openManaged(options, directory).close();
   }
 }

@@ -26,6 +26,11 @@ final class CodedColumn extends TextColumn {
   }
 
   @Override
+  public boolean mayRespell() {
+    return !super.isWritable();
+  }
+
+  @Override
   @Nullable String findLiteral(Object storedValue) {
     Object code = mapping.findExternalValue(storedValue);
     return code == null ? null : super.findLiteral(code);

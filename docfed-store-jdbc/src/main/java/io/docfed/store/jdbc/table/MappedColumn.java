@@ -102,6 +102,11 @@ public abstract class MappedColumn implements SqlField {
     return true;
   }
 
+  /** Returns whether the column's type may store a literal as other text, such as t as true. */
+  public boolean mayRespell() {
+    return false;
+  }
+
   /** Returns whether the column's own equality distinguishes all values of the field. */
   public boolean hasExactEquality() {
     return column.isDeterministic() && !column.hasType("citext");

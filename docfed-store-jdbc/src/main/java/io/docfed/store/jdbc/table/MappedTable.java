@@ -14,6 +14,7 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.IdLength;
 import io.docfed.source.mapping.StoredValueException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,7 +195,7 @@ public final class MappedTable {
       Object value = row.get(field.getField());
       if (getField(field.getField()) instanceof MappedColumn column) {
         literals.add(column.formatValue(value));
-      } else if (!Objects.equals(value, field.getConstant())) {
+      } else if (row.hasField(field.getField()) && !Objects.equals(value, field.getConstant())) {
         throw field.createWriteError(value, "the field is constant there");
       }
     }
@@ -308,19 +308,18 @@ public final class MappedTable {
     checkKeys(connection, Sql.TRUE);
   }
 
-  /** Returns a hash of a row's mapped values that does not depend on the columns' types. */
-  public Sql hashRow(String alias) {
-    List<MappedColumn> all = listColumns();
-    return Sql.join(
-        " # ",
-        IntStream.range(0, all.size())
-            .mapToObj(
-                i ->
-                    Sql.of(
-                        "coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)",
-                        all.get(i).getCanonicalValue(alias),
-                        i))
-            .toList());
+  /** Scans the table, and throws SOURCE_ERROR for an id that is too long for an amendment. */
+  public void checkIdLengths(Connection connection) throws SQLException {
+    if (mapping.identity().getField().type().isText()) {
+      Sql.of(
+              "SELECT {} FROM {} t WHERE octet_length(({})::text) > {} LIMIT 1",
+              identity.getValue("t"),
+              getSqlName(),
+              identity.getValue("t"),
+              IdLength.getMaxExternalBytes(mapping))
+          .queryRows(connection, row -> readId(row, 1))
+          .forEach(id -> IdLength.checkId(mapping, id));
+    }
   }
 
   /** Returns the smallest valid global id. */

@@ -1,0 +1,146 @@
+package io.docfed.source.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Document;
+import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.testing.MemoryStore;
+import io.docfed.source.testing.Orders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store's trial of the changes that a node prepares. */
+@Timeout(120)
+class ChangeTrialTest {
+  private final Deadline deadline = Deadline.createUnlimited();
+  private ShardCluster cluster;
+  private MemoryStore store;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new ShardCluster(directory, 1);
+    store = cluster.getStore(0);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /**
+   * Makes the store refuse a trial of more than one change, as if each took the last item in stock.
+   */
+  private void acceptOneChange(ChangeDependence dependence) {
+    store.changeDependence = dependence;
+    store.trialHook =
+        changes -> {
+          if (changes.size() > 1) {
+            throw new DocfedException(ErrorCode.INVALID_REQUEST, "out of stock");
+          }
+        };
+  }
+
+  private DocumentChange createDocument(long id) {
+    return cluster.orders.drawChange(DocumentId.of(id), null);
+  }
+
+  private void prepare(Snapshot snapshot, DocumentChange... changes) {
+    deadline.await(cluster.sources.prepare(cluster.shard, List.of(changes), snapshot, deadline));
+  }
+
+  private void commit(LogHead head, DocumentChange change) {
+    cluster.commitParts(
+        head, change, List.of(ChangePart.encode(new ShardChange(cluster.shard.getName(), change))));
+  }
+
+  @Test
+  void triesABatchInOneTrial() {
+    acceptOneChange(ChangeDependence.VALUES);
+    assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(1), createDocument(1)))
+        .hasMessageContaining("out of stock");
+    prepare(cluster.readSnapshot(), createDocument(1));
+  }
+
+  @Test
+  void triesDependentChunksInOneTrial() {
+
+    acceptOneChange(ChangeDependence.DOCUMENT);
+    Document document = cluster.orders.drawDocument(7, 300);
+    DocumentChange change =
+        new DocumentChange(
+            document.id(),
+            Lists.transform(
+                document.getRows(Orders.ITEMS),
+                row -> new RowChange(Orders.ITEMS.index(), null, row)));
+    LogHead head = cluster.log.readHead(deadline);
+    List<ChangePart> parts = cluster.uploadChange(head, change);
+    Runnable prepare =
+        () ->
+            deadline.await(
+                cluster.sources.prepareUploaded(
+                    cluster.shard, change.id(), parts, head.snapshot(), deadline));
+    assertThatThrownBy(prepare::run).hasMessageContaining("out of stock");
+    store.trialHook = _ -> {};
+    prepare.run();
+  }
+
+  @Test
+  void triesChangeAfterUndecidedOnesUntilTheyHaveCommittedOrBeenFenced() throws Exception {
+    acceptOneChange(ChangeDependence.ARBITRARY);
+    LogHead head = cluster.log.readHead(deadline);
+    DocumentChange first = createDocument(1);
+    prepare(head.snapshot(), first);
+    assertThatThrownBy(() -> prepare(head.snapshot(), createDocument(2)))
+        .isInstanceOfSatisfying(
+            DocfedException.class,
+            e -> assertThat(e.getMessage()).contains("amendments in progress", "out of stock"));
+    commit(head, first);
+    // This one is abandoned.
+    prepare(cluster.readSnapshot(), createDocument(2));
+  }
+
+  @Test
+  void leavesOutdatedChangeToTheLog() {
+    LogHead head = cluster.log.readHead(deadline);
+    commit(head, createDocument(1));
+    cluster.assertServesExpectedData();
+    acceptOneChange(ChangeDependence.VALUES);
+    prepare(head.snapshot(), createDocument(1), createDocument(1));
+    assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(1), createDocument(1)))
+        .hasMessageContaining("out of stock");
+  }
+
+  @Test
+  void replaysDependentCommitsSingly() throws Exception {
+    store.changeDependence = ChangeDependence.ARBITRARY;
+    cluster.nodes[0].close();
+    for (long id = 1; id <= 5; id++) {
+      commit(cluster.log.readHead(deadline), createDocument(id));
+    }
+    Set<Long> positions = ConcurrentHashMap.newKeySet();
+    store.writeHook = () -> positions.add(store.getPosition());
+    cluster.startNode(0);
+    ShardCluster.waitUntil(cluster.nodes[0]::isReady);
+    assertThat(positions).contains(1L, 2L, 3L, 4L);
+  }
+}
