@@ -252,7 +252,7 @@ public final class ShardStorage implements AutoCloseable {
   }
 
   private static String formatCopyId(LogPosition position) {
-    return "copy-" + position.number();
+    return BulkLoad.COPY_ID_PREFIX + position.number();
   }
 
   /** Throws unless the shard's external database, if any, can take a copy. Changes nothing. */

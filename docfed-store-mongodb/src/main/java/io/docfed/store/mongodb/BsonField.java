@@ -174,6 +174,21 @@ record BsonField(FieldMapping mapping, Type type) {
         : convertValue(storedValue, external);
   }
 
+  /**
+   * Returns the BSON values that equal all those that read as the stored value. The double nearest
+   * to a fraction does not equal its decimal. Throws INVALID_REQUEST if there is none.
+   */
+  List<BsonValue> listEqualValues(Object storedValue) {
+    if (!type.isNumber()
+        || !(mapping.findExternalValue(storedValue) instanceof BigDecimal number)) {
+      return List.of(toBsonValue(storedValue));
+    }
+    BsonValue decimal = new BsonDecimal128(new Decimal128(number));
+    return BigDecimal.valueOf(number.doubleValue()).compareTo(number) == 0
+        ? List.of(decimal, new BsonDouble(number.doubleValue()))
+        : List.of(decimal);
+  }
+
   /** Returns the BSON values of the codes whose stored values satisfy the predicate. */
   List<BsonValue> listCodes(Predicate<Object> predicate) {
     return mapping.getCodes().entrySet().stream()

@@ -234,19 +234,10 @@ final class Database implements AutoCloseable {
     if (!(failure instanceof MongoException cause)) {
       return failure;
     }
-    boolean isTransient =
-        cause instanceof MongoSocketException
-            || cause instanceof MongoTimeoutException
-            || cause instanceof MongoInterruptedException
-            || cause instanceof MongoNotPrimaryException
-            || cause instanceof MongoNodeIsRecoveringException
-            || cause instanceof MongoConnectionPoolClearedException
-            || cause instanceof MongoWriteConcernException
-            || cause.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)
-            || TRANSIENT_CODES.contains(cause.getCode());
+
     // The driver's text names hosts, and may quote stored values.
     LOG.warn("MongoDB failed at source {}: {}", source, cause.toString());
-    return isTransient
+    return isTransient(cause)
         ? createUnreachableException("its MongoDB server does not answer")
         : createError(
             "MongoDB refused an operation with "
@@ -254,6 +245,18 @@ final class Database implements AutoCloseable {
                 + ", code "
                 + cause.getCode()
                 + "; the node's log has the details");
+  }
+
+  static boolean isTransient(MongoException cause) {
+    return cause instanceof MongoSocketException
+        || cause instanceof MongoTimeoutException
+        || cause instanceof MongoInterruptedException
+        || cause instanceof MongoNotPrimaryException
+        || cause instanceof MongoNodeIsRecoveringException
+        || cause instanceof MongoConnectionPoolClearedException
+        || cause instanceof MongoWriteConcernException
+        || cause.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)
+        || TRANSIENT_CODES.contains(cause.getCode());
   }
 
   DocfedException createUnreachableException(String reason) {

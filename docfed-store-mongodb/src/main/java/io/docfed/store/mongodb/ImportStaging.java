@@ -82,15 +82,27 @@ final class ImportStaging {
     }
   }
 
-  /** Throws INVALID_REQUEST if the owner's validator refuses a row of the finished loads. */
+  /**
+   * Throws INVALID_REQUEST if the owner's validator or indexes refuse a row of the finished loads.
+   */
   void checkRows(String importId) {
     for (MappedFragment fragment : fragments) {
-      new OwnerValidator(database, fragment)
-          .checkPipeline(
-              side.getStagedRowsName(importId, fragment.getFragment()),
-              List.of(
-                  Aggregates.match(matchFinishedLoads(importId)),
-                  Aggregates.replaceRoot("$" + ROW)));
+      String stagedName = side.getStagedRowsName(importId, fragment.getFragment());
+      Bson isFinished = Aggregates.match(matchFinishedLoads(importId));
+      Bson toRow = Aggregates.replaceRoot("$" + ROW);
+      new OwnerValidator(database, fragment).checkPipeline(stagedName, List.of(isFinished, toRow));
+      String trialName = side.getTrialName(importId);
+      new OwnerIndexes(database, fragment)
+          .checkRows(
+              trialName,
+              () ->
+                  merge(
+                      stagedName,
+                      isFinished,
+                      toRow,
+                      trialName,
+                      List.of(SideCollections.ID),
+                      MergeOptions.WhenMatched.REPLACE));
     }
   }
 
@@ -144,7 +156,7 @@ final class ImportStaging {
 
   private List<String> listStagedNames(String importId) {
     return Stream.concat(
-            Stream.of(side.getStagedIdsName(importId)),
+            Stream.of(side.getStagedIdsName(importId), side.getTrialName(importId)),
             fragments.stream()
                 .map(fragment -> side.getStagedRowsName(importId, fragment.getFragment())))
         .toList();
@@ -154,6 +166,7 @@ final class ImportStaging {
     private final String importId;
     private final BsonObjectId loadId = new BsonObjectId();
     private final Map<String, List<BsonDocument>> pendingByCollection = new HashMap<>();
+    private final Map<String, OwnerValidator> validatorsByCollection = new HashMap<>();
     private boolean finished;
 
     Load(String importId) {
@@ -172,7 +185,12 @@ final class ImportStaging {
               && version != 0) {
             record.put(SideCollections.VERSION, new BsonInt64(version));
           }
-          enqueue(name, new BsonDocument(ROW, fragment.createDocument(document.id(), row)));
+          enqueue(
+              name,
+              new BsonDocument(
+                  ROW,
+                  fragment.createDocument(
+                      document.id(), row, path -> refusesNull(fragment, path))));
         }
       }
       enqueue(side.getStagedIdsName(importId), record);
@@ -208,6 +226,14 @@ final class ImportStaging {
           throw e;
         }
       }
+    }
+
+    private boolean refusesNull(MappedFragment fragment, String path) {
+      return validatorsByCollection
+          .computeIfAbsent(
+              fragment.collectionName(),
+              _ -> database.call(() -> new OwnerValidator(database, fragment)))
+          .refusesNull(path);
     }
 
     private void enqueue(String collectionName, BsonDocument record) {

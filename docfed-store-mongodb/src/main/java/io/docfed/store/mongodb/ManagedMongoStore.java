@@ -5,10 +5,8 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
-import com.mongodb.bulk.BulkWriteResult;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Sorts;
 import com.mongodb.client.model.Updates;
@@ -125,17 +123,13 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
-  public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+  public synchronized List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     writeModels.checkRowSizes(changes);
     database.run(
         () ->
             fragments.forEach(
                 fragment -> new UnselectedRows(database, fragment).checkInserts(changes)));
-    database.run(
-        () ->
-            fragments.forEach(
-                fragment -> new OwnerValidator(database, fragment).checkChanges(changes)));
-    return List.of();
+    return database.call(() -> ChangeTrial.checkChanges(database, fragments, changes));
   }
 
   @Override
@@ -170,7 +164,9 @@ final class ManagedMongoStore extends MongoStore {
           commit(
               Updates.combine(stateUpdates),
               session -> {
-                applyModels(session, modelsByCollection);
+                applyChanges(session, write.changes());
+                modelsByCollection.forEach(
+                    (name, models) -> database.getCollection(name).bulkWrite(session, models));
                 if (importId != null) {
                   staging.deleteLoads(session, importId);
                 }
@@ -321,26 +317,19 @@ final class ManagedMongoStore extends MongoStore {
     writeCount = nextWriteCount;
   }
 
-  private void applyModels(
-      ClientSession session, Map<String, List<WriteModel<BsonDocument>>> modelsByCollection) {
+  private void applyChanges(ClientSession session, List<DocumentChange> changes) {
     List<Bson> increments = new ArrayList<>();
-    modelsByCollection.forEach(
-        (name, models) -> {
-          BulkWriteResult result =
-              database
-                  .getCollection(name)
-                  .bulkWrite(
-                      session, models, new BulkWriteOptions().bypassDocumentValidation(true));
-          long addedCount =
-              (long) result.getInsertedCount()
-                  + result.getUpserts().size()
-                  - result.getDeletedCount();
-          fragments.stream()
-              .filter(fragment -> addedCount != 0 && fragment.collectionName().equals(name))
-              .forEach(
-                  fragment ->
-                      increments.add(Updates.inc(RowCounts.getProperty(fragment), addedCount)));
-        });
+    for (MappedFragment fragment : fragments) {
+      RowWriter writer = new RowWriter(database, session, fragment);
+      long addedCount = 0;
+      for (DocumentChange change : changes) {
+        addedCount += writer.applyChange(change, false);
+      }
+      if (addedCount != 0) {
+        increments.add(Updates.inc(RowCounts.getProperty(fragment), addedCount));
+      }
+    }
+
     if (!increments.isEmpty()) {
       database
           .getCollection(side.getStateName())

@@ -4,7 +4,6 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
-import com.mongodb.client.model.Updates;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.jspecify.annotations.Nullable;
 
 /** Prepares a database for managed use. Every step can be repeated. */
 final class ManagedSetup {
@@ -25,7 +25,10 @@ final class ManagedSetup {
 
   private ManagedSetup() {}
 
-  /** Returns the state record. On first use, checks that every existing document fits the view. */
+  /**
+   * Returns the state record. On the first use of a collection or a field, checks that every
+   * existing document fits the view.
+   */
   static BsonDocument prepare(
       Database database, List<MappedFragment> fragments, SideCollections side) {
     checkDeployment(database, fragments);
@@ -43,12 +46,17 @@ final class ManagedSetup {
               + SideCollections.FORMAT_VERSION);
     }
     PropertyCheck properties = PropertyCheck.fromState(state);
+    List<MappedFragment> newFragments =
+        fragments.stream().filter(fragment -> isNew(fragment, state)).toList();
     for (MappedFragment fragment : fragments) {
-      if (state == null) {
+      if (newFragments.contains(fragment)) {
         createIfAbsent(database, fragment.collectionName());
+      }
+      if (newFragments.contains(fragment) || hasNewField(fragment, state)) {
         // Before the guard, so that the owner can still correct what this finds.
         SourceCheck.checkDocuments(database, fragment, 0);
       }
+
       MongoScanner.checkExists(database, fragment);
       properties.checkFields(
           database.getCollectionWithoutTimeout(fragment.collectionName()),
@@ -57,27 +65,50 @@ final class ManagedSetup {
       createKeyIndex(database, fragment);
     }
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));
-    if (state == null) {
+    BsonDocument values =
+        new BsonDocument(SideCollections.CHECKED_PATHS, PropertyCheck.listPaths(fragments));
+    for (MappedFragment fragment : newFragments) {
+      if (state != null) {
+        values.put(
+            SideCollections.getAdoptionTimeProperty(fragment),
+            WriteMonitor.readClusterTime(database, side));
+      }
       // Again, for what the owner wrote before the guard.
-      fragments.forEach(fragment -> SourceCheck.checkDocuments(database, fragment, 0));
+      SourceCheck.checkDocuments(database, fragment, 0);
+      values.put(
+          RowCounts.getProperty(fragment),
+          new BsonInt64(RowCounts.countExactly(database, fragment)));
+    }
+    fragments.forEach(
+        fragment ->
+            values.put(
+                SideCollections.getFieldCountProperty(fragment),
+                new BsonInt32(fragment.fields().size())));
+    if (state == null) {
       // A transaction with snapshot read concern cannot create a collection.
       Stream.of(side.getJournalName(), side.getVersionsName(), side.getLoadsName())
           .forEach(name -> createIfAbsent(database, name));
-      state =
-          new BsonDocument(SideCollections.ID, new BsonString(SideCollections.STATE_ID))
+      states.insertOne(
+          values
+              .append(SideCollections.ID, new BsonString(SideCollections.STATE_ID))
               .append(SideCollections.FORMAT, new BsonInt32(SideCollections.FORMAT_VERSION))
-              .append(SideCollections.WRITE_COUNT, new BsonInt32(0));
-      for (MappedFragment fragment : fragments) {
-        state.append(
-            RowCounts.getProperty(fragment),
-            new BsonInt64(RowCounts.countExactly(database, fragment)));
-      }
-      states.insertOne(state);
+              .append(SideCollections.WRITE_COUNT, new BsonInt32(0)));
+      return values;
     }
-    states.updateOne(
-        Filters.empty(),
-        Updates.set(SideCollections.CHECKED_PATHS, PropertyCheck.listPaths(fragments)));
+    states.updateOne(Filters.empty(), new BsonDocument("$set", values));
+    state.putAll(values);
     return state;
+  }
+
+  /** Returns whether the database has not adopted the fragment's collection yet. */
+  private static boolean isNew(MappedFragment fragment, @Nullable BsonDocument state) {
+    return state == null || !state.containsKey(RowCounts.getProperty(fragment));
+  }
+
+  private static boolean hasNewField(MappedFragment fragment, @Nullable BsonDocument state) {
+    return state != null
+        && state.get(SideCollections.getFieldCountProperty(fragment)) instanceof BsonInt32 count
+        && count.getValue() != fragment.fields().size();
   }
 
   private static void createIfAbsent(Database database, String name) {
@@ -109,18 +140,26 @@ final class ManagedSetup {
     }
   }
 
-  /** Refuses an index that could reject a change after it has committed, or delete a row. */
-  static void checkIndex(Database database, MappedFragment fragment, BsonDocument index) {
+  /** Returns whether the index is unique, and can have one entry for rows with different keys. */
+  static boolean equatesOtherKeys(MappedFragment fragment, BsonDocument index) {
     List<String> keyPaths = fragment.listSortPaths();
     Set<String> paths = index.getDocument("key").keySet();
     boolean constrainsKey =
         isUnique(index)
             || (paths.equals(Set.of(SideCollections.ID)) && keyPaths.contains(SideCollections.ID));
-    if ((constrainsKey && (index.containsKey("collation") || !paths.containsAll(keyPaths)))
-        || index.containsKey("expireAfterSeconds")) {
+    return constrainsKey && (index.containsKey("collation") || !paths.containsAll(keyPaths));
+  }
+
+  /** Refuses an index that could reject a change after it has committed, or delete a row. */
+  static void checkIndex(Database database, MappedFragment fragment, BsonDocument index) {
+    if (equatesOtherKeys(fragment, index) || index.containsKey("expireAfterSeconds")) {
+
       throw database.createError(
           "the index %s of %s could refuse or delete a committed change; a managed collection allows no TTL index, and unique indexes only with %s and without a collation"
-              .formatted(index.getString("name").getValue(), fragment.collectionName(), keyPaths));
+              .formatted(
+                  index.getString("name").getValue(),
+                  fragment.collectionName(),
+                  fragment.listSortPaths()));
     }
   }
 

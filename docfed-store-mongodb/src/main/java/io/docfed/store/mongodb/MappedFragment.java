@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.mongodb.client.model.Projections;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -15,13 +16,17 @@ import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.source.scan.ScannedRow;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 import org.bson.types.ObjectId;
@@ -160,23 +165,31 @@ record MappedFragment(
    * a key cannot be stored.
    */
   BsonDocument matchRows(DocumentId id, List<Row> rows) {
-    BsonDocument query =
-        new BsonDocument(
-            identity.getPath(), identity.toBsonValue(mapping.toExternalId(id).getStoredValue()));
+    BsonDocument query = new BsonDocument(identity.getPath(), toIdentityValue(id));
     if (getFragment().isHeader()) {
       return query;
     }
     BsonField key = fields.getFirst();
-    List<BsonValue> keys = Lists.transform(rows, row -> key.toBsonValue(row.getKey()));
-    return query.append(
-        key.getPath(),
-        keys.size() == 1 ? keys.getFirst() : new BsonDocument("$in", new BsonArray(keys)));
+    BsonArray keys = new BsonArray();
+    rows.forEach(row -> keys.addAll(key.listEqualValues(row.getKey())));
+    return query.append(key.getPath(), new BsonDocument("$in", keys));
   }
 
-  /** Returns the row's values by dotted path. Throws INVALID_REQUEST if one cannot be stored. */
-  private BsonDocument createValues(Row row) {
+  private BsonValue toIdentityValue(DocumentId id) {
+    return identity.toBsonValue(mapping.toExternalId(id).getStoredValue());
+  }
+
+  /**
+   * Returns the values that the change sets, by dotted path. Throws INVALID_REQUEST if one cannot
+   * be stored.
+   */
+  private BsonDocument createValues(RowChange change) {
+    Row row = Objects.requireNonNull(change.after());
     BsonDocument values = new BsonDocument();
     for (BsonField field : fields) {
+      if (!change.setsField(field.getField())) {
+        continue;
+      }
       if (!field.mapping().isConstant()) {
         values.put(field.getPath(), field.toBsonValue(row.get(field.getField())));
       } else {
@@ -187,21 +200,53 @@ record MappedFragment(
   }
 
   /**
-   * Returns an update that keeps unmapped properties. As a pipeline it also works where the parent
-   * of a dotted path is null.
+   * Returns the stages that give the stored document the values that the change sets, and keep all
+   * other properties. A pipeline also works where the parent of a dotted path is null.
+   *
+   * @param refusesNull whether a NULL must be stored by removing the property with a path
    */
-  List<BsonDocument> createUpdate(Row row) {
-    BsonDocument values = createValues(row);
-    values.replaceAll((_, value) -> new BsonDocument("$literal", value));
-    return List.of(new BsonDocument("$set", values));
+  List<BsonDocument> createUpdate(
+      RowChange change, BsonDocument stored, Predicate<String> refusesNull) {
+    BsonDocument assignments = new BsonDocument();
+    BsonArray removals = new BsonArray();
+    createValues(change)
+        .forEach(
+            (path, value) -> {
+              if (listSortPaths().contains(path)
+                  || value.equals(BsonField.findValue(stored, path))) {
+                return;
+              }
+              if (value.isNull() && refusesNull.test(path)) {
+                removals.add(new BsonString(path));
+              } else {
+                assignments.put(path, new BsonDocument("$literal", value));
+              }
+            });
+    List<BsonDocument> stages = new ArrayList<>();
+    if (!assignments.isEmpty()) {
+      stages.add(new BsonDocument("$set", assignments));
+    }
+    if (!removals.isEmpty()) {
+      stages.add(new BsonDocument("$unset", removals));
+    }
+    return stages;
   }
 
-  /** Returns the row as a new MongoDB document. */
   BsonDocument createDocument(DocumentId id, Row row) {
-    BsonDocument values = matchRows(id, List.of(row));
-    values.putAll(createValues(row));
+    return createDocument(id, row, _ -> false);
+  }
+
+  /** Returns the row as a new MongoDB document, without the NULLs whose paths are refused. */
+  BsonDocument createDocument(DocumentId id, Row row, Predicate<String> refusesNull) {
     BsonDocument document = new BsonDocument("_id", deriveObjectId(id, row));
-    values.forEach((path, value) -> putValue(document, path, value));
+    putValue(document, identity.getPath(), toIdentityValue(id));
+    createValues(new RowChange(getFragment().index(), null, row))
+        .forEach(
+            (path, value) -> {
+              if (!value.isNull() || !refusesNull.test(path)) {
+                putValue(document, path, value);
+              }
+            });
     return document;
   }
 

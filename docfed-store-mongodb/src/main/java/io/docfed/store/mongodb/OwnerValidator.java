@@ -1,34 +1,30 @@
 package io.docfed.store.mongodb;
 
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Projections;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.value.Row;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
-import org.bson.codecs.BsonDocumentCodec;
 import org.bson.conversions.Bson;
 
 /**
- * Has the server evaluate a collection's own validator on the rows that the engine is about to
- * write. The writes themselves bypass validation, because the guard would refuse them.
+ * Has the server evaluate a collection's own validator on the rows of a trial or a staged import.
+ * The writes themselves bypass validation, because the guard would refuse them.
  */
 final class OwnerValidator {
-  /** A command holds at most 16 MiB, and a row at most half of that. */
-  private static final int MAX_BATCH_BYTES = 4 << 20;
-
-  private static final int MAX_BATCH_SIZE = 1000;
 
   private final Database database;
   private final MappedFragment fragment;
@@ -63,72 +59,83 @@ final class OwnerValidator {
     validator = isEnforced ? declared : new BsonDocument();
   }
 
-  /** Throws INVALID_REQUEST if the validator refuses a row that the changes insert or update. */
-  void checkChanges(List<DocumentChange> changes) {
-    if (validator.isEmpty()) {
-      return;
+  /**
+   * Returns whether the validator names types or values for the property, and null is none of them.
+   */
+  boolean refusesNull(String path) {
+    return refusesNull(validator, path);
+  }
+
+  private static boolean refusesNull(BsonDocument query, String path) {
+    return (query.get(path) instanceof BsonDocument condition
+            && excludesNull(condition, "$type", "$in"))
+        || (query.get("$jsonSchema") instanceof BsonDocument schema
+            && schemaRefusesNull(schema, List.of(path.split("\\.", -1))))
+        || streamDocuments(query, "$and").anyMatch(conjunct -> refusesNull(conjunct, path))
+        || (streamDocuments(query, "$or").anyMatch(option -> refusesNull(option, path))
+            && streamDocuments(query, "$or")
+                .anyMatch(new BsonDocument(path, BsonDocument.parse("{$exists: false}"))::equals));
+  }
+
+  private static boolean schemaRefusesNull(BsonDocument schema, List<String> names) {
+    if (streamDocuments(schema, "allOf").anyMatch(part -> schemaRefusesNull(part, names))) {
+      return true;
     }
-    List<RawBsonDocument> batch = new ArrayList<>();
-    int batchBytes = 0;
-    for (DocumentChange change : changes) {
-      for (RowChange row : change.rows()) {
-        Row after = row.after();
-        if (after == null || row.fragmentIndex() != fragment.getFragment().index()) {
-          continue;
-        }
-        if (row.before() != null) {
-          checkUpdate(change.id(), after);
-          continue;
-        }
-        batch.add(
-            new RawBsonDocument(
-                fragment.createDocument(change.id(), after), new BsonDocumentCodec()));
-        batchBytes += batch.getLast().getByteBuffer().remaining();
-        if (batch.size() == MAX_BATCH_SIZE || batchBytes > MAX_BATCH_BYTES) {
-          checkInserts(batch);
-          batch.clear();
-          batchBytes = 0;
-        }
-      }
+    if (names.isEmpty()) {
+      return excludesNull(schema, "bsonType", "type", "enum");
     }
-    if (!batch.isEmpty()) {
-      checkInserts(batch);
+    return schema.getDocument("properties", new BsonDocument()).get(names.getFirst())
+            instanceof BsonDocument property
+        ? schemaRefusesNull(property, names.subList(1, names.size()))
+        : BsonBoolean.FALSE.equals(schema.get("additionalProperties"));
+  }
+
+  /**
+   * Returns whether one of the keywords has a value, or an array of them, that does not allow null.
+   */
+  private static boolean excludesNull(BsonDocument condition, String... keywords) {
+    return Stream.of(keywords)
+        .flatMap(keyword -> Stream.ofNullable(condition.get(keyword)))
+        .anyMatch(
+            allowed ->
+                Collections.disjoint(
+                    allowed.isArray() ? allowed.asArray() : List.of(allowed),
+                    List.of(BsonNull.VALUE, new BsonString("null"))));
+  }
+
+  private static Stream<BsonDocument> streamDocuments(BsonDocument parent, String name) {
+    return parent.getArray(name, new BsonArray()).stream().map(BsonValue::asDocument);
+  }
+
+  /** Returns those of the ids whose documents may stay invalid. Call it before they are written. */
+  List<BsonValue> listExemptIds(ClientSession session, Set<BsonValue> ids) {
+    return isModerate ? listInvalidIds(session, ids) : List.of();
+  }
+
+  /** Throws INVALID_REQUEST if the validator refuses a document with one of the ids. */
+  void checkStoredRows(ClientSession session, Set<BsonValue> ids) {
+    if (!listInvalidIds(session, ids).isEmpty()) {
+      throw createRefusal();
     }
   }
 
-  /** The validator also sees the stored document's unmapped properties. */
-  private void checkUpdate(DocumentId id, Row row) {
-    BsonDocument stored =
-        database
+  /** Like the validator, the query has the collection's default collation. */
+  private List<BsonValue> listInvalidIds(ClientSession session, Set<BsonValue> ids) {
+    return validator.isEmpty() || ids.isEmpty()
+        ? List.of()
+        : database
             .getCollection(fragment.collectionName())
-            .find(fragment.matchRows(id, List.of(row)))
-            .collation(Database.BINARY_COLLATION)
-            .first();
-    if (stored != null) {
-      List<Bson> pipeline = new ArrayList<>(selectLiterals(List.of(stored)));
-      if (isModerate) {
-        pipeline.add(Aggregates.match(validator));
-      }
-      pipeline.addAll(fragment.createUpdate(row));
-      checkPipeline(getStateName(), pipeline);
-    }
+            .find(session, Filters.and(Filters.in(SideCollections.ID, ids), Filters.nor(validator)))
+            .projection(Projections.include(SideCollections.ID))
+            .map(document -> document.get(SideCollections.ID))
+            .into(new ArrayList<>());
   }
 
-  private void checkInserts(List<? extends BsonDocument> documents) {
-    checkPipeline(getStateName(), selectLiterals(documents));
-  }
-
-  private String getStateName() {
-    return new SideCollections(database.getSource()).getStateName();
-  }
-
-  /** Returns the stages that turn the one state record into the documents. */
-  private static List<Bson> selectLiterals(List<? extends BsonDocument> documents) {
-    return List.of(
-        Aggregates.project(
-            new BsonDocument("row", new BsonDocument("$literal", new BsonArray(documents)))),
-        Aggregates.unwind("$row"),
-        Aggregates.replaceRoot("$row"));
+  private DocfedException createRefusal() {
+    return new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "source %s refuses the data: a row of %s fails the validator of the collection %s"
+            .formatted(database.getSource(), fragment.getFragment(), fragment.collectionName()));
   }
 
   /** Throws INVALID_REQUEST if the validator refuses a document that the stages return. */
@@ -153,10 +160,7 @@ final class OwnerValidator {
         .getDocument("cursor")
         .getArray("firstBatch")
         .isEmpty()) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "source %s refuses the data: a row of %s fails the validator of the collection %s"
-              .formatted(database.getSource(), fragment.getFragment(), fragment.collectionName()));
+      throw createRefusal();
     }
   }
 }

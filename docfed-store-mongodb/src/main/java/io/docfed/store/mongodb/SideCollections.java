@@ -66,6 +66,23 @@ record SideCollections(Source source) {
     return getStagedPrefix(importId) + fragment.index();
   }
 
+  /** Holds a fragment's staged rows while the owner's indexes are tried on them. */
+  String getTrialName(String importId) {
+    return getStagedPrefix(importId) + "trial";
+  }
+
+  /** The state's count of the fragment's fields whose stored values were checked. */
+  static String getFieldCountProperty(MappedFragment fragment) {
+    return "field_count_" + fragment.getFragment().index();
+  }
+
+  /**
+   * The state's cluster time up to which the owner wrote to a collection that was appended later.
+   */
+  static String getAdoptionTimeProperty(MappedFragment fragment) {
+    return "adoption_time_" + fragment.getFragment().index();
+  }
+
   static BsonValue toKey(DocumentId id) {
     return id instanceof DocumentId.Numeric number
         ? new BsonInt64(number.value())

@@ -3,7 +3,9 @@ package io.docfed.store.mongodb;
 import com.mongodb.client.MongoCollection;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.IdLength;
 import io.docfed.source.mapping.IndexRecommendation;
+import io.docfed.source.scan.ScannedRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -85,6 +87,13 @@ final class SourceCheck {
         .getCollectionWithoutTimeout(fragment.collectionName())
         .find()
         .limit(limit)
-        .forEach(document -> fragment.readRows(document, fragment.fields()));
+        .forEach(
+            document -> {
+              for (ScannedRow row : fragment.readRows(document, fragment.fields())) {
+                if (!database.getSource().readOnly()) {
+                  IdLength.checkId(fragment.mapping(), row.id());
+                }
+              }
+            });
   }
 }

@@ -9,6 +9,7 @@ import com.mongodb.client.model.changestream.OperationType;
 import com.mongodb.client.model.changestream.UpdateDescription;
 import io.docfed.model.DocfedException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +41,19 @@ final class WriteClassifier {
   private final SideCollections side;
   private final Map<String, MappedFragment> fragmentsByCollection;
 
-  WriteClassifier(Database database, List<MappedFragment> fragments, SideCollections side) {
+  private final Map<String, BsonTimestamp> adoptionTimesByCollection = new HashMap<>();
+
+  WriteClassifier(
+      Database database, List<MappedFragment> fragments, SideCollections side, BsonDocument state) {
     this.database = database;
     this.side = side;
     fragmentsByCollection = Maps.uniqueIndex(fragments, MappedFragment::collectionName);
+    for (MappedFragment fragment : fragments) {
+      if (state.get(SideCollections.getAdoptionTimeProperty(fragment))
+          instanceof BsonTimestamp time) {
+        adoptionTimesByCollection.put(fragment.collectionName(), time);
+      }
+    }
   }
 
   /** Returns the collections on which answers depend. */
@@ -73,10 +83,11 @@ final class WriteClassifier {
     Set<BsonValue> importedKeys = new HashSet<>();
     for (ChangeStreamDocument<BsonDocument> event : batch.events()) {
       BsonTimestamp time = Objects.requireNonNull(event.getClusterTime());
-      if (time.compareTo(current.time()) <= 0) {
+      String name = getCollectionName(event);
+      if (time.compareTo(current.time()) <= 0
+          || time.compareTo(adoptionTimesByCollection.getOrDefault(name, current.time())) <= 0) {
         continue;
       }
-      String name = getCollectionName(event);
       OperationType type = event.getOperationType();
       MappedFragment fragment = fragmentsByCollection.get(name);
       boolean isImporting = current.pendingImport() != 0;

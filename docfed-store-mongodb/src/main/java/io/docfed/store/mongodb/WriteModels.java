@@ -1,10 +1,7 @@
 package io.docfed.store.mongodb;
 
-import com.mongodb.client.model.DeleteManyModel;
 import com.mongodb.client.model.DeleteOneModel;
-import com.mongodb.client.model.DeleteOptions;
 import com.mongodb.client.model.Filters;
-import com.mongodb.client.model.InsertOneModel;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
@@ -20,14 +17,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.conversions.Bson;
 
-/** Translates a store write into bulk operations on the owner's collections and the side ones. */
+/** Translates a store write into bulk operations on the side collections. */
 final class WriteModels {
   /** MongoDB's limit is 16 MiB, and the owner may have further properties. */
   private static final int MAX_ROW_BYTES = 8 << 20;
@@ -67,10 +63,7 @@ final class WriteModels {
         (name, model) -> models.computeIfAbsent(name, _ -> new ArrayList<>()).add(model);
     UpdateOptions upsert = new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION);
     for (DocumentChange change : write.changes()) {
-      fragments.forEach(
-          fragment ->
-              listRowModels(fragment, change)
-                  .forEach(model -> add.accept(fragment.collectionName(), model)));
+
       Bson versionKey = Filters.eq(SideCollections.toKey(change.id()));
       for (RowChange row : change.rows()) {
         MappedFragment fragment = getFragment(row);
@@ -98,41 +91,6 @@ final class WriteModels {
     write
         .journalDeletes()
         .forEach(key -> add.accept(side.getJournalName(), new DeleteOneModel<>(Filters.eq(key))));
-    return models;
-  }
-
-  /**
-   * The server plans each delete and update separately, which costs far more than the write. So
-   * items are deleted by one statement, and new ones inserted instead of any orphan with their key.
-   */
-  private static List<WriteModel<BsonDocument>> listRowModels(
-      MappedFragment fragment, DocumentChange change) {
-    List<WriteModel<BsonDocument>> models = new ArrayList<>();
-    List<Row> deletedRows = new ArrayList<>();
-    for (RowChange row : change.rows()) {
-      if (row.fragmentIndex() != fragment.getFragment().index()) {
-        continue;
-      }
-      Row after = row.after();
-      if (after == null) {
-        deletedRows.add(Objects.requireNonNull(row.before()));
-      } else if (row.before() == null) {
-        deletedRows.add(after);
-        models.add(new InsertOneModel<>(fragment.createDocument(change.id(), after)));
-      } else {
-        models.add(
-            new UpdateOneModel<>(
-                fragment.matchRows(change.id(), List.of(after)),
-                fragment.createUpdate(after),
-                new UpdateOptions().upsert(true).collation(Database.BINARY_COLLATION)));
-      }
-    }
-    if (!deletedRows.isEmpty()) {
-      models.addFirst(
-          new DeleteManyModel<>(
-              fragment.matchRows(change.id(), deletedRows),
-              new DeleteOptions().collation(Database.BINARY_COLLATION)));
-    }
     return models;
   }
 

@@ -5,6 +5,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
+import com.mongodb.client.model.Updates;
 import io.docfed.model.Deadline;
 import io.docfed.store.mongodb.WriteClassifier.Checkpoint;
 import java.util.Collections;
@@ -54,7 +55,7 @@ final class WriteMonitor implements AutoCloseable {
       Database database, List<MappedFragment> fragments, SideCollections side, BsonDocument state) {
     this.database = database;
     checkpoints = database.getCollection(side.getCheckpointName());
-    classifier = new WriteClassifier(database, fragments, side);
+    classifier = new WriteClassifier(database, fragments, side, state);
     feed = new ChangeFeed(database, classifier.listCollectionNames(), classifier.listEventPaths());
     for (String name : classifier.listCollectionNames()) {
       BsonDocument info = database.findCollectionInfo(name);
@@ -79,6 +80,11 @@ final class WriteMonitor implements AutoCloseable {
             new Checkpoint(
                 stored.getTimestamp(TIME),
                 SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
+        if (collectionIds.containsAll(stored.getArray(COLLECTION_IDS))) {
+          // A collection may have been appended.
+          checkpoints.updateOne(
+              Filters.eq(CHECKPOINT_ID), Updates.set(COLLECTION_IDS, collectionIds));
+        }
       }
     }
     poller = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
@@ -122,6 +128,14 @@ final class WriteMonitor implements AutoCloseable {
         .append(SideCollections.IMPORT_POSITION, new BsonInt64(checkpoint.pendingImport()))
         .append(COLLECTION_IDS, collectionIds)
         .append("nonce", new BsonObjectId());
+  }
+
+  /** Returns a time that no completed write exceeds. */
+  static BsonTimestamp readClusterTime(Database database, SideCollections side) {
+    try (ClientSession session = database.getClient().startSession()) {
+      var _ = database.getCollection(side.getStateName()).find(session).first();
+      return getClusterTime(session);
+    }
   }
 
   /**

@@ -1,0 +1,178 @@
+package io.docfed.store.mongodb;
+
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Projections;
+import com.mongodb.client.model.Sorts;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.source.store.ConstraintValue;
+import io.docfed.source.store.Store;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a write leaves of the owner's documents, and what the owner's indexes refuse. */
+class OwnerDocumentTest extends PaymentsFixture {
+  private static final String ITEMS =
+      "payments: {number: 'DECIMAL(5,1)', amount: 'DECIMAL(9,2)', note: 'VARCHAR?'}";
+
+  private Store open(String collections) {
+    Federation federation =
+        FederationLoader.parse(
+            "{document: invoices, identity: {id: BIGINT}, fields: {status: VARCHAR}, collections: {%s}, sources: {tested: {view: 'SELECT id, status, payments%s FROM invoices'}}}"
+                .formatted(collections, collections.contains("refunds") ? ", refunds" : ""));
+    Source source = federation.getSources().getFirst();
+    return server.openStore(federation.getSchema(), source, database, Map.of());
+  }
+
+  private static DocumentChange changeItems(long id, RowChange... rows) {
+    return new DocumentChange(DocumentId.of(id), List.of(rows));
+  }
+
+  private static DocumentChange insertItem(long id, @Nullable String note) {
+    return changeItems(id, new RowChange(1, null, Row.of(10L, 100L, note)));
+  }
+
+  private static void checkImport(Store store, String importId, long id, @Nullable String note) {
+    stage(
+        store,
+        importId,
+        List.of(
+            new Document(DocumentId.of(id), List.of(List.of(), List.of(Row.of(10L, 100L, note))))));
+    store.checkImport(importId, List.of());
+  }
+
+  private void assertDocuments(String... expected) {
+    assertThat(
+            payments
+                .find()
+                .projection(Projections.excludeId())
+                .sort(Sorts.ascending("id", "number")))
+        .containsExactlyElementsOf(Lists.transform(List.of(expected), BsonDocument::parse));
+  }
+
+  @Test
+  void matchesKeyThatIsStoredAsDouble() {
+    insert("{id: 1, number: 1.1, amount: 0.5, note: 'a'}");
+    insert("{id: 1, number: 2.3, amount: 0.5, note: 'b'}");
+    try (Store store = open(ITEMS)) {
+      store.write(
+          createWrite(
+              2,
+              changeItems(
+                  1,
+                  new RowChange(1, Row.of(11L, 50L, "a"), null),
+                  new RowChange(1, Row.of(23L, 50L, "b"), Row.of(23L, 50L, "c")))));
+    }
+    assertDocuments("{id: 1, number: 2.3, amount: 0.5, note: 'c'}");
+  }
+
+  @Test
+  void replayKeepsPropertiesThatItsChangeDoesNotKnow() {
+    insert("{id: 1, number: 1, amount: 0, note: 'kept', bank: 'kept'}");
+    insert("{id: 1, number: 2, amount: 0, note: 'kept', bank: 'kept'}");
+    try (Store store = open(ITEMS)) {
+      store.write(
+          createWrite(
+              2,
+              changeItems(
+                  1,
+                  new RowChange(1, Row.of(10L, 0L), Row.of(10L, 100L)),
+                  new RowChange(1, null, Row.of(20L, 100L)))));
+    }
+    assertDocuments(
+        "{id: 1, number: 1, amount: NumberDecimal('1.00'), note: 'kept', bank: 'kept'}",
+        "{id: 1, number: 2, amount: NumberDecimal('1.00'), note: 'kept', bank: 'kept'}");
+  }
+
+  @Test
+  void omitsNullThatTheValidatorRefuses() {
+    database.runCommand(
+        BsonDocument.parse(
+            "{create: 'payments', validator: {$jsonSchema: {properties: {note: {bsonType: 'string'}}}}}"));
+    insert("{id: 1, number: 1, amount: 0}");
+    insert("{id: 1, number: 2, amount: 0, note: 'a'}");
+    DocumentChange update =
+        changeItems(
+            1,
+            new RowChange(1, Row.of(10L, 0L, null), Row.of(10L, 100L, null)),
+            new RowChange(1, Row.of(20L, 0L, "a"), Row.of(20L, 0L, null)));
+    try (Store store = open(ITEMS)) {
+      store.checkChanges(List.of(update, insertItem(2, null)));
+      store.write(createWrite(2, update, insertItem(2, null)));
+      checkImport(store, "import", 3, null);
+      store.write(createAttach(3, "import"));
+    }
+    assertThat(payments.countDocuments()).isEqualTo(4);
+    assertThat(payments.countDocuments(Filters.exists("note"))).isZero();
+  }
+
+  @Test
+  void refusesRowThatATextIndexRefuses() {
+    payments.createIndex(Indexes.text("title"), new IndexOptions().languageOverride("note"));
+    try (Store store = open(ITEMS)) {
+      assertFails(
+          () -> store.checkChanges(List.of(insertItem(1, "pl"))),
+          ErrorCode.INVALID_REQUEST,
+          "an index");
+      assertFails(
+          () -> checkImport(store, "first", 1, "pl"), ErrorCode.INVALID_REQUEST, "an index");
+      store.checkChanges(List.of(insertItem(1, "en")));
+      checkImport(store, "second", 1, "en");
+      store.checkConnection();
+      assertThat(payments.countDocuments()).isZero();
+    }
+  }
+
+  @Test
+  void triesAndReservesValuesOfUniqueIndexThatIsAddedWhileOpen() {
+    insert("{id: 1, number: 1, amount: 0, note: 'a'}");
+    try (Store store = open(ITEMS)) {
+      payments.createIndex(Indexes.ascending("note"), new IndexOptions().unique(true));
+      assertFails(
+          () -> store.checkChanges(List.of(insertItem(2, "a"))),
+          ErrorCode.INVALID_REQUEST,
+          "an index");
+      ConstraintValue first = store.checkChanges(List.of(insertItem(2, "b"))).getFirst();
+      ConstraintValue second = store.checkChanges(List.of(insertItem(3, "b"))).getFirst();
+      assertThat(second.hash()).isEqualTo(first.hash());
+      assertThat(second.holder()).isNotEqualTo(first.holder());
+    }
+  }
+
+  @Test
+  void adoptsAppendedCollectionAndChecksAppendedField() {
+    insert("{id: 1, number: 1, amount: 0, note: 'a', weight: 'heavy'}");
+    open(ITEMS).close();
+    MongoCollection<BsonDocument> refunds = database.getCollection("refunds", BsonDocument.class);
+    refunds.insertOne(BsonDocument.parse("{id: 1, number: 1}"));
+    assertFails(
+        () -> open(ITEMS.replace("}", ", weight: 'INTEGER?'}")), ErrorCode.SOURCE_ERROR, "weight");
+    for (long position = 2; position <= 3; position++) {
+      try (Store store = open(ITEMS + ", refunds: {number: INTEGER}")) {
+        store.write(
+            createWrite(position, changeItems(1, new RowChange(2, null, Row.of(position)))));
+        store.checkConnection();
+      }
+    }
+    assertThat(refunds.countDocuments()).isEqualTo(3);
+  }
+}
