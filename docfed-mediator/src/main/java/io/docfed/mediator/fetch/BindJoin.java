@@ -12,11 +12,9 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +103,7 @@ public final class BindJoin {
   public <R> List<Answer<R>> execute(List<Request<R>> requests) {
     List<List<Assignment>> assignmentsByRequest = new ArrayList<>();
     List<Call<R>> calls = new ArrayList<>();
-    Set<Source> sharedSources = findSharedReadOnlySources(requests);
+    Map<Source, IdList> sharedSources = findSharedReadOnlySources(requests);
     for (Request<R> request : requests) {
       List<Assignment> assignments = route(request, sharedSources);
       assignmentsByRequest.add(assignments);
@@ -128,9 +126,12 @@ public final class BindJoin {
       for (Assignment assignment : assignmentsByRequest.get(i)) {
         R result = results.next();
         if (result == null) {
-          answer
-              .unknownIdsBySource()
-              .merge(assignment.shard().source(), assignment.ids(), IdList::union);
+          IdList unknownIds = assignment.ids().intersect(requests.get(i).ids());
+          if (!unknownIds.isEmpty()) {
+            answer
+                .unknownIdsBySource()
+                .merge(assignment.shard().source(), unknownIds, IdList::union);
+          }
         } else {
           answer.replies().add(new Reply<>(assignment.shard(), result));
           answered.add(assignment);
@@ -194,14 +195,15 @@ public final class BindJoin {
     }
   }
 
-  /** Returns the read-only sources that several of the requests read. */
-  private static Set<Source> findSharedReadOnlySources(List<? extends Request<?>> requests) {
-    Set<Source> read = new HashSet<>();
-    Set<Source> shared = new HashSet<>();
+  /** Returns the read-only sources that several of the requests read, with all their ids. */
+  private static Map<Source, IdList> findSharedReadOnlySources(
+      List<? extends Request<?>> requests) {
+    Map<Source, IdList> read = new HashMap<>();
+    Map<Source, IdList> shared = new HashMap<>();
     for (Request<?> request : requests) {
       for (Source source : request.sources()) {
-        if (source.readOnly() && !read.add(source)) {
-          shared.add(source);
+        if (source.readOnly() && read.putIfAbsent(source, request.ids()) != null) {
+          shared.put(source, read.merge(source, request.ids(), IdList::union));
         }
       }
     }
@@ -209,15 +211,15 @@ public final class BindJoin {
   }
 
   /** A shared source gets the same ids from every request, so that its fetches can be merged. */
-  private List<Assignment> route(Request<?> request, Set<Source> sharedSources) {
+  private List<Assignment> route(Request<?> request, Map<Source, IdList> sharedSources) {
     boolean isPartitioned = request.exclusive() && request.sources().size() > 1;
     IdList unlocated =
         isPartitioned ? locator.findUnlocated(request.ids(), request.sources()) : request.ids();
     List<Assignment> assignments = new ArrayList<>();
     for (Source source : request.sources()) {
       IdList ids =
-          sharedSources.contains(source)
-              ? request.ids()
+          sharedSources.containsKey(source)
+              ? sharedSources.get(source)
               : isPartitioned
                   ? locator.getIds(source).intersect(request.ids()).union(unlocated)
                   : unlocated;

@@ -2,7 +2,7 @@ package io.docfed.mediator.fetch;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.mediator.read.Scan;
@@ -14,7 +14,6 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -46,10 +45,10 @@ public final class DocumentAssembler {
   private static final int SINGLE_DOCUMENT_BYTES = 16 << 20;
 
   private final BindJoin bindJoin;
-  private final FetchPlan plan;
+  private final List<FetchPlan> plans;
   private final DocumentJsonWriter writer;
   private final RowCopies copies;
-  private final Supplier<Fetches> fetches = Suppliers.memoize(this::planFetches);
+  private final Supplier<List<Fetches>> fetches = Suppliers.memoize(this::planFetches);
   private final int initialBatchSize;
   private int maxBatchSize;
   private long reservedBytes;
@@ -59,58 +58,71 @@ public final class DocumentAssembler {
   private record Fetches(
       List<TargetFetch> targets, List<CopyFetch> copyFetches, List<TargetFetch> uncopiedTargets) {}
 
+  private record Request(TargetFetch target, IdList ids, TargetFetch.Batch batch) {}
+
   /** Creates an assembler that reads only sources. */
   public DocumentAssembler(
       BindJoin bindJoin,
       ViewSelector views,
       Projection projection,
       List<FieldFilter> headerFilters) {
-    this(bindJoin, views, projection, headerFilters, RowCopies.NONE);
+    this(bindJoin, views, List.of(projection), headerFilters, RowCopies.NONE);
   }
 
   /**
    * Creates an assembler.
    *
+   * @param projections that of the documents, and then those of their {@link
+   *     FetchedDocument#getCompanion companions}, for which a read-only source is in the same state
    * @param headerFilters filters that every document satisfies, which exclude sources
    */
   public DocumentAssembler(
       BindJoin bindJoin,
       ViewSelector views,
-      Projection projection,
+      List<Projection> projections,
       List<FieldFilter> headerFilters,
       RowCopies copies) {
     this.bindJoin = bindJoin;
-    plan =
-        FetchPlan.create(
-            projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters());
+    plans = new ArrayList<>(projections.size());
+    boolean hasCollections = false;
+    for (Projection projection : projections) {
+      plans.add(
+          FetchPlan.create(
+              projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters()));
+      hasCollections |= !projection.collections().isEmpty();
+    }
     this.copies = copies;
-    initialBatchSize = projection.collections().isEmpty() ? NARROW_BATCH_SIZE : WIDE_BATCH_SIZE;
+    initialBatchSize = hasCollections ? WIDE_BATCH_SIZE : NARROW_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
     writer = DocumentJsonWriter.getForSchema(views.getFederation().getSchema());
   }
 
   /** Runs on first use, because many searches have no match to fetch. */
-  private Fetches planFetches() {
-    List<TargetFetch> targets = new ArrayList<>(plan.targets().size());
-    for (FetchPlan.Target target : plan.targets()) {
-      targets.add(new TargetFetch(target, bindJoin, copies));
+  private List<Fetches> planFetches() {
+    List<Fetches> planned = new ArrayList<>(plans.size());
+    for (FetchPlan plan : plans) {
+      List<TargetFetch> targets = new ArrayList<>(plan.targets().size());
+      for (FetchPlan.Target target : plan.targets()) {
+        targets.add(new TargetFetch(target, bindJoin, copies));
+      }
+      List<CopyFetch> copyFetches = CopyFetch.planFetches(targets, copies);
+      List<TargetFetch> uncopiedTargets = new ArrayList<>(targets);
+      copyFetches.forEach(fetch -> uncopiedTargets.removeAll(fetch.getTargets()));
+      planned.add(new Fetches(targets, copyFetches, uncopiedTargets));
     }
-    List<CopyFetch> copyFetches = CopyFetch.planFetches(targets, copies);
-    List<TargetFetch> uncopiedTargets = new ArrayList<>(targets);
-    copyFetches.forEach(fetch -> uncopiedTargets.removeAll(fetch.getTargets()));
-    return new Fetches(targets, copyFetches, uncopiedTargets);
+    return planned;
   }
 
   /** Returns whether the header's root is fetched, so that ids without a document are dropped. */
   public boolean provesExistence() {
-    return plan.readsRoot();
+    return plans.getFirst().readsRoot();
   }
 
   /** Returns whether the materialized views hold all that a fetch reads. */
   public boolean readsOnlyViews() {
-    return !fetches.get().copyFetches().isEmpty()
-        && fetches.get().uncopiedTargets().stream()
-            .allMatch(target -> target.getSources().isEmpty());
+    Fetches planned = fetches.get().getFirst();
+    return !planned.copyFetches().isEmpty()
+        && planned.uncopiedTargets().stream().allMatch(target -> target.getSources().isEmpty());
   }
 
   /** Returns the size of the next batch, which grows while the fetched documents are small. */
@@ -120,10 +132,13 @@ public final class DocumentAssembler {
 
   /** Returns the views and the sources that a fetch calls while the views cover its ids. */
   public List<Source> getSources() {
-    return Stream.concat(
-            fetches.get().copyFetches().stream().map(CopyFetch::getView),
-            fetches.get().uncopiedTargets().stream()
-                .flatMap(target -> target.getSources().stream()))
+    return fetches.get().stream()
+        .flatMap(
+            planned ->
+                Stream.concat(
+                    planned.copyFetches().stream().map(CopyFetch::getView),
+                    planned.uncopiedTargets().stream()
+                        .flatMap(target -> target.getSources().stream())))
         .distinct()
         .toList();
   }
@@ -133,21 +148,50 @@ public final class DocumentAssembler {
    * memory is released.
    */
   public Iterable<FetchedDocument> assemble(List<Scan.Position> positions) {
+    return Iterables.filter(
+        assembleAll(positions),
+        document -> {
+          document.checkSingleHeader();
+          return document.mayExist();
+        });
+  }
+
+  /** Like {@link #assemble}, but returns a document for each header that has one of the ids. */
+  public Iterable<FetchedDocument> assembleEachHeader(List<Scan.Position> positions) {
+    return FluentIterable.from(assembleAll(positions))
+        .transformAndConcat(FetchedDocument::splitByHeader)
+        .filter(FetchedDocument::mayExist);
+  }
+
+  private Iterable<FetchedDocument> assembleAll(List<Scan.Position> positions) {
     release();
     IdList.Builder idBuilder = new IdList.Builder(positions.size());
     positions.forEach(position -> idBuilder.add(position.id()));
     IdList ids = idBuilder.build();
-    List<FetchedParts> partsByDocument = fetchParts(ids);
-    return FluentIterable.from(positions)
-        .transform(
-            position -> {
-              FetchedParts parts = partsByDocument.get(ids.indexOf(position.id()));
-              return new FetchedDocument(
-                  position,
-                  parts.lacksReadOnlyRows() ? fetchSingleDocument(position.id()) : parts,
-                  writer);
-            })
-        .filter(FetchedDocument::mayExist);
+    List<TargetFetch.Batch> batches = fetchParts(ids);
+    return Iterables.transform(
+        positions,
+        position -> {
+          int index = ids.indexOf(position.id());
+          List<FetchedParts> parts = selectParts(batches, index);
+          boolean lacksRows = false;
+          for (FetchedParts own : parts) {
+            lacksRows |= own.lacksReadOnlyRows();
+          }
+          return new FetchedDocument(
+              position, lacksRows ? fetchSingleDocument(position.id()) : parts, writer);
+        });
+  }
+
+  private static List<FetchedParts> selectParts(List<TargetFetch.Batch> batches, int index) {
+    return batches.size() == 1
+        ? List.of(batches.getFirst().getParts(index))
+        : batches.stream().map(batch -> batch.getParts(index)).toList();
+  }
+
+  /** Returns a codec for the documents or companions of the projection with the index. */
+  public DocumentCodec createCodec(int projectionIndex) {
+    return new DocumentCodec(bindJoin.getRunner(), plans.get(projectionIndex), writer);
   }
 
   /** Returns the last batch's memory to the query's budget. */
@@ -164,46 +208,55 @@ public final class DocumentAssembler {
   }
 
   /** Streaming the rest of a document from a read-only source would read a later transaction. */
-  private FetchedParts fetchSingleDocument(DocumentId id) {
-    FetchedParts parts = new FetchedParts(bindJoin.getRunner(), plan);
+  private List<FetchedParts> fetchSingleDocument(DocumentId id) {
     IdList ids = IdList.of(id);
-    TargetFetch.Batch batch =
-        new TargetFetch.Batch(ids, List.of(parts), SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
-    fetchFromSources(Maps.toMap(fetches.get().targets(), _ -> ids), batch);
+    List<TargetFetch.Batch> batches = createBatches(ids, SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
+    List<Request> requests = new ArrayList<>();
+    for (int i = 0; i < batches.size(); i++) {
+      for (TargetFetch target : fetches.get().get(i).targets()) {
+        requests.add(new Request(target, ids, batches.get(i)));
+      }
+    }
+    fetchFromSources(requests);
+    checkSharedIds(ids, batches);
     ResourceGovernor governor = bindJoin.getRunner().getContext().getGovernor();
     governor.releaseMemory(singleDocumentBytes);
     singleDocumentBytes = 0;
-    governor.reserveMemory(batch.getByteCount());
-    singleDocumentBytes = batch.getByteCount();
-    return parts;
+    governor.reserveMemory(countBytes(batches));
+    singleDocumentBytes = countBytes(batches);
+    return selectParts(batches, 0);
   }
 
-  private List<FetchedParts> fetchParts(IdList ids) {
-    List<FetchedParts> partsByDocument = new ArrayList<>(ids.size());
-    for (int i = 0; i < ids.size(); i++) {
-      partsByDocument.add(new FetchedParts(bindJoin.getRunner(), plan));
+  private List<TargetFetch.Batch> createBatches(IdList ids, int bytesPerDocument, int maxRows) {
+    List<TargetFetch.Batch> batches = new ArrayList<>(plans.size());
+    for (FetchPlan plan : plans) {
+      List<FetchedParts> partsByDocument = new ArrayList<>(ids.size());
+      for (int i = 0; i < ids.size(); i++) {
+        partsByDocument.add(new FetchedParts(bindJoin.getRunner(), plan));
+      }
+      batches.add(new TargetFetch.Batch(ids, partsByDocument, bytesPerDocument, maxRows));
     }
-    TargetFetch.Batch batch =
-        new TargetFetch.Batch(
+    return batches;
+  }
+
+  private static long countBytes(List<TargetFetch.Batch> batches) {
+    long byteCount = 0;
+    for (TargetFetch.Batch batch : batches) {
+      byteCount += batch.getByteCount();
+    }
+    return byteCount;
+  }
+
+  private List<TargetFetch.Batch> fetchParts(IdList ids) {
+    List<TargetFetch.Batch> batches =
+        createBatches(
             ids,
-            partsByDocument,
             TARGET_BYTES / Math.max(MIN_BUDGETED_BATCH_SIZE, ids.size()),
             RowBlock.MAX_BATCHED_ROWS);
-    // Views answer in the same round as the sources. What they do not cover takes a second one.
-    List<Supplier<Map<TargetFetch, IdList>>> copyFetches = new ArrayList<>(1);
-    fetches.get().copyFetches().forEach(fetch -> copyFetches.add(fetch.startFetch(batch)));
-    Map<TargetFetch, IdList> idsByTarget = new LinkedHashMap<>();
-    for (TargetFetch target : fetches.get().uncopiedTargets()) {
-      target.locateDocuments(ids);
-      idsByTarget.put(target, ids);
-    }
-    fetchFromSources(idsByTarget, batch);
-    idsByTarget.clear();
-    copyFetches.forEach(fetch -> idsByTarget.putAll(fetch.get()));
-    idsByTarget.values().removeIf(IdList::isEmpty);
-    fetchFromSources(idsByTarget, batch);
-    long byteCount = batch.getByteCount();
-    long heapBytes = byteCount + (long) BYTES_PER_DOCUMENT * ids.size();
+    fetchTargets(ids, batches);
+    checkSharedIds(ids, batches);
+    long byteCount = countBytes(batches);
+    long heapBytes = byteCount + (long) BYTES_PER_DOCUMENT * ids.size() * plans.size();
     bindJoin.getRunner().getContext().getGovernor().reserveMemory(heapBytes);
     reservedBytes = heapBytes;
     if (ids.size() >= WIDE_BATCH_SIZE) {
@@ -214,16 +267,89 @@ public final class DocumentAssembler {
               initialBatchSize,
               initialBatchSize == WIDE_BATCH_SIZE ? NARROW_BATCH_SIZE : MAX_HEADER_BATCH_SIZE);
     }
-    return partsByDocument;
+    return batches;
   }
 
-  private void fetchFromSources(Map<TargetFetch, IdList> idsByTarget, TargetFetch.Batch batch) {
-    if (idsByTarget.isEmpty()) {
+  /**
+   * Views answer in the same round as the sources. What they do not cover takes a second one, which
+   * then has all calls to read-only sources, so that each is read once.
+   */
+  private void fetchTargets(IdList ids, List<TargetFetch.Batch> batches) {
+    List<Supplier<List<Request>>> uncoveredRequests = new ArrayList<>(1);
+    List<Request> requests = new ArrayList<>();
+    boolean defersReadOnlySources = false;
+    for (int i = 0; i < batches.size(); i++) {
+      TargetFetch.Batch batch = batches.get(i);
+      for (CopyFetch fetch : fetches.get().get(i).copyFetches()) {
+        Supplier<Map<TargetFetch, IdList>> pending = fetch.startFetch(batch);
+        uncoveredRequests.add(() -> createRequests(pending.get(), batch));
+        defersReadOnlySources |=
+            fetch.getTargets().stream().anyMatch(TargetFetch::hasReadOnlySource);
+      }
+      for (TargetFetch target : fetches.get().get(i).uncopiedTargets()) {
+        target.locateDocuments(ids);
+        requests.add(new Request(target, ids, batch));
+      }
+    }
+    List<Request> laterRequests = new ArrayList<>();
+    if (defersReadOnlySources) {
+      requests.stream()
+          .filter(request -> request.target().hasReadOnlySource())
+          .forEach(laterRequests::add);
+      requests.removeIf(request -> request.target().hasReadOnlySource());
+    }
+    fetchFromSources(requests);
+    uncoveredRequests.forEach(pending -> laterRequests.addAll(pending.get()));
+    fetchFromSources(laterRequests);
+  }
+
+  private static List<Request> createRequests(
+      Map<TargetFetch, IdList> idsByTarget, TargetFetch.Batch batch) {
+    List<Request> requests = new ArrayList<>(0);
+    idsByTarget.forEach(
+        (target, ids) -> {
+          if (!ids.isEmpty()) {
+            requests.add(new Request(target, ids, batch));
+          }
+        });
+    return requests;
+  }
+
+  private void fetchFromSources(List<Request> requests) {
+    if (requests.isEmpty()) {
       return;
     }
-    List<BindJoin.Request<FetchResult>> requests = new ArrayList<>(idsByTarget.size());
-    idsByTarget.forEach((target, ids) -> requests.add(target.createRequest(ids, batch)));
-    Iterator<BindJoin.Answer<FetchResult>> answers = bindJoin.execute(requests).iterator();
-    idsByTarget.keySet().forEach(target -> target.addAnswer(answers.next(), batch));
+    List<BindJoin.Request<FetchResult>> joins = new ArrayList<>(requests.size());
+    requests.forEach(
+        request -> joins.add(request.target().createRequest(request.ids(), request.batch())));
+    Iterator<BindJoin.Answer<FetchResult>> answers = bindJoin.execute(joins).iterator();
+    requests.forEach(request -> request.target().addAnswer(answers.next(), request.batch()));
+  }
+
+  /**
+   * Makes the rows unknown that may belong to an unreachable partition's document with the same id.
+   * A row filter's own fetch reads hidden ids, which must cause no further call or error.
+   */
+  private void checkSharedIds(IdList ids, List<TargetFetch.Batch> batches) {
+    SharedIdCheck check = new SharedIdCheck(bindJoin.getRunner(), bindJoin.getLocator());
+    if (bindJoin.getKnownLocations() != BindJoin.KnownLocations.ALL
+        || !check.hasFailedPartition()) {
+      return;
+    }
+    for (SharedIdCheck.UncomparedIds uncompared : check.verify(ids)) {
+      for (int i = 0; i < batches.size(); i++) {
+        for (FetchPlan.Target target : plans.get(i).targets()) {
+          if (uncompared.affects(target.sources())) {
+            bindJoin.getRunner().reportUnreachable(List.of(uncompared.unreachableSource()));
+            for (DocumentId id : uncompared.ids()) {
+              batches
+                  .get(i)
+                  .getParts(ids.indexOf(id))
+                  .discardParts(target.parts(), uncompared.unreachableSource());
+            }
+          }
+        }
+      }
+    }
   }
 }

@@ -9,7 +9,6 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.value.DocumentData;
 import io.docfed.model.value.Row;
 import java.util.Iterator;
 import java.util.List;
@@ -20,13 +19,16 @@ public final class FetchedDocument implements AssembledDocument {
   private static final Row EMPTY_ROW = new Row(new Object[0]);
 
   private final Scan.Position position;
+  private final List<FetchedParts> allParts;
   private final FetchedParts parts;
   private final DocumentJsonWriter writer;
   private final @Nullable Row[] headerRows;
 
-  FetchedDocument(Scan.Position position, FetchedParts parts, DocumentJsonWriter writer) {
+  /** Takes the parts of each of the assembler's projections. */
+  FetchedDocument(Scan.Position position, List<FetchedParts> allParts, DocumentJsonWriter writer) {
     this.position = position;
-    this.parts = parts;
+    this.allParts = allParts;
+    parts = allParts.getFirst();
     this.writer = writer;
     headerRows = new Row[parts.plan().parts().size()];
   }
@@ -36,9 +38,36 @@ public final class FetchedDocument implements AssembledDocument {
     return position.id();
   }
 
+  /** Returns the same state of this document, in the assembler's projection with the index. */
+  public FetchedDocument getCompanion(int projectionIndex) {
+    return projectionIndex == 0
+        ? this
+        : new FetchedDocument(position, List.of(allParts.get(projectionIndex)), writer);
+  }
+
+  FetchedParts getParts() {
+    return parts;
+  }
+
   /** Returns false if the root of the header was fetched, and no source returned it. */
   boolean mayExist() {
-    return !parts.plan().readsRoot() || !parts.getBlocks(parts.plan().parts().getFirst()).isEmpty();
+    for (FetchedParts own : allParts) {
+      if (own.plan().readsRoot() && own.getBlocks(own.plan().parts().getFirst()).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void checkSingleHeader() {
+    allParts.forEach(FetchedParts::checkSingleHeader);
+  }
+
+  /** The results have no companions. */
+  List<FetchedDocument> splitByHeader() {
+    return parts.splitByHeader().stream()
+        .map(split -> new FetchedDocument(position, List.of(split), writer))
+        .toList();
   }
 
   @Override
@@ -69,11 +98,8 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public Iterable<Row> getItems(Fragment collection) {
-    return getItems(collection, getPart(collection.getKeyField()).maxItems());
-  }
-
-  private Iterable<Row> getItems(Fragment collection, int maxItems) {
     FetchPlan.Part part = getPart(collection.getKeyField());
+    int maxItems = part.maxItems();
     if (parts.getMissingSources(part).isEmpty()) {
       return () -> parts.iterateRows(part, maxItems);
     }
@@ -86,26 +112,6 @@ public final class FetchedDocument implements AssembledDocument {
                 throw SubqueryRunner.createUnreachableException(parts.getMissingSources(part));
               }
             });
-  }
-
-  /** Returns this document without the projection's limit on the number of items. */
-  public DocumentData withAllItems() {
-    return new DocumentData() {
-      @Override
-      public DocumentId id() {
-        return position.id();
-      }
-
-      @Override
-      public @Nullable Object getHeaderValue(Field field) {
-        return FetchedDocument.this.getHeaderValue(field);
-      }
-
-      @Override
-      public Iterable<Row> getItems(Fragment collection) {
-        return FetchedDocument.this.getItems(collection, Integer.MAX_VALUE);
-      }
-    };
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One document's row blocks and unreachable sources, for each part of a fetch plan. */
 final class FetchedParts {
@@ -43,9 +44,6 @@ final class FetchedParts {
 
   void addBlock(FetchPlan.Part part, RowBlock block) {
     List<RowBlock> blocks = getBlocks(part);
-    if (!blocks.isEmpty() && part.getFragment().isHeader()) {
-      throw createOverlapError(part, List.of(blocks.getFirst(), block), "document");
-    }
     blocksByPart.set(
         part.index(),
         blocks.isEmpty()
@@ -58,6 +56,50 @@ final class FetchedParts {
       missingSourcesByPart = new HashMap<>();
     }
     missingSourcesByPart.computeIfAbsent(part.index(), _ -> new ArrayList<>()).add(source);
+  }
+
+  /** Replaces what was fetched of the parts by an unreachable source. */
+  void discardParts(List<FetchPlan.Part> parts, Source source) {
+    for (FetchPlan.Part part : parts) {
+      blocksByPart.set(part.index(), List.of());
+      if (!getMissingSources(part).contains(source)) {
+        addMissingSource(part, source);
+      }
+    }
+  }
+
+  private FetchPlan.@Nullable Part findRepeatedHeader() {
+    for (FetchPlan.Part part : plan.parts()) {
+      if (getBlocks(part).size() > 1 && part.getFragment().isHeader()) {
+        return part;
+      }
+    }
+    return null;
+  }
+
+  /** Throws SOURCE_ERROR if two partitions have returned a header. */
+  void checkSingleHeader() {
+    FetchPlan.Part part = findRepeatedHeader();
+    if (part != null) {
+      throw createOverlapError(part, getBlocks(part), "document");
+    }
+  }
+
+  /** Returns a copy for each choice among the partitions that have returned a header. */
+  List<FetchedParts> splitByHeader() {
+    FetchPlan.Part part = findRepeatedHeader();
+    if (part == null) {
+      return List.of(this);
+    }
+    List<FetchedParts> copies = new ArrayList<>();
+    for (RowBlock block : getBlocks(part)) {
+      FetchedParts copy = new FetchedParts(runner, plan);
+      Collections.copy(copy.blocksByPart, blocksByPart);
+      copy.blocksByPart.set(part.index(), List.of(block));
+      copy.missingSourcesByPart = missingSourcesByPart;
+      copies.addAll(copy.splitByHeader());
+    }
+    return copies;
   }
 
   /** Returns the non-empty blocks. Only a collection that is partitioned by item has several. */

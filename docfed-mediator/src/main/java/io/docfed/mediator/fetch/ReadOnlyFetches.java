@@ -3,13 +3,17 @@ package io.docfed.mediator.fetch;
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,44 +39,57 @@ final class ReadOnlyFetches {
               : index;
       groups.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(index);
     }
-    Iterator<@Nullable R> merged =
-        runner
-            .attempt(
-                groups.values().stream()
-                    .map(
-                        group ->
-                            group.size() == 1
-                                ? calls.get(group.getFirst())
-                                : (Call<R>) merge(calls, group))
-                    .toList())
-            .iterator();
+    List<Call<R>> sentCalls = new ArrayList<>(groups.size());
+    for (List<Integer> group : groups.values()) {
+      sentCalls.add(
+          group.size() == 1 ? calls.get(group.getFirst()) : (Call<R>) merge(calls, group));
+    }
+    List<@Nullable R> sentResults = runner.attempt(sentCalls);
     List<@Nullable R> results = new ArrayList<@Nullable R>(calls.size());
     calls.forEach(_ -> results.add(null));
+    int sentIndex = 0;
     for (List<Integer> group : groups.values()) {
-      R result = merged.next();
-      int firstIndex = 0;
+      R result = sentResults.get(sentIndex);
+      Subquery<R> sent = sentCalls.get(sentIndex++).subquery();
       for (int index : group) {
-        if (group.size() > 1
-            && result instanceof FetchResult rows
-            && calls.get(index).subquery() instanceof Subquery.Fetch fetch) {
-          results.set(index, (R) rows.selectProjections(fetch, firstIndex));
-          firstIndex += fetch.projections().size();
-        } else {
-          results.set(index, result);
-        }
+        results.set(
+            index,
+            group.size() > 1 && result instanceof FetchResult rows
+                ? (R)
+                    rows.selectProjections(
+                        (Subquery.Fetch) sent, (Subquery.Fetch) calls.get(index).subquery())
+                : result);
       }
     }
     return results;
   }
 
+  /** The header is read once, so that it has one state even in a source without transactions. */
   private static Call<FetchResult> merge(List<? extends Call<?>> calls, List<Integer> group) {
     List<Subquery.Fetch> fetches =
         group.stream().map(index -> (Subquery.Fetch) calls.get(index).subquery()).toList();
+    List<RowProjection> headers = new ArrayList<>();
+    Set<RowProjection> projections = new LinkedHashSet<>();
+    for (Subquery.Fetch fetch : fetches) {
+      for (RowProjection projection : fetch.projections()) {
+        (projection.getFragment().isHeader() ? headers : projections).add(projection);
+      }
+    }
+    List<RowProjection> merged = new ArrayList<>(projections);
+    if (!headers.isEmpty()) {
+      List<Field> fields =
+          headers.stream()
+              .flatMap(header -> header.fields().stream())
+              .distinct()
+              .sorted(Comparator.comparingInt(Field::index))
+              .toList();
+      merged.addFirst(new RowProjection(headers.getFirst().atom(), fields, 1));
+    }
     return new Call<>(
         calls.get(group.getFirst()).shard(),
         new Subquery.Fetch(
             fetches.getFirst().ids(),
-            fetches.stream().flatMap(fetch -> fetch.projections().stream()).toList(),
+            merged,
             null,
             (int)
                 Math.min(

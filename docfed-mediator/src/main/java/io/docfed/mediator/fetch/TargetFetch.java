@@ -55,6 +55,10 @@ final class TargetFetch {
       return ids;
     }
 
+    FetchedParts getParts(int documentIndex) {
+      return partsByDocument.get(documentIndex);
+    }
+
     void addByteCount(FetchResult result) {
       byteCount += result.getByteCount();
     }
@@ -83,6 +87,10 @@ final class TargetFetch {
 
   List<Source> getSources() {
     return target.sources();
+  }
+
+  boolean hasReadOnlySource() {
+    return target.sources().stream().anyMatch(Source::readOnly);
   }
 
   /**
@@ -172,6 +180,9 @@ final class TargetFetch {
         List<RowProjection> projections =
             target.getProjections(reply.shard().source(), batch.maxRows);
         batch.addByteCount(reply.result());
+        if (reply.shard().source().readOnly()) {
+          bindJoin.getLocator().record(reply.shard().source(), reply.getReturnedIds());
+        }
         addBlocks(reply.shard(), projections, reply.result(), 0, null, batch);
       }
     }
@@ -206,8 +217,8 @@ final class TargetFetch {
           CopyContinuation continuation = null;
           if (copy != null && result.getRowCount(documentIndex, projectionIndex) < totalCount) {
             DocumentId id = result.getIds().get(documentIndex);
-            continuation =
-                new CopyContinuation(copy, () -> fetchSourceRows(parts.plan(), part, id));
+            FetchPlan plan = parts.plan();
+            continuation = new CopyContinuation(copy, () -> fetchSourceRows(plan, part, id));
           }
           parts.addBlock(
               part,

@@ -1,6 +1,7 @@
 package io.docfed.mediator.io;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Lists;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.io.Closeable;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,7 +51,8 @@ public final class RecordSpool implements Closeable {
   public void flush() throws IOException {
     int length = lastChunk.size();
     if (length > 0) {
-      Channels.newOutputStream(getChannel()).write(lastChunk.getArray(), 0, length);
+      Channels.newOutputStream(getChannel().position(writtenBytes))
+          .write(lastChunk.getArray(), 0, length);
       writtenChunks.add(
           new Chunk(writtenBytes, length, computeChecksum(lastChunk.getArray(), length)));
       writtenBytes += length;
@@ -59,6 +62,20 @@ public final class RecordSpool implements Closeable {
 
   public long getByteCount() {
     return writtenBytes + lastChunk.size();
+  }
+
+  /** Decodes the record that began when {@link #getByteCount} was offset. */
+  public <T> T readRecordAt(long offset, Function<ByteReader, T> decoder) throws IOException {
+    byte[] bytes = lastChunk.getArray();
+    long start = writtenBytes;
+    if (offset < writtenBytes) {
+      int index = Collections.binarySearch(Lists.transform(writtenChunks, Chunk::offset), offset);
+      Chunk chunk = writtenChunks.get(index < 0 ? -index - 2 : index);
+      bytes = readChunk(chunk);
+      start = chunk.offset();
+    }
+    int position = (int) (offset - start);
+    return decoder.apply(new ByteReader(bytes, position, bytes.length - position));
   }
 
   /** Ends the input, and starts at the first record. */

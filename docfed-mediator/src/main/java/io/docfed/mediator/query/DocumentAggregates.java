@@ -5,7 +5,9 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Exists;
 import io.docfed.model.expression.Expression.ItemAggregate;
@@ -19,7 +21,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +41,8 @@ final class DocumentAggregates {
   private final DocumentReader reader;
   private final int firstSlot;
 
-  DocumentAggregates(PreparedQuery query, DocumentReader reader, int firstSlot) {
+  /** The projection is what the rows show of their documents. */
+  DocumentAggregates(PreparedQuery query, DocumentReader reader, int firstSlot, Projection shown) {
     this.reader = reader;
     this.firstSlot = firstSlot;
     Expression planFilter = query.plan().filter();
@@ -50,12 +55,25 @@ final class DocumentAggregates {
       Expression allReads =
           Predicates.createRow(
               0, List.of(filterReads, Predicates.createRow(0, query.listRowExpressions())));
-      if (reader.canAggregateDocuments(filter, aggregate, allReads)) {
+      if (reader.canAggregateDocuments(filter, aggregate, allReads)
+          && !sharesReadOnlySource(query, aggregate, shown)) {
         slotsByAggregate.put(
             aggregate, new Parameter(firstSlot + aggregates.size(), aggregate.type()));
         aggregates.add(aggregate);
       }
     }
+  }
+
+  /** Returns whether the document's existence or a shown part needs a second read. */
+  private boolean sharesReadOnlySource(
+      PreparedQuery query, ItemAggregate aggregate, Projection shown) {
+    Set<Source> sources =
+        reader.findReadOnlySources(
+            filter, Projection.readBy(query.getAccess().getSchema(), List.of(aggregate)));
+    return !sources.isEmpty()
+        && Stream.of(Projection.EXISTENCE, shown)
+            .anyMatch(
+                other -> !Collections.disjoint(sources, reader.findReadOnlySources(filter, other)));
   }
 
   List<ItemAggregate> getAggregates() {

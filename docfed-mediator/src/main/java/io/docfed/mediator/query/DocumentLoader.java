@@ -4,9 +4,6 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.docfed.mediator.read.AssembledDocument;
-import io.docfed.mediator.read.DocumentReader;
-import io.docfed.mediator.read.Projection;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import java.util.ArrayDeque;
@@ -15,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +24,7 @@ final class DocumentLoader extends AbstractIterator<@Nullable Object[]> {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final PeekingIterator<@Nullable Object[]> tuples;
-  private final DocumentReader reader;
-  private final Projection projection;
-  private final Expression filter;
+  private final Function<List<DocumentId>, Iterator<AssembledDocument>> fetcher;
   private final int batchSize;
   private final ArrayDeque<@Nullable Object[]> batch = new ArrayDeque<>();
   private PeekingIterator<AssembledDocument> documents =
@@ -37,15 +33,11 @@ final class DocumentLoader extends AbstractIterator<@Nullable Object[]> {
 
   DocumentLoader(
       Iterator<@Nullable Object[]> tuples,
-      DocumentReader reader,
-      Projection projection,
-      Expression filter,
+      Function<List<DocumentId>, Iterator<AssembledDocument>> fetcher,
       long expectedCount) {
-    this.filter = filter;
     this.batchSize = Math.clamp(expectedCount, 1, MAX_BATCH_SIZE);
     this.tuples = Iterators.peekingIterator(tuples);
-    this.reader = reader;
-    this.projection = projection;
+    this.fetcher = fetcher;
   }
 
   /**
@@ -87,7 +79,7 @@ final class DocumentLoader extends AbstractIterator<@Nullable Object[]> {
       return false;
     }
     current = null;
-    documents = Iterators.peekingIterator(reader.fetch(List.copyOf(ids), projection, filter));
+    documents = Iterators.peekingIterator(fetcher.apply(List.copyOf(ids)));
     return true;
   }
 

@@ -93,22 +93,32 @@ final class OperatorContext implements AutoCloseable {
 
   /** Writes the tuples to a temporary file. */
   SpillFile spill(Iterator<@Nullable Object[]> tuples) {
-    SpillFile file = new SpillFile(settings.directory());
-    openFiles.add(file);
+    SpillFile file = createSpillFile();
     while (tuples.hasNext()) {
       @Nullable Object[] tuple = tuples.next();
       countTuple(tuple);
-      spilledBytes += file.append(tuple);
-      if (spilledBytes > settings.maxSpillBytes()) {
-        throw new DocfedException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the query's sorts and groupings need more than "
-                + settings.maxSpillBytes()
-                + " bytes of disk");
-      }
+      addSpilledBytes(file.append(tuple));
     }
     file.flush();
     return file;
+  }
+
+  /** The file is deleted with this context at the latest. */
+  SpillFile createSpillFile() {
+    SpillFile file = new SpillFile(settings.directory());
+    openFiles.add(file);
+    return file;
+  }
+
+  void addSpilledBytes(long byteCount) {
+    spilledBytes += byteCount;
+    if (spilledBytes > settings.maxSpillBytes()) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the query's sorts and groupings need more than "
+              + settings.maxSpillBytes()
+              + " bytes of disk");
+    }
   }
 
   void delete(SpillFile file) {

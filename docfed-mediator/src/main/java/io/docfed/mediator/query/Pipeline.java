@@ -19,7 +19,10 @@ import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.Variable;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Order;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
@@ -57,6 +60,17 @@ final class Pipeline {
 
   private final ScanOrder scanOrder;
 
+  /** Whether the shown documents may change or disappear during the query. */
+  private final boolean showsReadOnlyParts;
+
+  /** Keeps the documents that this pipeline, or the one that reads its rows, shows. */
+  private final @Nullable RetainedDocuments retainedDocuments;
+
+  private final @Nullable SortBounds sortBounds;
+
+  /** What {@link #sortBounds} currently add to the filter. */
+  private Expression boundsFilter = Expression.TRUE;
+
   /** What a pipeline reads from and runs in. It writes only to its own copy of the slots. */
   record Environment(DocumentReader reader, OperatorContext context, @Nullable Object[] slots) {}
 
@@ -66,8 +80,24 @@ final class Pipeline {
       QueryRequest request,
       Cursor.@Nullable Position position,
       Environment environment) {
+    this(original, request, position, environment, null);
+  }
+
+  private Pipeline(
+      PreparedQuery original,
+      QueryRequest request,
+      Cursor.@Nullable Position position,
+      Environment environment,
+      @Nullable RetainedDocuments outerDocuments) {
     int slotCount = environment.slots().length;
-    this.aggregates = new DocumentAggregates(original, environment.reader(), slotCount);
+    this.aggregates =
+        new DocumentAggregates(
+            original,
+            environment.reader(),
+            slotCount,
+            outerDocuments == null
+                ? original.getOutputProjection(request.maxCollectionSize(), false)
+                : outerDocuments.getProjection());
     this.query = aggregates.rewrite(original);
     this.environment = environment;
     this.plan = query.plan();
@@ -90,9 +120,35 @@ final class Pipeline {
     remainingCount = position == null ? limit : limit - position.rowCount();
     neededCount =
         LongMath.saturatedAdd(offset, isPaged() ? request.pageSize() + 1 : remainingCount);
-    boolean isTopKTooLarge =
-        query.scanOrder().order().field() != null && neededCount > MAX_FIELD_ORDER_ROW_COUNT;
-    scanOrder = isTopKTooLarge ? ScanOrder.UNSORTED : query.scanOrder();
+    showsReadOnlyParts =
+        plan.documentId() != null
+            && (readsReadOnlySource(getShownProjection())
+                || readsReadOnlySource(Projection.EXISTENCE));
+    Field orderField = query.scanOrder().order().field();
+    boolean isOrderChanging =
+        orderField != null && readsReadOnlySource(new Projection(List.of(orderField), List.of()));
+    boolean isTopKTooLarge = orderField != null && neededCount > MAX_FIELD_ORDER_ROW_COUNT;
+    scanOrder = isTopKTooLarge || isOrderChanging ? ScanOrder.UNSORTED : query.scanOrder();
+    boolean retainsDocuments =
+        showsReadOnlyParts
+            && loadsDocumentsLast()
+            && (plan.input() != null || readsReadOnlySource(query.getRowProjection()));
+    retainedDocuments =
+        retainsDocuments ? new RetainedDocuments(getShownProjection(), context) : outerDocuments;
+    sortBounds =
+        (isOrderChanging || retainedDocuments != null) && getSortedKeyCount() == 0 && !refillsPage()
+            ? SortBounds.tryCreate(query, resumeKey, environment)
+            : null;
+  }
+
+  private boolean readsReadOnlySource(Projection projection) {
+    return !reader
+        .findReadOnlySources(Objects.requireNonNullElse(plan.filter(), Expression.TRUE), projection)
+        .isEmpty();
+  }
+
+  private Projection getShownProjection() {
+    return query.getOutputProjection(request.maxCollectionSize(), false);
   }
 
   PreparedQuery query() {
@@ -153,34 +209,65 @@ final class Pipeline {
       return Collections.emptyIterator();
     }
     Iterator<@Nullable Object[]> tuples =
-        plan.groupings().isEmpty() ? projectDocuments() : projectGroups();
-    TupleOrder order = new TupleOrder(plan.sortKeys());
-    @Nullable Object[] lastKey = resumeKey;
-    if (lastKey != null) {
-      tuples = Iterators.filter(tuples, tuple -> order.compare(tuple, lastKey) > 0);
-    }
-    if (needsSort()) {
-      tuples =
-          new TupleOrder(plan.sortKeys().subList(0, scanOrder.sortedKeyCount()))
-              .mapRuns(tuples, run -> sort(run, order));
-    }
-    tuples = slice(tuples, offset, getInputCount());
+        slice(sortBounds == null ? openSorted() : sortWithin(sortBounds), offset, getInputCount());
     if (!loadsDocumentsLast()) {
       return tuples;
     }
-    Projection projection = query.getOutputProjection(request.maxCollectionSize(), false);
+    Projection projection = getShownProjection();
+    Expression filter = Objects.requireNonNullElse(plan.filter(), query.getAccess().getRowFilter());
     long outputCount = neededCount - offset;
     tuples =
         new DocumentLoader(
             tuples,
-            reader,
-            projection,
-            Objects.requireNonNullElse(plan.filter(), query.getAccess().getRowFilter()),
+            retainedDocuments == null
+                ? ids -> reader.fetch(ids, projection, filter)
+                : retainedDocuments::read,
             outputCount);
     return refillsPage()
         ? slice(
             Iterators.filter(tuples, tuple -> !DocumentLoader.lacksDocument(tuple)), 0, outputCount)
         : tuples;
+  }
+
+  /** Returns the tuples that follow the previous page, in the scan's order. */
+  private Iterator<@Nullable Object[]> openRemaining(TupleOrder order) {
+    Iterator<@Nullable Object[]> tuples =
+        plan.groupings().isEmpty() ? projectDocuments() : projectGroups();
+    @Nullable Object[] lastKey = resumeKey;
+    return lastKey == null
+        ? tuples
+        : Iterators.filter(tuples, tuple -> order.compare(tuple, lastKey) > 0);
+  }
+
+  private Iterator<@Nullable Object[]> openSorted() {
+    TupleOrder order = new TupleOrder(plan.sortKeys());
+    Iterator<@Nullable Object[]> tuples = openRemaining(order);
+    return needsSort()
+        ? new TupleOrder(plan.sortKeys().subList(0, scanOrder.sortedKeyCount()))
+            .mapRuns(tuples, run -> sort(run, order))
+        : tuples;
+  }
+
+  /** Widens the bounds until they hold the needed rows. */
+  private Iterator<@Nullable Object[]> sortWithin(SortBounds bounds) {
+    TupleOrder order = new TupleOrder(plan.sortKeys());
+    for (long count = LongMath.saturatedAdd(neededCount, neededCount / 4 + 16); ; count *= 8) {
+      Expression end = count > MAX_FIELD_ORDER_ROW_COUNT ? null : bounds.findEnd((int) count);
+      boundsFilter =
+          end == null ? bounds.createStart() : Expressions.and(bounds.createStart(), end);
+      ExternalSorter sorter = new ExternalSorter(context, order, neededCount);
+      long rowCount = 0;
+      for (Iterator<@Nullable Object[]> tuples = openRemaining(order);
+          tuples.hasNext();
+          rowCount++) {
+        sorter.add(tuples.next());
+      }
+      if (end == null || rowCount >= neededCount) {
+        return sorter.finish();
+      }
+      // Frees the sorter's memory.
+      sorter.finish().forEachRemaining(_ -> {});
+    }
   }
 
   /** Like {@link #open}, but returns only the columns, which must all be scalar. */
@@ -204,12 +291,16 @@ final class Pipeline {
         passesRowsThrough
             ? Math.max(1, LongMath.saturatedAdd(skippedCount, neededCount))
             : QueryRequest.UNPAGED;
-    return new Pipeline(branch, request.withPageSize(pageSize), null, environment);
+    return new Pipeline(
+        branch, request.withPageSize(pageSize), null, environment, retainedDocuments);
   }
 
   /** Returns the scan of the documents that may hold rows of this page. Not for a derived input. */
   Scan createScan() {
     Expression filter = Objects.requireNonNull(plan.filter());
+    if (!boundsFilter.equals(Expression.TRUE)) {
+      filter = Expressions.and(filter, boundsFilter);
+    }
     Scan.Position after = null;
     Field field = scanOrder.order().field();
     if (resumeKey != null && scanOrder.separatesDocuments()) {
@@ -232,12 +323,15 @@ final class Pipeline {
             : (needsSort() || !plan.groupings().isEmpty())
                 ? LongMath.saturatedAdd(neededCount, neededCount / 4 + 2)
                 : neededCount;
-    return new Scan(filter, scanOrder.order(), after, expectedCount, getScanProjection());
+    return new Scan(
+        filter, scanOrder.order(), after, expectedCount, getScanProjection(), retainedDocuments);
   }
 
-  /** Returns whether later rows replace those whose document is found to be unreachable. */
+  /** Returns whether later rows replace those whose document has become unreachable or changed. */
   private boolean refillsPage() {
-    return request.allowPartial() && loadsDocumentsLast();
+    return (request.allowPartial() || showsReadOnlyParts)
+        && loadsDocumentsLast()
+        && retainedDocuments == null;
   }
 
   private long getInputCount() {
@@ -270,11 +364,29 @@ final class Pipeline {
       return reader.scan(scan);
     }
     // The previous page may have ended within a document, whose remaining rows come first.
+    Projection remainder = skipReturnedItems(resumeKey);
     Iterator<AssembledDocument> interrupted =
-        reader.fetch(List.of(scan.after().id()), skipReturnedItems(resumeKey), scan.filter());
+        retainedDocuments == null
+            ? reader.fetch(List.of(scan.after().id()), remainder, scan.filter())
+            : reader.scan(
+                new Scan(
+                    Expressions.and(scan.filter(), createIdFilter(scan.after().id())),
+                    Order.IDENTITY_DESCENDING,
+                    null,
+                    1,
+                    remainder,
+                    retainedDocuments));
     return Iterators.concat(
         interrupted,
         Iterators.concat(Iterators.transform(Iterators.singletonIterator(scan), reader::scan)));
+  }
+
+  private Expression createIdFilter(DocumentId id) {
+    DataType type = query.getAccess().getSchema().identityType();
+    return new Comparison(
+        ComparisonOperator.EQUAL,
+        new Expression.Identity(type),
+        new Literal(id.getStoredValue(), type));
   }
 
   /** Keeps the pages within one huge document from each fetching all items before them. */

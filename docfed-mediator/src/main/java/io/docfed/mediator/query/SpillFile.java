@@ -5,12 +5,16 @@ import io.docfed.mediator.io.RecordSpool;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValueCodec;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A temporary file of tuples that is written once and then read once. */
+/** A temporary file of tuples or other records. */
 final class SpillFile implements AutoCloseable {
   private static final int CHUNK_BYTES = 32 << 10;
 
@@ -23,14 +27,27 @@ final class SpillFile implements AutoCloseable {
 
   /** Returns the number of bytes written. */
   int append(@Nullable Object[] tuple) {
+    tupleCount++;
+    return appendRecord(output -> SqlValueCodec.writeAll(output, tuple));
+  }
+
+  /** Like {@link #append}, for a file that is read only by {@link #readRecordAt}. */
+  int appendRecord(Consumer<ByteWriter> encoder) {
     long previousByteCount = getByteCount();
     try {
-      tuples.appendRecord(output -> SqlValueCodec.writeAll(output, tuple));
+      tuples.appendRecord(encoder);
     } catch (IOException e) {
       throw createError(e);
     }
-    tupleCount++;
     return (int) (getByteCount() - previousByteCount);
+  }
+
+  <T> T readRecordAt(long offset, Function<ByteReader, T> decoder) {
+    try {
+      return tuples.readRecordAt(offset, decoder);
+    } catch (IOException e) {
+      throw createError(e);
+    }
   }
 
   void flush() {

@@ -1,10 +1,12 @@
 package io.docfed.mediator.read;
 
+import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,4 +68,9 @@ public interface DocumentReader {
 
   /** Returns the subqueries that have run, if the options asked for a trace. */
   List<SubqueryTrace> getTrace();
+
+  /** Returns the read-only sources that may hold the projection of a match of the filter. */
+  default Set<Source> findReadOnlySources(Expression filter, Projection projection) {
+    return Set.of();
+  }
 }

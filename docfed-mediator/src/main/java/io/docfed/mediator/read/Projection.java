@@ -1,12 +1,19 @@
 package io.docfed.mediator.read;
 
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.planner.rewrite.ViewSelector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The parts of a document that the caller will read. Sources that hold none of them are not asked.
@@ -15,6 +22,12 @@ import java.util.Set;
  * @param collections at most one entry for each collection, in schema order
  */
 public record Projection(List<Field> headerFields, List<Items> collections) {
+
+  public static final Projection EMPTY = new Projection(List.of(), List.of());
+
+  /** Reads only whether a document exists. */
+  public static final Projection EXISTENCE =
+      new Projection(List.of(Schema.VERSION_FIELD), List.of());
 
   /** Returns what the expressions read from a document. */
   public static Projection readBy(Schema schema, List<Expression> expressions) {
@@ -37,6 +50,17 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
                         Integer.MAX_VALUE))
             .filter(items -> !items.fields().isEmpty())
             .toList());
+  }
+
+  /** Returns the sources that may hold these parts of documents that satisfy headerFilters. */
+  public Set<Source> findSources(ViewSelector views, List<FieldFilter> headerFilters) {
+    Federation federation = views.getFederation();
+    return Stream.concat(
+            headerFields.stream().map(federation::getGroup),
+            collections.stream().map(items -> federation.getGroup(items.collection())))
+        .distinct()
+        .flatMap(group -> views.select(group, Atom.of(group.fragment()), headerFilters).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Adds the fields that the expression reads. */

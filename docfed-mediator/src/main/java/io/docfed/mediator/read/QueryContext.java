@@ -114,6 +114,10 @@ public final class QueryContext {
     failedShards.add(shard);
   }
 
+  public synchronized boolean hasFailedCall(Source source) {
+    return failedShards.stream().anyMatch(shard -> shard.source().equals(source));
+  }
+
   /** Returns the shards with a failed call, of the sources that the answer lacks. */
   public synchronized List<Shard> listMissingShards() {
     return failedShards.stream()

@@ -19,7 +19,18 @@ public record Scan(
     Order order,
     @Nullable Position after,
     long expectedCount,
-    Projection projection) {
+    Projection projection,
+    @Nullable DocumentRetainer retainer) {
+
+  public Scan(
+      Expression filter,
+      Order order,
+      @Nullable Position after,
+      long expectedCount,
+      Projection projection) {
+    this(filter, order, after, expectedCount, projection, null);
+  }
+
   /**
    * A document's position in an order: the stored value of the order's field, if any, and its id.
    */

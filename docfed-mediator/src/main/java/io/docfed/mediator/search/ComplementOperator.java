@@ -11,7 +11,7 @@ record ComplementOperator(LookupOperator lookup, SearchContext context) implemen
   @Override
   public IdList filter(IdList ids) {
     LookupOperator.Probe probe = lookup.probe(ids);
-    context.verifyExcludedIds(probe.matchingIds());
+    context.verifyExcludedIds(probe.matchingIds(), lookup.getLookup()::getSources);
     return ids.subtract(probe.matchingIds()).subtract(probe.unknownIds());
   }
 

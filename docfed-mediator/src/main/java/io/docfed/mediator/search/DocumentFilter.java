@@ -45,7 +45,11 @@ final class DocumentFilter {
       List<Scan.Position> batch = new ArrayList<>();
       Iterators.limit(pending, assembler.getMaxBatchSize())
           .forEachRemaining(id -> batch.add(new Scan.Position(null, id)));
-      for (FetchedDocument document : assembler.assemble(batch)) {
+      // A shared id is reported later, and only if the row filter shows one of its documents.
+      for (FetchedDocument document :
+          context.evaluatesRowFilter()
+              ? assembler.assembleEachHeader(batch)
+              : assembler.assemble(batch)) {
         if (predicate.test(document)) {
           matches.add(document.id());
         }

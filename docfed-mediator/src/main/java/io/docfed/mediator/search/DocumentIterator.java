@@ -1,49 +1,36 @@
 package io.docfed.mediator.search;
 
 import com.google.common.collect.AbstractIterator;
-import io.docfed.mediator.fetch.DocumentAssembler;
 import io.docfed.mediator.fetch.FetchedDocument;
-import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.Scan;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the documents of a match stream in batches, only after all filters have been applied. */
-final class DocumentIterator extends AbstractIterator<AssembledDocument> {
+final class DocumentIterator extends AbstractIterator<FetchedDocument> {
   private final MatchStream matches;
-  private final DocumentAssembler assembler;
-  private final Predicate<FetchedDocument> recheck;
+  private final RecheckedFetch assembler;
   private final long expectedCount;
   private Iterator<FetchedDocument> batch = Collections.emptyIterator();
   private boolean isExhausted;
   private long returnedCount;
 
-  DocumentIterator(
-      MatchStream matches,
-      DocumentAssembler assembler,
-      Predicate<FetchedDocument> recheck,
-      long expectedCount) {
+  DocumentIterator(MatchStream matches, RecheckedFetch assembler, long expectedCount) {
     this.matches = matches;
     this.assembler = assembler;
-    this.recheck = recheck;
     this.expectedCount = Math.max(1, expectedCount);
   }
 
   @Override
-  protected @Nullable AssembledDocument computeNext() {
+  protected @Nullable FetchedDocument computeNext() {
     while (batch.hasNext() || !isExhausted) {
-      if (!batch.hasNext()) {
-        fetchBatch();
-        continue;
-      }
-      FetchedDocument document = batch.next();
-      if (recheck.test(document)) {
+      if (batch.hasNext()) {
         returnedCount++;
-        return document;
+        return batch.next();
       }
+      fetchBatch();
     }
     assembler.release();
     return endOfData();

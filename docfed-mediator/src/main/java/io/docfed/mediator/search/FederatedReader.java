@@ -2,13 +2,16 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.DocumentAssembler;
+import io.docfed.mediator.fetch.DocumentCodec;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.DocumentRetainer;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
@@ -18,15 +21,12 @@ import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
-import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ReadOnlyReads;
@@ -34,7 +34,7 @@ import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads documents for one query: rewrites the filter, reduces on ids, then fetches. */
@@ -56,12 +56,25 @@ final class FederatedReader implements DocumentReader {
   @Override
   public Iterator<AssembledDocument> scan(Scan scan) {
     Condition condition = normalize(scan.filter());
-    DocumentAssembler assembler = createAssembler(scan.projection(), condition);
-    return new DocumentIterator(
-        search.findMatches(createRequest(scan, condition, assembler)),
-        assembler,
-        createRecheck(scan.filter(), scan.projection()),
-        scan.expectedCount());
+    RecheckedFetch fetch = createFetch(scan, condition);
+    Iterator<FetchedDocument> documents =
+        new DocumentIterator(
+            search.findMatches(createRequest(scan, condition, fetch.getAssembler())),
+            fetch,
+            scan.expectedCount());
+    DocumentRetainer retainer = scan.retainer();
+    if (retainer == null) {
+      return Iterators.unmodifiableIterator(documents);
+    }
+    DocumentCodec codec = fetch.getAssembler().createCodec(1);
+    DocumentRetainer.Decoder decoder = codec::read;
+    return Iterators.transform(
+        documents,
+        document -> {
+          retainer.retain(
+              document.id(), output -> codec.write(output, document.getCompanion(1)), decoder);
+          return document;
+        });
   }
 
   private static DocumentSearch.Request createRequest(
@@ -70,54 +83,14 @@ final class FederatedReader implements DocumentReader {
         condition, scan.order(), scan.after(), scan.expectedCount(), !assembler.provesExistence());
   }
 
-  /**
-   * A read-only source may change between filtering and fetching, so each conjunct of the filter
-   * that reads only fetched fields is applied again.
-   */
-  private Predicate<FetchedDocument> createRecheck(Expression filter, Projection projection) {
-    if (!runner.getFederation().hasReadOnlySource()) {
-      return _ -> true;
-    }
-    Expression fetchedConjuncts =
-        Expressions.and(
-            Expressions.getConjuncts(filter).stream()
-                .filter(
-                    conjunct ->
-                        covers(
-                            projection,
-                            Projection.readBy(
-                                runner.getFederation().getSchema(), List.of(conjunct))))
-                .toList());
-    EvaluationContext evaluation = new EvaluationContext(runner.getOptions().parameters());
-    return document -> {
-      evaluation.setDocument(document.withAllItems());
-      return runner
-          .tryEvaluate(() -> Interpreter.isTrue(fetchedConjuncts, evaluation))
-          .orElse(true);
-    };
-  }
-
-  private static boolean covers(Projection fetched, Projection needed) {
-    return fetched.headerFields().containsAll(needed.headerFields())
-        && needed.collections().stream()
-            .allMatch(
-                items ->
-                    fetched.collections().stream()
-                        .anyMatch(
-                            available ->
-                                available.filterHint().equals(Expression.TRUE)
-                                    && available.fields().containsAll(items.fields())));
-  }
-
   @Override
   public Iterator<AssembledDocument> fetch(
       List<DocumentId> ids, Projection projection, Expression matchedFilter) {
-    Predicate<FetchedDocument> recheck = createRecheck(matchedFilter, projection);
     RowCopies copies = views == null ? RowCopies.NONE : views.getCopies(normalize(matchedFilter));
     // A read-only source may have moved a document to a partition that the filter excludes.
-    DocumentAssembler assembler =
-        new DocumentAssembler(
-            bindJoin, new ViewSelector(runner.getFederation()), projection, List.of(), copies);
+    RecheckedFetch fetch =
+        new RecheckedFetch(matchedFilter, List.of(projection), List.of(), bindJoin, copies);
+    DocumentAssembler assembler = fetch.getAssembler();
     return Iterators.concat(
         Iterators.transform(
             Lists.partition(ids, assembler.getMaxBatchSize()).iterator(),
@@ -128,12 +101,12 @@ final class FederatedReader implements DocumentReader {
                       ? IdList.copyOf(batch)
                       : filterExisting(IdList.copyOf(batch), copies);
               Iterable<FetchedDocument> documents =
-                  assembler.assemble(
+                  fetch.assemble(
                       batch.stream()
                           .filter(existingIds::contains)
                           .map(id -> new Scan.Position(null, id))
                           .toList());
-              return Iterators.filter(documents.iterator(), recheck::test);
+              return documents.iterator();
             }));
   }
 
@@ -190,9 +163,11 @@ final class FederatedReader implements DocumentReader {
   /** The items are then fetched from a view, which must answer without the sources. */
   private boolean areItemsCopied(Expression filter, Expression.ItemAggregate aggregate) {
     return views != null
-        && createAssembler(
-                Projection.readBy(runner.getFederation().getSchema(), List.of(aggregate)),
+        && createFetch(
+                Expression.TRUE,
+                List.of(Projection.readBy(runner.getFederation().getSchema(), List.of(aggregate))),
                 normalize(filter))
+            .getAssembler()
             .readsOnlyViews();
   }
 
@@ -206,7 +181,7 @@ final class FederatedReader implements DocumentReader {
   @Override
   public PlanStep explain(Scan scan) {
     Condition condition = normalize(scan.filter());
-    DocumentAssembler assembler = createAssembler(scan.projection(), condition);
+    DocumentAssembler assembler = createFetch(scan, condition).getAssembler();
     PlanStep matches = search.explain(createRequest(scan, condition, assembler));
     return new PlanStep(
         "fetch",
@@ -229,6 +204,16 @@ final class FederatedReader implements DocumentReader {
   }
 
   @Override
+  public Set<Source> findReadOnlySources(Expression filter, Projection projection) {
+    return runner.getFederation().hasReadOnlySource()
+        ? Sets.filter(
+            projection.findSources(
+                new ViewSelector(runner.getFederation()), normalize(filter).getHeaderFilters()),
+            Source::readOnly)
+        : Set.of();
+  }
+
+  @Override
   public List<SubqueryTrace> getTrace() {
     return runner.getTrace();
   }
@@ -238,12 +223,23 @@ final class FederatedReader implements DocumentReader {
         .normalize(filter);
   }
 
-  private DocumentAssembler createAssembler(Projection projection, Condition condition) {
-    return new DocumentAssembler(
-        bindJoin,
-        new ViewSelector(runner.getFederation()),
-        projection,
+  private RecheckedFetch createFetch(Scan scan, Condition condition) {
+    DocumentRetainer retainer = scan.retainer();
+    return createFetch(
+        scan.filter(),
+        retainer == null
+            ? List.of(scan.projection())
+            : List.of(scan.projection(), retainer.getProjection()),
+        condition);
+  }
+
+  private RecheckedFetch createFetch(
+      Expression filter, List<Projection> projections, Condition condition) {
+    return new RecheckedFetch(
+        filter,
+        projections,
         condition.getHeaderFilters(),
+        bindJoin,
         views == null ? RowCopies.NONE : views.getCopies(condition));
   }
 }

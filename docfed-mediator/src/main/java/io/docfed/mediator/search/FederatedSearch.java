@@ -67,10 +67,26 @@ public final class FederatedSearch implements DocumentSearch {
         order.field() == null
             ? new IdentityOrderStream(search, order.descending())
             : new FieldOrderStream(search, order, after);
+    return verifyMatches(matches, search);
+  }
+
+  private static MatchStream verifyMatches(MatchStream matches, Search search) {
     return (count, expectedCount) -> {
-      List<Scan.Position> positions = matches.next(count, expectedCount);
-      context.getIdCheck().verify(IdList.copyOf(Lists.transform(positions, Scan.Position::id)));
-      return positions;
+      List<Scan.Position> verified = new ArrayList<>();
+      for (boolean hasNext = true; hasNext && verified.size() < count; ) {
+        int missingCount = count - verified.size();
+        List<Scan.Position> positions = matches.next(missingCount, expectedCount - verified.size());
+        hasNext = positions.size() == missingCount;
+        IdList uncertainIds =
+            search.findUncertainIds(IdList.copyOf(Lists.transform(positions, Scan.Position::id)));
+        if (uncertainIds.isEmpty() && verified.isEmpty()) {
+          return positions;
+        }
+        positions.stream()
+            .filter(position -> !uncertainIds.contains(position.id()))
+            .forEach(verified::add);
+      }
+      return verified;
     };
   }
 
@@ -87,7 +103,7 @@ public final class FederatedSearch implements DocumentSearch {
     IdList existingIds =
         new LookupOperator(new ViewRewriter(context.views()).createRootLookup(List.of()), context)
             .filter(ids);
-    context.getIdCheck().verify(existingIds);
+    var _ = context.getIdCheck().verify(existingIds, List::of);
     return existingIds;
   }
 
@@ -104,8 +120,12 @@ public final class FederatedSearch implements DocumentSearch {
 
   /** A partial answer needs the items, to determine which of its groups and values are certain. */
   public boolean canAggregateItems(ItemAggregation aggregation, Condition condition) {
-    return !context.getRunner().getOptions().allowPartial()
-        && ItemAggregator.pushAggregates(aggregation, condition, context) != null;
+    List<PushedAggregate> pushed =
+        context.getRunner().getOptions().allowPartial()
+            ? null
+            : ItemAggregator.pushAggregates(aggregation, condition, context);
+    return pushed != null
+        && !ItemAggregator.hasRepeatedRead(aggregation, pushed, condition, context);
   }
 
   /** Returns the values of each aggregate for the ids, whose documents satisfy the condition. */

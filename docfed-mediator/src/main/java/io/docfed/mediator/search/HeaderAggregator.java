@@ -1,7 +1,6 @@
 package io.docfed.mediator.search;
 
 import io.docfed.mediator.fetch.BindJoin;
-import io.docfed.mediator.fetch.DocumentAssembler;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.HeaderAggregation;
@@ -54,10 +53,12 @@ final class HeaderAggregator {
   void aggregate(Condition condition) {
     boolean isRootOnly = root.fields().containsAll(fields);
     Search search = Search.create(condition, !isRootOnly, context);
+    RecheckedFetch fetch =
+        new RecheckedFetch(request.filter(), new Projection(fields, List.of()), search);
+    boolean readsRootRows = isRootOnly && !fetch.hasRecheck();
     search.forEachWindow(
-        window -> {
-          addAssembled(isRootOnly ? addRootRows(window.ids(), search) : window.ids(), search);
-        });
+        window ->
+            addAssembled(readsRootRows ? addRootRows(window.ids(), search) : window.ids(), fetch));
   }
 
   /** Returns the ids whose rows exceeded the budget. */
@@ -87,13 +88,7 @@ final class HeaderAggregator {
   }
 
   /** A document whose values an unreachable source leaves unknown is omitted. */
-  private void addAssembled(IdList ids, Search search) {
-    DocumentAssembler assembler =
-        new DocumentAssembler(
-            context.bindJoin(),
-            context.views(),
-            new Projection(fields, List.of()),
-            search.headerFilters());
+  private void addAssembled(IdList ids, RecheckedFetch assembler) {
     for (IdList batch :
         ids.isEmpty() ? List.<IdList>of() : ids.partition(assembler.getMaxBatchSize())) {
       for (FetchedDocument document :

@@ -2,20 +2,23 @@ package io.docfed.mediator.search;
 
 import com.google.common.collect.Iterables;
 import io.docfed.mediator.fetch.BindJoin;
-import io.docfed.mediator.fetch.DocumentAssembler;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.value.Row;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Has the sources count and sum each matching document's items, one window at a time. */
@@ -48,16 +51,43 @@ final class ItemAggregator {
     return pushed;
   }
 
+  /** Returns whether an aggregate's subquery would not be the only one to a read-only source. */
+  static boolean hasRepeatedRead(
+      ItemAggregation request,
+      List<PushedAggregate> aggregates,
+      Condition condition,
+      SearchContext context) {
+    if (!context.getFederation().hasReadOnlySource()) {
+      return false;
+    }
+    List<Expression> otherReads = new ArrayList<>(Expressions.getConjuncts(request.filter()));
+    request.headerFields().forEach(field -> otherReads.add(new Expression.HeaderField(field)));
+    if (request.headerFields().isEmpty()) {
+      // Without groups, a document that has lost the aggregated items adds nothing.
+      request
+          .aggregates()
+          .forEach(
+              aggregate ->
+                  otherReads.remove(
+                      new Expression.Exists(aggregate.variable(), aggregate.condition())));
+    }
+    Set<Source> read =
+        new HashSet<>(
+            Projection.readBy(context.getFederation().getSchema(), otherReads)
+                .findSources(context.views(), condition.getHeaderFilters()));
+    return aggregates.stream()
+        .distinct()
+        .flatMap(aggregate -> aggregate.sources().stream())
+        .anyMatch(source -> source.readOnly() && !read.add(source));
+  }
+
   void aggregate(SearchContext context) {
     List<PushedAggregate> aggregates =
         Objects.requireNonNull(pushAggregates(request, condition, context));
     Search search = Search.create(condition, true, context);
-    DocumentAssembler assembler =
-        new DocumentAssembler(
-            context.bindJoin(),
-            context.views(),
-            new Projection(request.headerFields(), List.of()),
-            search.headerFilters());
+    RecheckedFetch assembler =
+        new RecheckedFetch(
+            request.filter(), new Projection(request.headerFields(), List.of()), search);
     search.forEachWindow(
         window -> {
           for (IdList batch : window.ids().partition(PushedAggregate.BATCH_SIZE)) {
@@ -73,6 +103,18 @@ final class ItemAggregator {
         context
             .bindJoin()
             .execute(aggregates.stream().map(aggregate -> aggregate.createRequest(ids)).toList());
+    if (context.getIdCheck().hasFailedPartition()) {
+      // Fails for an uncertain id, because a partial answer has no pushed aggregates.
+      var _ =
+          context
+              .getIdCheck()
+              .verify(
+                  ids,
+                  () ->
+                      aggregates.stream()
+                          .flatMap(aggregate -> aggregate.sources().stream())
+                          .toList());
+    }
     List<@Nullable Object[]> columns = new ArrayList<>();
     for (int i = 0; i < aggregates.size(); i++) {
       columns.add(aggregates.get(i).collectValues(ids, answers.get(i), context));
@@ -80,7 +122,7 @@ final class ItemAggregator {
     return columns;
   }
 
-  private void report(IdList ids, List<@Nullable Object[]> columns, DocumentAssembler assembler) {
+  private void report(IdList ids, List<@Nullable Object[]> columns, RecheckedFetch assembler) {
     if (request.headerFields().isEmpty()) {
       Row header = Row.of();
       for (int index = 0; index < ids.size(); index++) {

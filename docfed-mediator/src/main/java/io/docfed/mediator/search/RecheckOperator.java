@@ -40,7 +40,7 @@ final class RecheckOperator implements SearchOperator {
     evaluation = new EvaluationContext(context.getRunner().getOptions().parameters());
   }
 
-  private static Projection createProjection(Condition condition, Schema schema) {
+  static Projection createProjection(Condition condition, Schema schema) {
     Set<Field> fields = new HashSet<>();
     collectFields(condition, fields);
     return Projection.of(schema, fields);

@@ -99,8 +99,7 @@ final class ResidualOperator implements SearchOperator {
   }
 
   /** A collection that one variable ranges over needs only the items that satisfy its condition. */
-  private static Projection createProjection(
-      Schema schema, Expression expression, int parameterCount) {
+  static Projection createProjection(Schema schema, Expression expression, int parameterCount) {
     // A pushed aggregate differs between documents, so a fetch cannot filter by it.
     Predicate<Expression> isPushedAggregate =
         node -> node instanceof Expression.Parameter slot && slot.index() >= parameterCount;
@@ -140,7 +139,11 @@ final class ResidualOperator implements SearchOperator {
     }
     passRate.record(candidateIds.size(), matches.size());
     IdList matchingIds = matches.build();
-    context.verifyExcludedIds(candidateIds.subtract(matchingIds));
+    context.verifyExcludedIds(
+        candidateIds.subtract(matchingIds),
+        () ->
+            Projection.readBy(context.getFederation().getSchema(), List.of(original))
+                .findSources(context.views(), List.of()));
     return matchingIds;
   }
 

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param headerFilters filters that every matching document satisfies
  */
 record Search(
-    IntersectOperator root, IdRange range, List<FieldFilter> headerFilters, SearchContext context) {
+    IntersectOperator root,
+    IdRange range,
+    Condition condition,
+    List<FieldFilter> headerFilters,
+    SearchContext context) {
   /**
    * Rewrites the condition and creates its operators.
    *
@@ -31,7 +35,7 @@ record Search(
   }
 
   Search within(IdRange limit) {
-    return new Search(root, range.intersect(limit), headerFilters, context);
+    return new Search(root, range.intersect(limit), condition, headerFilters, context);
   }
 
   /** Returns the operands that are lookups, and may run without bound ids. */
@@ -57,9 +61,28 @@ record Search(
     WindowIterator windows = new WindowIterator(this, true, null);
     while (windows.hasNext()) {
       Window window = windows.next(Long.MAX_VALUE, IdList.EMPTY);
-      context.getIdCheck().verify(window.ids());
-      consumer.accept(window);
+      IdList uncertainIds = findUncertainIds(window.ids());
+      consumer.accept(
+          uncertainIds.isEmpty()
+              ? window
+              : new Window(window.ids().subtract(uncertainIds), window.remainder()));
     }
+  }
+
+  /**
+   * Verifies matches against other partitions, and returns those that match only by rows that may
+   * belong to another document with the same id.
+   */
+  IdList findUncertainIds(IdList matchingIds) {
+    IdList ids =
+        context
+            .getIdCheck()
+            .verify(
+                matchingIds,
+                () ->
+                    RecheckOperator.createProjection(condition, context.getFederation().getSchema())
+                        .findSources(context.views(), headerFilters));
+    return ids.isEmpty() ? ids : ids.subtract(new RecheckOperator(condition, context).filter(ids));
   }
 
   /** Counts at the sources if one exact subquery is the whole filter, and otherwise counts ids. */
@@ -85,7 +108,7 @@ record Search(
     IntersectOperator listed =
         new IntersectOperator(List.of(operator.selectSources(isVerified)), context);
     return countAtSources(operator.selectSources(isVerified.negate()))
-        + new Search(listed, range, headerFilters, context).countIds();
+        + new Search(listed, range, condition, headerFilters, context).countIds();
   }
 
   private long countIds() {

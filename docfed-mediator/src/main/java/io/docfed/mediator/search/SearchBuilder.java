@@ -90,9 +90,15 @@ final class SearchBuilder {
           "no source can list the documents for this filter: add a filter on the identity, or on a field that a source requires as its binding");
     }
     if (ReadOnlyReads.hasRepeatedRead(plans, context.getFederation())) {
-      operands.add(new BarrierOperator(new RecheckOperator(condition, context)));
+      // Each conjunct of a row filter may have passed another hidden document with the same id.
+      SearchContext recheckContext =
+          operandContext.evaluatesRowFilter()
+              ? context.restrict(KnownLocations.MATCHES, true)
+              : context;
+      operands.add(new BarrierOperator(new RecheckOperator(condition, recheckContext)));
     }
-    return new Search(new IntersectOperator(operands, context), range, headerFilters, context);
+    return new Search(
+        new IntersectOperator(operands, context), range, condition, headerFilters, context);
   }
 
   private static SearchOperator createOperator(SearchPlan plan, SearchContext context) {

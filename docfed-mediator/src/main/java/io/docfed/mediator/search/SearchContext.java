@@ -12,7 +12,9 @@ import io.docfed.planner.cost.Candidates;
 import io.docfed.planner.cost.Estimate;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.rewrite.ViewSelector;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What the operators of one search share.
@@ -44,10 +46,15 @@ record SearchContext(
    * operators, whose known locations are restricted, exclude hidden ids, which must cause no call
    * or error.
    */
-  void verifyExcludedIds(IdList ids) {
-    if (bindJoin.getKnownLocations() == BindJoin.KnownLocations.ALL) {
-      getIdCheck().verify(ids);
+  void verifyExcludedIds(IdList ids, Supplier<Collection<Source>> readSources) {
+    if (!evaluatesRowFilter()) {
+      var _ = getIdCheck().verify(ids, readSources);
     }
+  }
+
+  /** Returns whether these are the row filter's own operators, which read hidden documents. */
+  boolean evaluatesRowFilter() {
+    return bindJoin.getKnownLocations() != BindJoin.KnownLocations.ALL;
   }
 
   SearchContext restrict(BindJoin.KnownLocations knownLocations, boolean onlyCandidates) {

@@ -4,6 +4,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
 import io.docfed.model.value.Values;
@@ -83,18 +84,44 @@ public final class FetchResult {
     return rows;
   }
 
-  /** Returns a copy that has only the projections of the fetch, which start at firstIndex here. */
-  public FetchResult selectProjections(Subquery.Fetch fetch, int firstIndex) {
+  /**
+   * Returns the result of a fetch for the same ids, given this result of merged. That has each of
+   * its projections of a collection, and first one of the header with at least its fields.
+   */
+  public FetchResult selectProjections(Subquery.Fetch merged, Subquery.Fetch fetch) {
+    int[] indexes =
+        fetch.projections().stream()
+            .mapToInt(own -> own.getFragment().isHeader() ? 0 : merged.projections().indexOf(own))
+            .toArray();
     Builder selected = new Builder(fetch);
     for (int documentIndex = 0; documentIndex < ids.size(); documentIndex++) {
       selected.addDocument(ids.get(documentIndex));
-      for (int index = firstIndex; index < firstIndex + fetch.projections().size(); index++) {
-        ByteReader block = openBlock(documentIndex, index);
-        selected.getData().writeBytes(data, block.getPosition(), block.getRemaining());
+      for (int i = 0; i < indexes.length; i++) {
+        int index = indexes[i];
+        List<Field> fields = fetch.projections().get(i).fields();
+        if (fields.equals(merged.projections().get(index).fields())) {
+          ByteReader block = openBlock(documentIndex, index);
+          selected.getData().writeBytes(data, block.getPosition(), block.getRemaining());
+        } else {
+          readRows(documentIndex, index, merged.projections().get(index))
+              .forEach(row -> RowCodec.write(selected.getData(), fields, row));
+        }
         selected.endBlock(getRowCount(documentIndex, index), getTotalCount(documentIndex, index));
       }
     }
     return selected.build();
+  }
+
+  /** Returns a result that holds only the one block. */
+  public FetchResult selectBlock(int documentIndex, int projectionIndex) {
+    ByteReader block = openBlock(documentIndex, projectionIndex);
+    int[] descriptor = {
+      block.getRemaining(),
+      getRowCount(documentIndex, projectionIndex),
+      getTotalCount(documentIndex, projectionIndex)
+    };
+    return new FetchResult(
+        ids.slice(documentIndex, documentIndex + 1), 1, descriptor, data, block.getPosition());
   }
 
   private int getBlockStart(int block) {

@@ -45,7 +45,7 @@ public final class FieldFilters {
   }
 
   /** Returns true only if no row satisfies both conjunctions. */
-  static boolean areDisjoint(List<FieldFilter> left, List<FieldFilter> right) {
+  public static boolean areDisjoint(List<FieldFilter> left, List<FieldFilter> right) {
     for (FieldFilter first : left) {
       for (FieldFilter second : right) {
         if (first.excludes(second)) {
