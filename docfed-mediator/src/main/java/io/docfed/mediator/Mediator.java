@@ -58,7 +58,7 @@ public final class Mediator implements AutoCloseable {
     this.federation = federation;
     this.commitLog = commitLog;
     this.sources = sources;
-    commitLog.setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
+    ViewRegistry.installCheck(commitLog, federation);
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
@@ -116,7 +116,7 @@ public final class Mediator implements AutoCloseable {
   public Routes createPeerRoutes() {
     Routes routes = new Routes();
     amendments.addRoutes(routes);
-    ViewPoll.addRoutes(routes, federation);
+    ViewPoll.addMediatorRoutes(routes, federation, commitLog);
     return routes;
   }
 

@@ -21,6 +21,8 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
+import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +73,7 @@ public final class BackupCommand implements Callable<Integer> {
         CommitLog log =
             CommitLogs.connect(
                 config.federation(), config.getTopology(), connection.getTransport())) {
+      ViewRegistry.installCheck(log, config.federation());
       List<Shard> shards =
           config.federation().getShards().stream()
               .filter(shard -> !shard.source().readOnly())
@@ -86,8 +89,10 @@ public final class BackupCommand implements Callable<Integer> {
       // All exports start concurrently, because a node keeps the snapshot only for one that has
       // started.
       ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
+      // An edit may have taken effect during the export.
+      log.readHead(Deadline.after(LOG_TIMEOUT));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
-      backup.writeManifest(head.snapshot().number(), unmappedNamesByShard);
+      backup.writeManifest(head.snapshot().number(), config.federation(), unmappedNamesByShard);
       progress.finish(
           "%d shards at snapshot %d in %s"
               .formatted(tasks.size() - 1, head.snapshot().number(), outputDirectory));
@@ -174,7 +179,10 @@ public final class BackupCommand implements Callable<Integer> {
       Peer peer = connection.getPeer(config.getNode(replica.name()));
       try (ShardExport export = ShardExport.open(peer, shard, head.snapshot())) {
         ShardBackup.write(
-            file, shard, head.position(), Iterators.transform(export, this::countChunk));
+            file,
+            shard,
+            head.position(),
+            Iterators.transform(export, chunk -> checkChunk(config, shard, chunk)));
         return;
       } catch (DocfedException e) {
         failures.add(e.getMessage());
@@ -188,7 +196,9 @@ public final class BackupCommand implements Callable<Integer> {
         "no replica of " + shard + " could send its data: " + String.join("; ", failures));
   }
 
-  private byte[] countChunk(byte[] chunk) {
+  /** A node may have an edit that neither this command nor the commit log has yet. */
+  private byte[] checkChunk(ClusterConfig config, Shard shard, byte[] chunk) {
+    DocumentDecoder.checkChunk(config.federation().getSchema(), shard.source(), chunk);
     progress.update((byteCount.addAndGet(chunk.length) >> 20) + " MiB read");
     return chunk;
   }

@@ -2,7 +2,9 @@ package io.docfed.cli.backup;
 
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -56,13 +58,22 @@ record BackupDirectory(Path path) {
     return new CommandException("--output " + path + " is not empty");
   }
 
-  void writeManifest(long snapshot, Map<Shard, String> unmappedNamesByShard) throws IOException {
+  void writeManifest(long snapshot, Federation federation, Map<Shard, String> unmappedNamesByShard)
+      throws IOException {
     Properties unmapped = new Properties();
     unmappedNamesByShard.forEach(
         (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.getName(), names));
     StringWriter text = new StringWriter();
     text.write(
         "format=" + FORMAT_VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
+    for (Source source : federation.getSources()) {
+      text.write(
+          "shards."
+              + source
+              + "="
+              + (source.ranges().size() == 1 ? source.getShardCount() : source.ranges())
+              + "\n");
+    }
     unmapped.store(text, "The columns and properties whose data this backup lacks");
     DurableFiles.writeString(getManifestFile(), text.toString());
   }

@@ -9,13 +9,18 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.raft.CommitLogBackup;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
+import io.docfed.source.node.DefinitionFile;
 import io.docfed.source.node.ShardStorage;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.store.StoreProvider;
@@ -95,9 +100,8 @@ public final class RestoreCommand implements Callable<Integer> {
     Map<NodeConfig, NodeDirectory> directories = new LinkedHashMap<>();
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterConfig config = cluster.getConfig();
-      FederationChange.checkCompatible(
-          FederationLoader.load(backup.getFederationFile()),
-          FederationLoader.parse(config.federationText()));
+      Federation backedUp = FederationLoader.load(backup.getFederationFile());
+      FederationChange.checkCompatible(backedUp, FederationLoader.parse(config.federationText()));
       List<NodeConfig> nodes =
           new ArrayList<>(
               restoresAllNodes ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
@@ -116,6 +120,11 @@ public final class RestoreCommand implements Callable<Integer> {
           filterByRole(nodes, Topology.Role.SOURCE),
           THREAD_COUNT,
           node -> checkSourceNode(config, node, backup, getDirectory.apply(node)));
+      if (restoresAllNodes) {
+        for (DefinitionFile file : cluster.getDirectory().listDefinitionFiles()) {
+          file.delete();
+        }
+      }
       Progress progress = new Progress("restore");
       AtomicInteger restoredCount = new AtomicInteger();
       // The log comes first: its file is only verified as it is read.
@@ -124,7 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
             filterByRole(nodes, role),
             THREAD_COUNT,
             node -> {
-              restoreNode(config, node, backup, getDirectory.apply(node));
+              restoreNode(config, node, backup, backedUp, getDirectory.apply(node));
               progress.update(restoredCount.incrementAndGet(), nodes.size());
             });
       }
@@ -257,14 +266,45 @@ public final class RestoreCommand implements Callable<Integer> {
     System.err.println("warning: " + message);
   }
 
-  private static void restoreNode(
-      ClusterConfig config, NodeConfig node, BackupDirectory backup, NodeDirectory directory)
+  /**
+   * Fills an embedded store under the backup's schema. It then opens with the backup's federation
+   * file and with every later one, but a store cannot go back to an earlier file.
+   */
+  private static boolean tryRestoreEarlier(Path file, Federation backedUp, Shard shard, Path path)
+      throws IOException {
+    Source earlier = backedUp.findSource(shard.source().name());
+    if (earlier == null || earlier.store().getProperties().hasExternalDatabase()) {
+      return false;
+    }
+    Source placed = earlier.withPlacement(shard.source().ranges(), shard.source().replicaCount());
+    try {
+      ShardBackup.restore(
+          file, backedUp.getSchema(), new Shard(shard.index(), placed, shard.number()), path);
+      return true;
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
+        throw e;
+      }
+      // An earlier release could store an outdated federation file in a backup.
+      return false;
+    }
+  }
+
+  private void restoreNode(
+      ClusterConfig config,
+      NodeConfig node,
+      BackupDirectory backup,
+      Federation backedUp,
+      NodeDirectory directory)
       throws IOException {
     Path path = directory.getDataDirectory();
     if (node.getRole() == Topology.Role.SOURCE) {
       directory.beginRestore();
       Shard shard = SourceNode.getShard(config.federation(), node.node());
-      ShardBackup.restore(backup.getShardFile(shard), config.federation().getSchema(), shard, path);
+      Path file = backup.getShardFile(shard);
+      if (!restoresAllNodes || !tryRestoreEarlier(file, backedUp, shard, path)) {
+        ShardBackup.restore(file, config.federation().getSchema(), shard, path);
+      }
     } else {
       DurableFiles.deleteDirectory(path);
       CommitLogBackup.restore(

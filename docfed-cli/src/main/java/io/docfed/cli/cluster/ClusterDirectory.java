@@ -1,9 +1,11 @@
 package io.docfed.cli.cluster;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.source.node.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -166,6 +168,21 @@ public record ClusterDirectory(Path path) {
 
   public Path getNodeDirectory(String nodeName) {
     return path.resolve("nodes").resolve(nodeName);
+  }
+
+  DefinitionFile getDefinitionFile(String nodeName) {
+    return new DefinitionFile(getNodeDirectory(nodeName).resolve("data"));
+  }
+
+  /** Returns one for each directory in {@code nodes}, also of nodes that the cluster file lacks. */
+  public List<DefinitionFile> listDefinitionFiles() throws IOException {
+    Path nodes = path.resolve("nodes");
+    return Files.notExists(nodes)
+        ? List.of()
+        : MoreFiles.listFiles(nodes).stream()
+            .filter(Files::isDirectory)
+            .map(node -> getDefinitionFile(node.getFileName().toString()))
+            .toList();
   }
 
   public Path getLogFile(String nodeName) {

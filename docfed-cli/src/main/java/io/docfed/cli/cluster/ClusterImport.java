@@ -16,6 +16,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.ViewRegistry;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,9 @@ public record ClusterImport(LocalCluster cluster) {
     try (RemoteSources sources =
             new RemoteSources(config.federation(), config.getTopology(), transport);
         CommitLog log = CommitLogs.connect(config.federation(), config.getTopology(), transport)) {
+      ViewRegistry.installCheck(log, config.federation());
+      // Refuses an outdated client directory before anything is staged.
+      log.readHead(Deadline.createUnlimited());
       Importer.Result result =
           action.run(
               new Importer(

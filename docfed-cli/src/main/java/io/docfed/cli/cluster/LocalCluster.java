@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -7,8 +8,8 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.config.FederationChange;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Tokens;
@@ -22,16 +23,23 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a cluster that run on this machine, with their directory. */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long POLL_MILLIS = 100;
+
+  /** Lets another node's forced adoption replace the mapping that a node has refused. */
+  private static final Duration MISMATCH_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -62,8 +70,12 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster configure(Path path, String federationText, LocalLayout layout)
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
-    Federation federation = FederationLoader.parse(federationText);
+    Federation declared = FederationLoader.parse(federationText);
     ClusterConfig previous = directory.findConfig();
+    Federation federation =
+        previous == null
+            ? declared
+            : new ClusterEdit(directory, previous).addClusterRanges(declared);
     List<NodeConfig> nodes = layout.createNodes(federation, previous);
     List<Path> createdPaths = previous == null ? directory.listAbsentPaths() : List.of();
     String preamble;
@@ -133,7 +145,9 @@ public final class LocalCluster implements AutoCloseable {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return executor
           .invokeAll(
-              nodes.stream().<Callable<NodeStatus>>map(node -> () -> fetchStatus(node)).toList())
+              nodes.stream()
+                  .<Callable<NodeStatus>>map(node -> () -> fetchStatus(node, false))
+                  .toList())
           .stream()
           .map(Future::resultNow)
           .toList();
@@ -143,10 +157,22 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until all the nodes are ready. Fails if a local one exits, or after a timeout. */
   public void waitUntilReady(List<NodeConfig> nodes, Progress progress)
       throws IOException, InterruptedException {
+    waitUntilReady(nodes, false, progress);
+  }
+
+  /** Like {@link #waitUntilReady}, and until every source's edit has taken effect. */
+  void waitUntilActive(List<NodeConfig> nodes, Progress progress)
+      throws IOException, InterruptedException {
+    waitUntilReady(nodes, true, progress);
+  }
+
+  private void waitUntilReady(List<NodeConfig> nodes, boolean awaitsEdits, Progress progress)
+      throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(READY_TIMEOUT);
+    Map<NodeConfig, Deadline> mismatchDeadlines = new HashMap<>();
     for (int readyCount = 0; readyCount < nodes.size(); ) {
       NodeConfig node = nodes.get(readyCount);
-      NodeStatus status = fetchStatus(node);
+      NodeStatus status = fetchStatus(node, awaitsEdits);
       if (status.isReady()) {
         readyCount++;
         continue;
@@ -160,6 +186,14 @@ public final class LocalCluster implements AutoCloseable {
         throw new CommandException(
             "node %s cannot become ready: %s. `docfed config check --values` lists all such conflicts"
                 .formatted(node.getName(), status.detail()));
+      }
+      if (isRefusingCurrentFile(status)
+          && mismatchDeadlines
+              .computeIfAbsent(node, _ -> Deadline.after(MISMATCH_TIMEOUT))
+              .isExpired()) {
+        throw new CommandException(
+            "node %s cannot become ready: %s. See %s"
+                .formatted(node.getName(), status.detail(), directory.getLogFile(node.getName())));
       }
       if (deadline.isExpired()) {
         throw new CommandException(
@@ -184,6 +218,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Returns whether the commit log contradicts a node that a restart would not change. */
+  private boolean isRefusingCurrentFile(NodeStatus status) throws IOException {
+    return String.valueOf(status.detail()).contains("federation file")
+        && localNodes.contains(status.node())
+        && processes.listOutdatedNodes(List.of(status.node())).isEmpty();
+  }
+
   /** Stops the mediators first, so that their running requests can still reach the other nodes. */
   public void stopAllNodes() throws InterruptedException {
     processes.stopNodes(
@@ -197,7 +238,7 @@ public final class LocalCluster implements AutoCloseable {
     connection.close();
   }
 
-  private NodeStatus fetchStatus(NodeConfig node) throws InterruptedException {
+  private NodeStatus fetchStatus(NodeConfig node, boolean awaitsEdits) throws InterruptedException {
     boolean isLocal = localNodes.contains(node);
     Long pid =
         isLocal ? processes.findProcess(node.getName()).map(ProcessHandle::pid).orElse(null) : null;
@@ -205,10 +246,23 @@ public final class LocalCluster implements AutoCloseable {
       return new NodeStatus(node, null, "down", "no process");
     }
     String detail = connection.probeNode(node);
+    if (detail == null && awaitsEdits && node.getRole() == Topology.Role.SOURCE) {
+      detail = findPendingEdit(node);
+    }
     boolean isUnreachable =
         !isLocal && detail != null && detail.startsWith(ClusterConnection.NO_ANSWER);
     return new NodeStatus(
         node, pid, detail == null ? "ready" : isUnreachable ? "down" : "recovering", detail);
+  }
+
+  private @Nullable String findPendingEdit(NodeConfig node) {
+    try {
+      return Strings.emptyToNull(
+          SourceNodeStatus.fetch(connection.getPeer(node), Deadline.after(STATUS_TIMEOUT))
+              .reason());
+    } catch (DocfedException e) {
+      return ClusterConnection.NO_ANSWER + e.getMessage();
+    }
   }
 
   private static void checkUpdate(
@@ -222,7 +276,7 @@ public final class LocalCluster implements AutoCloseable {
           directory.path()
               + " is one machine of a planned cluster; start it with `docfed cluster start`");
     }
-    FederationChange.checkCompatible(previous.federation(), federation);
+    new ClusterEdit(directory, previous).checkFederation(federation);
     NodeProcesses processes = new NodeProcesses(directory, previous);
     for (NodeConfig node : previous.nodes()) {
       if (nodes.stream().noneMatch(retained -> retained.node().equals(node.node()))

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,11 @@ public record LocalLayout(
     for (Shard shard : federation.getShards()) {
       for (int replica = 0; replica < chooseReplicaCount(shard, previous); replica++) {
         NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).getName());
+        NodeConfig renamed = known == null ? findRenamedNode(shard, nodes, previous) : null;
+        if (renamed != null) {
+          nodes.add(renamed);
+          continue;
+        }
         nodes.add(
             createSourceNode(
                 shard,
@@ -182,6 +188,19 @@ public record LocalLayout(
                 ? node.withHeap(previousNodes.getOrDefault(node.getName(), node).heap())
                 : node);
     return nodes;
+  }
+
+  /** Returns a node of the shard that an operator has named, unless {@code nodes} has them all. */
+  private static @Nullable NodeConfig findRenamedNode(
+      Shard shard, List<NodeConfig> nodes, @Nullable ClusterConfig previous) {
+    return previous == null || shard.getRange().firstShardNumber() == 0
+        ? null
+        : previous.getTopology().getReplicas(shard.source().name(), shard.number()).stream()
+            .filter(node -> !node.name().matches(Pattern.quote(shard.getName()) + "(\\.r\\d)?"))
+            .map(node -> previous.getNode(node.name()))
+            .filter(node -> !nodes.contains(node))
+            .findFirst()
+            .orElse(null);
   }
 
   private List<NodeConfig> createViewNodes(Topology previous) {

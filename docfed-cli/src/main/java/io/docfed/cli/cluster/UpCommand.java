@@ -119,11 +119,13 @@ final class UpCommand implements Callable<Integer> {
       }
       startup.disableRollback();
       RollingRestart.restartNodes(cluster, outdated);
-      if (!outdated.isEmpty()) {
-        // An added source attaches its rows only once the mediators have restarted.
+      if (previous != null) {
+        // An edit takes effect only once the mediators have restarted.
         Progress progress = new Progress("Applying the edit");
-        cluster.waitUntilReady(cluster.getLocalNodes(), progress);
-        progress.finish("ready");
+        cluster.waitUntilActive(cluster.getLocalNodes(), progress);
+        if (!outdated.isEmpty()) {
+          progress.finish("ready");
+        }
       }
       if (!skipsViewWait) {
         new ClusterViews(cluster).awaitOrWarn();

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.config.FederationChange;
-import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -15,8 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A node's locked directory. It records which node wrote it and under which federation, so that a
- * swapped directory or an incompatible edit stops the node instead of giving wrong answers.
+ * A node's locked directory. It records which node wrote it, so that a swapped directory stops the
+ * node instead of giving wrong answers.
  */
 public final class NodeDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
@@ -41,9 +39,6 @@ public final class NodeDirectory implements AutoCloseable {
         throw new CommandException(path + " is in use by another process");
       }
       checkIdentity(path.resolve("identity"), config, node);
-      if (node.getRole() == Topology.Role.SOURCE) {
-        checkFederation(path.resolve("federation.yaml"), config.federationText());
-      }
       return new NodeDirectory(path, lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -114,15 +109,5 @@ public final class NodeDirectory implements AutoCloseable {
               .formatted(file, identity));
     }
     DurableFiles.writeString(file, identity + "\n");
-  }
-
-  private static void checkFederation(Path file, String text) throws IOException {
-    if (Files.exists(file)) {
-      if (Files.readString(file).equals(text)) {
-        return;
-      }
-      FederationChange.checkCompatible(FederationLoader.load(file), FederationLoader.parse(text));
-    }
-    DurableFiles.writeString(file, text);
   }
 }

@@ -16,6 +16,7 @@ import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
+import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.List;
@@ -44,9 +45,13 @@ public final class VersionOverlay implements SourceClient {
     List<Shard> writableShards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     return writableShards.isEmpty()
-            || federation.getRootGroup().sources().stream().noneMatch(Source::readOnly)
+            || federation.getRootGroup().sources().stream().noneMatch(VersionOverlay::mayBeReadOnly)
         ? sources
         : new VersionOverlay(sources, log, writableShards);
+  }
+
+  private static boolean mayBeReadOnly(Source source) {
+    return source.readOnly() || source.store().getProperties().hasExternalDatabase();
   }
 
   @Override
@@ -63,8 +68,9 @@ public final class VersionOverlay implements SourceClient {
   public <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {
     CompletableFuture<Response<R>> call = sources.send(shard, subquery, options);
-    if (!shard.source().readOnly()
-        || !readsVersion(subquery)
+    // This mediator may have restarted before the nodes of a source that becomes managed.
+    if (!Subquery.readsVersion(subquery)
+        || !DefinitionRegistry.isReadOnly(shard.source(), log.getKnownMetadata())
         || writableShards.stream()
             .allMatch(other -> options.snapshot().getLastCommit(other) == 0)) {
       return call;
@@ -79,15 +85,6 @@ public final class VersionOverlay implements SourceClient {
             Thread::startVirtualThread);
     CompletableFuture<?> _ = patched.whenComplete((_, _) -> call.cancel(false));
     return patched;
-  }
-
-  private static boolean readsVersion(Subquery<?> subquery) {
-    return switch (subquery) {
-      case Subquery.Find find -> find.outputs().contains(VERSION_OUTPUT);
-      case Subquery.Fetch fetch ->
-          fetch.projections().stream().anyMatch(VersionOverlay::hasVersion);
-      default -> false;
-    };
   }
 
   private static boolean hasVersion(RowProjection projection) {

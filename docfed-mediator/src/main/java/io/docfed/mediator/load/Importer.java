@@ -139,7 +139,9 @@ public final class Importer {
       throw new DocfedException(
           ErrorCode.ALREADY_EXISTS, describeId(stored.id()) + " " + describeMatch(stored));
     }
-    String generatedImport = generatorName + new TreeMap<>(parameters) + checkedSnapshot;
+    // A part that was staged under another layout has other rows.
+    String generatedImport =
+        generatorName + new TreeMap<>(parameters) + checkedSnapshot + describeLayout();
     String importId =
         "generated-"
             + Hashing.farmHashFingerprint64().hashString(generatedImport, StandardCharsets.UTF_8);
@@ -185,6 +187,12 @@ public final class Importer {
         });
     return new Result(
         documentCount, staged.commit(log, checkedSnapshot, range, range::contains), shards);
+  }
+
+  private List<String> describeLayout() {
+    return federation.getShards().stream()
+        .map(shard -> shard + " " + shard.getIdRange() + " " + shard.source().views())
+        .toList();
   }
 
   private Result importDocuments(DocumentInput input) throws IOException {

@@ -12,9 +12,11 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
+import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.store.BulkLoad;
 import java.time.Duration;
 import java.util.List;
@@ -142,7 +144,11 @@ final class StagedImport {
 
   /** Throws if the metadata, read after checkedSnapshot or a later fence, forbids this import. */
   private void checkMetadata(IdRange idBounds, Map<String, byte[]> metadata) {
-    parts.keySet().forEach(shard -> RangeRegistry.checkWritable(shard, idBounds, metadata));
+    ViewRegistry.checkAllAreKnown(federation, metadata);
+    for (Shard shard : parts.keySet()) {
+      RangeRegistry.checkWritable(shard, idBounds, metadata);
+      DefinitionRegistry.checkInEffect(federation.getSchema(), shard.source(), metadata);
+    }
   }
 
   /** Deletes the staged data, unless the import may have committed. */

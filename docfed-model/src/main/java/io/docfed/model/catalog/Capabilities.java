@@ -56,4 +56,17 @@ public record Capabilities(
             .flatMap(atom -> atom.filters().stream())
             .anyMatch(filter -> bindingFields.contains(filter.field()));
   }
+
+  /** Returns whether these capabilities accept every subquery that {@code other} does. */
+  public boolean covers(Capabilities other) {
+    return other.filters.entrySet().stream()
+            .allMatch(
+                entry ->
+                    filters.getOrDefault(entry.getKey(), Set.of()).containsAll(entry.getValue()))
+        && topKFields.containsAll(other.topKFields)
+        && (count || !other.count)
+        && (aggregates || !other.aggregates)
+        && maxBoundIds >= other.maxBoundIds
+        && (scan || (!other.scan && bindingFields.containsAll(other.bindingFields)));
+  }
 }

@@ -2,6 +2,7 @@ package io.docfed.model.subquery;
 
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Subquery<R> {
   /** The most ids that one subquery binds or returns. */
   int MAX_IDS = 1 << 17;
+
+  /** Returns whether the subquery's result has {@code _version}. */
+  static boolean readsVersion(Subquery<?> subquery) {
+    return switch (subquery) {
+      case Find find -> find.outputs().contains(new Output.HeaderValue(Schema.VERSION_FIELD));
+      case Fetch fetch ->
+          fetch.projections().stream()
+              .anyMatch(projection -> projection.fields().contains(Schema.VERSION_FIELD));
+      default -> false;
+    };
+  }
 
   /**
    * Returns the first documents of the selection in the given order. Fewer than limit means that

@@ -54,12 +54,28 @@ public final class RangeRegistry {
     return new Entry(input.getLong(), input.getInt(), input.getLong());
   }
 
-  /** Returns whether the shard's range, as this process has configured it, may hold data. */
+  /**
+   * Returns whether the shard's range, as this process has configured it, may hold data. That
+   * includes all earlier ranges, because a writer looks only at the range after its last.
+   */
   public static boolean isActive(Shard shard, Map<String, byte[]> metadata) {
-    ShardRange range = shard.getRange();
+    return shard.source().ranges().stream()
+        .takeWhile(range -> range.firstShardNumber() <= shard.number())
+        .allMatch(range -> hasActiveEntry(shard.source(), range, metadata));
+  }
+
+  public static boolean hasActiveEntry(
+      Source source, ShardRange range, Map<String, byte[]> metadata) {
     return range.firstShardNumber() == 0
-        || Entry.createActive(range)
-            .equals(findEntry(shard.source(), range.firstShardNumber(), metadata));
+        || Entry.createActive(range).equals(findEntry(source, range.firstShardNumber(), metadata));
+  }
+
+  /** Returns the shard's ids, without those of a range that this process lacks. */
+  public static IdRange getWritableIds(Shard shard, Map<String, byte[]> metadata) {
+    Entry next = findEntry(shard.source(), shard.getRange().getEndShardNumber(), metadata);
+    return next == null
+        ? shard.getIdRange()
+        : shard.getIdRange().intersect(new IdRange(null, DocumentId.of(next.startId())));
   }
 
   /** Refuses to write those ids to the shard that belong to a range that this process lacks. */
@@ -80,7 +96,9 @@ public final class RangeRegistry {
             shard -> {
               Entry entry =
                   findEntry(shard.source(), shard.getRange().firstShardNumber(), metadata);
-              return entry != null && entry.isActive() && !isActive(shard, metadata);
+              return entry != null
+                  && entry.isActive()
+                  && !hasActiveEntry(shard.source(), shard.getRange(), metadata);
             })
         .map(shard -> shard.source().name())
         .distinct()

@@ -1,37 +1,63 @@
 package io.docfed.source.client;
 
+import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceMethods;
-import io.docfed.source.wire.SourceViews;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
-/** Some nodes' answers to whether their federation files cover a source's views. */
+/** Some nodes' answers to whether they have restarted with a source's definition. */
 public record ViewPoll(
     List<String> currentNames, List<String> outdatedNames, List<String> unreachableNames) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** Serves the side of the node that is asked. */
-  public static void addRoutes(Routes routes, Federation federation) {
-    routes.addInline(
+  /**
+   * Serves the side of the node that is asked. It counts as unreachable if {@code isCurrent} throws
+   * a DocfedException.
+   */
+  public static void addRoutes(Routes routes, Predicate<SourceDefinition> isCurrent) {
+    routes.addBlocking(
         SourceMethods.KNOWS_VIEWS,
         call ->
-            call.respond(
-                new byte[] {(byte) (SourceViews.areKnown(federation, call.getPayload()) ? 1 : 0)}));
+            new byte[] {
+              (byte) (isCurrent.test(SourceDefinition.decode(call.getPayload())) ? 1 : 0)
+            });
+  }
+
+  /**
+   * Serves the side of a mediator, whose log has the {@linkplain ViewRegistry#installCheck check}.
+   */
+  public static void addMediatorRoutes(Routes routes, Federation federation, CommitLog log) {
+    addRoutes(
+        routes,
+        definition -> {
+          Source own = federation.findSource(definition.source().name());
+          if (own == null
+              || !SourceDefinition.of(federation.getSchema(), own).covers(definition)
+              || !definition.source().capabilities().covers(own.capabilities())) {
+            return false;
+          }
+          // A file that contradicts another source's entry must not bring this one into effect.
+          log.readHead(Deadline.after(TIMEOUT));
+          return true;
+        });
   }
 
   /** The side of the source node that asks. */
-  public record Client(Topology topology, Transport transport, SourceViews views) {
+  public record Client(Topology topology, Transport transport, SourceDefinition definition) {
     public ViewPoll pollMediators() {
       return pollNodes(topology.getNodes(Topology.Role.MEDIATOR));
     }
@@ -40,7 +66,7 @@ public record ViewPoll(
     public ViewPoll pollSourceNodes() {
       return pollNodes(
           topology.getNodes(Topology.Role.SOURCE).stream()
-              .filter(node -> views.sourceName().equals(node.source()))
+              .filter(node -> definition.source().name().equals(node.source()))
               .toList());
     }
 
@@ -69,7 +95,7 @@ public record ViewPoll(
       try (Peer peer = transport.connect(node)) {
         byte[] response =
             peer.call(
-                Lane.BULK, SourceMethods.KNOWS_VIEWS, views.encode(), Deadline.after(TIMEOUT));
+                Lane.BULK, SourceMethods.KNOWS_VIEWS, definition.encode(), Deadline.after(TIMEOUT));
         return Optional.of(response[0] == 1);
       } catch (DocfedException _) {
         return Optional.empty();

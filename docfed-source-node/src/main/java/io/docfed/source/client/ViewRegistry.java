@@ -14,15 +14,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The commit log's record of the sources that a federation began with, and of the views in use. A
  * mediator whose federation file lacks such a view would omit rows, or erase values when it amends.
  */
 public final class ViewRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewRegistry.class);
   private static final String INITIAL_SOURCES_KEY = CommitLog.WRITE_ONCE_PREFIX + "initial-sources";
 
   private static final String ADOPTION_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adopted/";
@@ -60,11 +64,31 @@ public final class ViewRegistry {
         .orElse(null);
   }
 
+  /** Makes every read of the log's head fail while {@link #checkAllAreKnown} does. */
+  public static void installCheck(CommitLog log, Federation federation) {
+    AtomicReference<String> loggedMessage = new AtomicReference<>("");
+    log.setMetadataCheck(
+        metadata -> {
+          try {
+            checkAllAreKnown(federation, metadata);
+          } catch (OutdatedMediatorException e) {
+            String message = String.valueOf(e.getMessage());
+            if (!message.equals(loggedMessage.getAndSet(message))) {
+              LOG.warn("The configuration contradicts the commit log: {}", message);
+            }
+            throw e;
+          }
+        });
+  }
+
   /**
-   * Throws SOURCE_UNREACHABLE unless the federation agrees with all views and ranges in the log's
-   * metadata.
+   * Throws SOURCE_UNREACHABLE unless the federation agrees with all views, ranges and definitions
+   * in the log's metadata.
    */
   public static void checkAllAreKnown(Federation federation, Map<String, byte[]> metadata) {
+    // The views can be decoded only with the field types that encoded them.
+    DefinitionRegistry.checkAll(
+        metadata, definition -> definition.checkSharedFields(federation.getSchema()));
     List<String> unknownNames =
         Stream.concat(
                 streamViews(metadata)
@@ -76,6 +100,7 @@ public final class ViewRegistry {
     if (!unknownNames.isEmpty()) {
       throw new OutdatedMediatorException(unknownNames);
     }
+    DefinitionRegistry.checkAll(metadata, definition -> definition.checkFits(federation));
   }
 
   /** Returns whether the federation covers every registered view of the source. */
@@ -94,6 +119,7 @@ public final class ViewRegistry {
   public static List<String> listContentKeys(
       Federation federation, Source source, Map<String, byte[]> metadata) {
     List<String> keys = new ArrayList<>();
+    DefinitionRegistry.findContentKey(source, metadata).ifPresent(keys::add);
     metadata.forEach(
         (key, value) -> {
           if (key.startsWith(VIEWS_PREFIX)

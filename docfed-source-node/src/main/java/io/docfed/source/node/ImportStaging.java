@@ -11,6 +11,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
@@ -158,10 +159,15 @@ final class ImportStaging {
    * Stages a generated import on several threads, and returns its digest. A complete attempt is
    * kept, so that concurrent requests do not discard each other's work. Any other is replaced.
    *
+   * @param metadata the commit log's, which may have a range that was added since the node started
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
-  ImportDigest generate(String importId, GeneratedImport generatedImport, LongConsumer progress) {
+  ImportDigest generate(
+      String importId,
+      GeneratedImport generatedImport,
+      Map<String, byte[]> metadata,
+      LongConsumer progress) {
     synchronized (generationLock) {
       UnfinishedImport staged = unfinished.get(importId);
       ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
@@ -169,20 +175,19 @@ final class ImportStaging {
         return digest;
       }
       discard(importId);
-      return runGenerator(importId, generatedImport, progress);
+      return runGenerator(
+          importId, generatedImport, RangeRegistry.getWritableIds(shard, metadata), progress);
     }
   }
 
   private ImportDigest runGenerator(
-      String importId, GeneratedImport generatedImport, LongConsumer progress) {
+      String importId, GeneratedImport generatedImport, IdRange shardIds, LongConsumer progress) {
     UnfinishedImport staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
     // The threads divide the shard's own range, outside which they would have nothing to do.
     long documentCount = generator.countDocuments(generatedImport.parameters());
     IdRange ids =
-        shard
-            .getIdRange()
-            .intersect(new IdRange(DocumentId.of(1), DocumentId.of(documentCount + 1)));
+        shardIds.intersect(new IdRange(DocumentId.of(1), DocumentId.of(documentCount + 1)));
     long startId = (Long) Objects.requireNonNull(ids.start()).getStoredValue();
     long idCount = Math.max(0, (Long) Objects.requireNonNull(ids.end()).getStoredValue() - startId);
     Runtime runtime = Runtime.getRuntime();

@@ -45,6 +45,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final ShardStorage storage;
   private final PartitionGate partitionGate;
   private final Adoption adoption;
+  private final AdoptedVersions adoptedVersions;
   private final ReplicaCopier copier;
   private final Deadline lifetime = Deadline.createUnlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
@@ -63,7 +64,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       NodeState state,
       ShardStorage storage,
       PartitionGate partitionGate,
+      AdoptedVersions adoptedVersions,
       List<Peer> replicas) {
+    this.adoptedVersions = adoptedVersions;
     this.shard = shard;
     this.log = log;
     this.state = state;
@@ -228,6 +231,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (!checkAdoption(head.getLastCommit(shard), true)) {
         return;
       }
+      if (!adoptedVersions.tryCopy(lifetime)) {
+        return;
+      }
       adoption.reserveFirstCommit(head);
       storage.deletePreviousStore();
       state.enter(State.READY, "");
@@ -285,7 +291,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       return;
     }
     enterRecovery("it is generating import " + importId + " again");
-    ImportDigest digest = data.imports.generate(importId, generatedImport, _ -> lifetime.check());
+    ImportDigest digest =
+        data.imports.generate(
+            importId, generatedImport, log.readMetadata(lifetime), _ -> lifetime.check());
     if (generatedImport.matches(digest)) {
       data.imports.finish(importId, digest.documentCount());
     } else {

@@ -63,7 +63,7 @@ final class NodeState {
     this.idConflicts = idConflicts;
   }
 
-  void setVisibility(Visibility visibility) {
+  void setVisibility(@Nullable Visibility visibility) {
     this.visibility = visibility;
   }
 
@@ -74,6 +74,12 @@ final class NodeState {
       throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
     }
     return observed;
+  }
+
+  /** See {@link Visibility#earlierCapabilities}. */
+  @Nullable CapabilityCheck findEarlierCapabilities() {
+    Visibility observed = visibility;
+    return observed == null ? null : observed.earlierCapabilities();
   }
 
   /** Like {@link Visibility#hidesRows}, but false until the node has read the registered views. */

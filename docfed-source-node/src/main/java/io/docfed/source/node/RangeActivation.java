@@ -16,25 +16,27 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.ViewRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings an added range of a source into effect, before which its nodes answer nothing. The node of
  * its first shard reserves the range, so that no mediator starts to write its ids to an earlier
- * shard. An empty import then rejects the writes that had started, and after that a check that no
- * document has such an id stays true. See journal/shard-ranges.md. Used by one thread.
+ * shard. A fence then rejects the writes that had started, and after that a check that no document
+ * has such an id stays true. See journal/shard-ranges.md. Used by one thread.
  */
 final class RangeActivation {
   private static final int MAX_RETRY_DELAY_MILLIS = 4000;
@@ -61,6 +63,9 @@ final class RangeActivation {
   @Nullable String tryActivate(Map<String, byte[]> metadata, Deadline deadline) {
     if (RangeRegistry.isActive(shard, metadata)) {
       return null;
+    }
+    if (!RangeRegistry.isActive(getShard(range.firstShardNumber() - 1), metadata)) {
+      return "it waits until the earlier ranges are active";
     }
     RangeRegistry.Entry entry = findEntry(metadata);
     if (entry != null && entry.isActive()) {
@@ -91,18 +96,8 @@ final class RangeActivation {
     replaceEntry(entry -> entry == null || !entry.isActive(), reservation, deadline);
     boolean isUnused = false;
     try {
-      long snapshot = log.readSnapshot(deadline).number();
-      // A cluster without a commit still counts as new, and accepts its first import.
-      if (snapshot > 0) {
-        DocumentId startId = DocumentId.of(range.startId());
-        var _ =
-            log.commitImport(
-                "range-" + UUID.randomUUID(),
-                snapshot,
-                Map.of(),
-                IdRange.closed(startId, startId),
-                _ -> false,
-                deadline);
+      if (mayHaveOutdatedWriters(deadline)) {
+        var _ = log.commitFence(deadline);
       }
       isUnused = checkIdsAreUnused(sources, deadline);
     } finally {
@@ -111,10 +106,30 @@ final class RangeActivation {
     }
   }
 
+  /** A cluster that has had this range from its start stays without a commit until its first. */
+  private boolean mayHaveOutdatedWriters(Deadline deadline) {
+    DefinitionRegistry.Entry entry =
+        DefinitionRegistry.findEntry(shard.source(), log.readMetadata(deadline));
+    return log.readSnapshot(deadline).number() > 0
+        || (entry != null
+            && entry.definition().source().ranges().stream().noneMatch(range::hasSameShards));
+  }
+
+  private Shard getShard(int number) {
+    return federation.getShards(shard.source()).get(number);
+  }
+
   /** Covers every readable snapshot. Sets the status if an id is used. */
   private boolean checkIdsAreUnused(SourceClient sources, Deadline deadline) {
     LogHead head = log.readHead(deadline);
-    IdRange ids = IdRange.atLeast(DocumentId.of(range.startId()));
+    // The ids of a later range that is already active may be in use.
+    RangeRegistry.Entry next =
+        RangeRegistry.findEntry(
+            shard.source(), range.getEndShardNumber(), log.readMetadata(deadline));
+    IdRange ids =
+        new IdRange(
+            DocumentId.of(range.startId()),
+            next != null && next.isActive() ? DocumentId.of(next.startId()) : null);
     DocumentId usedId =
         head.snapshot().number() == 0
             ? null
@@ -130,20 +145,43 @@ final class RangeActivation {
     return usedId == null;
   }
 
+  /**
+   * Searches the documents, and the source's own earlier shards: those may hold rows without a
+   * header, which the range would hide. No other source's rows move.
+   */
   private @Nullable DocumentId findStoredId(
       SourceClient sources, IdRange ids, Snapshot snapshot, Deadline deadline) {
     Map<String, byte[]> metadata = log.readMetadata(deadline);
-    Subquery.Find findLargest =
-        new Subquery.Find(Selection.of().withRange(ids), Order.IDENTITY_DESCENDING, 1, List.of());
+    List<String> initialNames =
+        ViewRegistry.resolveInitialSources(log, federation, metadata, deadline);
     SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, deadline, false, 0);
-    return federation.getRootGroup().sources().stream()
+    IdRange movedIds = IdRange.atLeast(DocumentId.of(range.startId()));
+    return Stream.concat(federation.getRootGroup().sources().stream(), Stream.of(shard.source()))
+        .distinct()
         .flatMap(source -> federation.getShards(source).stream())
-        .filter(root -> RangeRegistry.isActive(root, metadata))
-        .map(root -> deadline.await(sources.send(root, findLargest, options)).result().ids())
-        .filter(found -> !found.isEmpty())
-        .map(IdList::getLast)
+        .filter(other -> RangeRegistry.isActive(other, metadata))
+        // Neither an embedded shard without a commit nor an unattached one has a visible row.
+        .filter(
+            other ->
+                snapshot.getLastCommit(other) > 0
+                    || (other.source().store().getProperties().hasExternalDatabase()
+                        && !RowAttachment.isNeeded(other.source(), initialNames)))
+        .flatMap(
+            other ->
+                Stream.ofNullable(
+                    other.source().equals(shard.source())
+                        ? findLargestId(sources, other, movedIds, options.withHiddenRows())
+                        : findLargestId(sources, other, ids, options)))
         .max(Comparator.naturalOrder())
         .orElse(null);
+  }
+
+  private static @Nullable DocumentId findLargestId(
+      SourceClient sources, Shard other, IdRange ids, SourceClient.CallOptions options) {
+    Subquery.Find find =
+        new Subquery.Find(Selection.of().withRange(ids), Order.IDENTITY_DESCENDING, 1, List.of());
+    IdList found = options.deadline().await(sources.send(other, find, options)).result().ids();
+    return found.isEmpty() ? null : found.getLast();
   }
 
   /** Finds a dropped document too, which older snapshots still show. */

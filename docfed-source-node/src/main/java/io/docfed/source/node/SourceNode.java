@@ -14,8 +14,8 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.ViewPoll;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceMethods;
-import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,25 +62,38 @@ public final class SourceNode implements AutoCloseable {
     PartitionGate partitionGate =
         new PartitionGate(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
-    follower = new LogFollower(shard, log, state, storage, partitionGate, replicas);
+    AdoptedVersions adoptedVersions = new AdoptedVersions(federation, shard, log, storage);
+    follower =
+        new LogFollower(shard, log, state, storage, partitionGate, adoptedVersions, replicas);
+    followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
+    ViewPoll.Client polls =
+        new ViewPoll.Client(
+            topology, transport, SourceDefinition.of(federation.getSchema(), shard.source()));
     activation =
         new ViewActivation(
             federation,
             shard,
             log,
             state,
-            new RangeActivation(
-                federation, shard, log, () -> new RemoteSources(federation, topology, transport)),
-            new RowAttachment(
-                federation,
-                shard,
-                log,
-                new PartitionCheck(federation, shard, topology, transport, storage)),
-            new ViewPoll.Client(topology, transport, SourceViews.of(shard.source())));
+            new ViewActivation.Steps(
+                new DefinitionCheck(
+                    federation, shard, log, new DefinitionFile(storage.getDirectory()), polls),
+                new RangeActivation(
+                    federation,
+                    shard,
+                    log,
+                    () -> new RemoteSources(federation, topology, transport)),
+                new RowAttachment(
+                    federation,
+                    shard,
+                    log,
+                    new PartitionCheck(federation, shard, topology, transport, storage)),
+                adoptedVersions,
+                followerThread::start),
+            polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
-    followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);
   }
@@ -113,6 +126,7 @@ public final class SourceNode implements AutoCloseable {
       throws IOException {
     Topology.Node node = topology.getNode(nodeName);
     Shard shard = getShard(federation, node);
+    new DefinitionFile(directory).checkFits(federation);
     ShardStorage storage = new ShardStorage(federation.getSchema(), shard, directory);
     Transport transport =
         new Transport(
@@ -121,7 +135,7 @@ public final class SourceNode implements AutoCloseable {
         new SourceNode(
             federation, shard, topology, node, storage, transport, logFactory.apply(transport));
     try {
-      sourceNode.open(federation, node);
+      sourceNode.open(node);
     } catch (IOException | RuntimeException e) {
       sourceNode.close();
       throw e;
@@ -142,7 +156,7 @@ public final class SourceNode implements AutoCloseable {
                     "node " + node.name() + " holds no shard of the federation"));
   }
 
-  private void open(Federation federation, Topology.Node node) throws IOException {
+  private void open(Topology.Node node) throws IOException {
     storage.deleteTransfers();
     follower.openStore();
     Routes routes =
@@ -154,11 +168,11 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PREPARE, prepares::submit)
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
-    ViewPoll.addRoutes(routes, federation);
+    ViewPoll.addRoutes(routes, activation::hasAccepted);
     transport.listen(node, routes);
     prepareThread.start();
+    // It starts the follower, which must not apply a commit under a wrong definition.
     activationThread.start();
-    followerThread.start();
   }
 
   public boolean isReady() {
@@ -206,8 +220,8 @@ public final class SourceNode implements AutoCloseable {
     transport.close();
     subqueries.close();
     transfers.close();
-    Uninterruptibles.joinUninterruptibly(followerThread);
     Uninterruptibles.joinUninterruptibly(activationThread);
+    Uninterruptibles.joinUninterruptibly(followerThread);
     storage.close();
   }
 }

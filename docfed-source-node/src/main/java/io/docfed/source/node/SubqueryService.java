@@ -116,8 +116,9 @@ final class SubqueryService implements AutoCloseable {
       return;
     }
     state.checkReady();
-    visibility.checkReadable();
-    scheduleSubquery(call, header, SubqueryCodec.read(schema, input), state.getIdConflicts());
+    Subquery<?> subquery = SubqueryCodec.read(schema, input);
+    visibility.checkReadable(subquery);
+    scheduleSubquery(call, header, subquery, state.getIdConflicts());
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */
@@ -132,7 +133,8 @@ final class SubqueryService implements AutoCloseable {
 
   private void scheduleSubquery(
       ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
-    (header.includesHiddenRows() ? limitCheck : capabilityCheck).checkSubquery(subquery);
+    (header.includesHiddenRows() ? limitCheck : capabilityCheck)
+        .checkSubquery(subquery, state.findEarlierCapabilities());
     Request request =
         new Request(
             call,

@@ -32,6 +32,7 @@ import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
@@ -97,6 +98,7 @@ final class TransferService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     String importId = input.readString();
     GeneratedImport generatedImport = GeneratedImport.decode(input.readByteArray());
+    Map<String, byte[]> metadata = log.readMetadata(call.getDeadline());
     LongConsumer progress =
         documentCount -> {
           storage.checkFreeSpace();
@@ -104,7 +106,9 @@ final class TransferService implements AutoCloseable {
         };
     sendItem(
         call,
-        storage.call(data -> data.imports.generate(importId, generatedImport, progress)).encode());
+        storage
+            .call(data -> data.imports.generate(importId, generatedImport, metadata, progress))
+            .encode());
   }
 
   /**

@@ -3,54 +3,74 @@ package io.docfed.source.node;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.config.ConfigException;
+import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a node's views into effect, and then ends. An added source or a wider view waits until no
- * mediator is outdated, so that a rolling restart of the mediators stops none of them.
+ * Brings a node's definition into effect, and then ends. An edit waits until the source's nodes
+ * have accepted it and no mediator is outdated, so that a rolling restart stops none of them, and
+ * the earlier federation file works until then.
  */
 final class ViewActivation implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ViewActivation.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  /** The parts of the node that the activation drives. */
+  record Steps(
+      DefinitionCheck definition,
+      RangeActivation range,
+      RowAttachment attachment,
+      AdoptedVersions versions,
+      Runnable followerStart) {}
+
   private final Federation federation;
   private final Shard shard;
   private final CommitLog log;
   private final NodeState state;
-  private final RangeActivation rangeActivation;
-  private final RowAttachment attachment;
+  private final Steps steps;
   private final ViewPoll.Client polls;
+  private final SourceDefinition own;
   private final Deadline lifetime = Deadline.createUnlimited();
+  private volatile boolean isFollowing;
+
+  /** Whether this process has run while its managed source was still recorded as read-only. */
+  private boolean wasReadOnly;
+
+  private @Nullable CapabilityCheck earlierCapabilities;
 
   ViewActivation(
       Federation federation,
       Shard shard,
       CommitLog log,
       NodeState state,
-      RangeActivation rangeActivation,
-      RowAttachment attachment,
+      Steps steps,
       ViewPoll.Client polls) {
     this.federation = federation;
     this.shard = shard;
     this.log = log;
     this.state = state;
-    this.rangeActivation = rangeActivation;
-    this.attachment = attachment;
+    this.steps = steps;
     this.polls = polls;
+    own = polls.definition();
   }
 
   @Override
@@ -60,60 +80,169 @@ final class ViewActivation implements Runnable, AutoCloseable {
         if (tryActivateViews()) {
           return;
         }
+      } catch (ConfigException e) {
+        state.setVisibility(null);
+        reportRecovery(e);
       } catch (DocfedException e) {
+        if (!isFollowing && e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
+          reportRecovery(e);
+        }
         LOG.debug(
             "Activating the views of {} failed, and will be retried: {}", shard, e.getMessage());
-      } catch (RuntimeException | Error e) {
+      } catch (IOException | RuntimeException | Error e) {
         state.fail(e);
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
     }
   }
 
-  private boolean tryActivateViews() {
-    Source source = shard.source();
-    Map<String, byte[]> metadata = log.readMetadata(lifetime);
-    if (!ViewRegistry.areViewsKnown(federation, source, metadata)) {
-      state.reportActivation(
-          State.RECOVERING, "its federation file is outdated: restart it with the current one");
+  private void reportRecovery(DocfedException cause) {
+    String reason = String.valueOf(cause.getMessage());
+    if (isFollowing) {
+      state.reportActivation(State.RECOVERING, reason);
+    } else {
+      state.enter(State.RECOVERING, reason);
+    }
+  }
+
+  /** Answers a {@link ViewPoll}. Throws if the node neither has accepted nor contradicts it. */
+  boolean hasAccepted(SourceDefinition definition) {
+    if (!own.covers(definition)
+        || !own.getMappingOptions().equals(definition.getMappingOptions())) {
       return false;
     }
-    String rangeStatus = rangeActivation.tryActivate(metadata, lifetime);
+    state.checkReady();
+    return true;
+  }
+
+  private boolean tryActivateViews() throws IOException {
+    Source source = shard.source();
+    Map<String, byte[]> metadata = log.readMetadata(lifetime);
+    if (!steps.definition().tryVerify(metadata, lifetime)) {
+      return false;
+    }
+    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(source, metadata);
+    if (entry != null) {
+      completeEntry(entry, metadata);
+    }
+    Snapshot snapshot = log.readSnapshot(lifetime);
+    if (entry != null && entry.definition().source().readOnly()) {
+      wasReadOnly = !source.readOnly();
+    } else {
+      steps.versions().markManaged(snapshot);
+    }
+    if (!isFollowing) {
+      isFollowing = true;
+      steps.followerStart().run();
+    }
+    String rangeStatus = steps.range().tryActivate(metadata, lifetime);
     if (rangeStatus != null) {
       state.reportActivation(State.RECOVERING, rangeStatus);
       return false;
     }
     List<String> initialNames =
         ViewRegistry.resolveInitialSources(log, federation, metadata, lifetime);
-    SourceViews own = SourceViews.of(source);
-    SourceViews registered = ViewRegistry.findViews(federation.getSchema(), source, metadata);
-    boolean isWider = registered != null && !registered.coversViews(own);
     boolean needsAttachment = RowAttachment.isNeeded(source, initialNames);
-    Snapshot snapshot = log.readSnapshot(lifetime);
     boolean isPending = needsAttachment && snapshot.getLastCommit(shard) == 0;
+    SourceDefinition inEffect = entry == null ? findUnrecorded(metadata) : entry.definition();
+    if (inEffect != null) {
+      if (wasReadOnly && !inEffect.source().readOnly() && !tryCopyVersions()) {
+        return false;
+      }
+      if (!own.source().capabilities().covers(inEffect.source().capabilities())) {
+        earlierCapabilities = new CapabilityCheck(inEffect.source());
+      }
+    }
     state.setVisibility(
-        new Visibility(source, needsAttachment, isPending, isWider ? registered : null));
-
-    if (isWider && !areSourceNodesCurrent()) {
+        Visibility.create(own, inEffect, needsAttachment, isPending, earlierCapabilities));
+    boolean isEdited = inEffect != null && isEdited(inEffect);
+    if (inEffect != null && isEdited && !(state.isReady() && isEditAccepted(inEffect))) {
       return false;
     }
     if (isPending) {
-      if (!tryAttachRows(snapshot, initialNames)) {
-        return false;
-      }
-    } else if ((isWider || (registered == null && !initialNames.contains(source.name())))
-        && !areMediatorsCurrent(State.READY)) {
-      return false;
+      return tryAttachRows(snapshot, initialNames) && tryActivateViews();
     }
-    if (registered == null || isWider) {
-      ViewRegistry.registerViews(log, own, lifetime);
+    if (entry == null || isEdited) {
+      return tryRecord(entry, inEffect, metadata, initialNames) && tryActivateViews();
     }
     if (needsAttachment && source.readOnly()) {
       // A read-only node does not follow the log, and would otherwise be reported as lagging.
-      state.setAppliedCommit(log.readSnapshot(lifetime).getLastCommit(shard));
+      state.setAppliedCommit(snapshot.getLastCommit(shard));
     }
-    state.setVisibility(new Visibility(source, needsAttachment, false, null));
+    steps.definition().getFile().write(entry);
     state.reportActivation(State.READY, "");
+    return true;
+  }
+
+  /** Any node performs the steps that follow a change of the entry, because its writer may fail. */
+  private void completeEntry(DefinitionRegistry.Entry entry, Map<String, byte[]> metadata) {
+    SourceViews recorded = SourceViews.of(entry.definition().source());
+    SourceViews registered =
+        ViewRegistry.findViews(federation.getSchema(), shard.source(), metadata);
+    if (registered == null || !registered.coversViews(recorded)) {
+      ViewRegistry.registerViews(log, recorded, lifetime);
+    }
+    if (entry.isFencePending()) {
+      var _ = log.commitFence(lifetime);
+      DefinitionRegistry.replaceEntry(log, metadata, entry.markFenced(), lifetime);
+    }
+  }
+
+  /** Returns the definition of a source whose views were registered without an entry, or null. */
+  private @Nullable SourceDefinition findUnrecorded(Map<String, byte[]> metadata) {
+    SourceViews registered = ViewRegistry.findViews(own.schema(), shard.source(), metadata);
+    return registered == null ? null : own.withViews(registered.views(), shard.source().readOnly());
+  }
+
+  /** The follower copies them before it becomes ready again. */
+  private boolean tryCopyVersions() {
+    if (!steps.versions().isCopied() && state.isReady()) {
+      state.enter(State.RECOVERING, "it is copying its documents' versions from the commit log");
+    }
+    return steps.versions().isCopied();
+  }
+
+  private boolean isEdited(SourceDefinition inEffect) {
+    return !inEffect.covers(own)
+        || MappingChange.exists(inEffect, own)
+        || !inEffect.source().capabilities().equals(own.source().capabilities());
+  }
+
+  private boolean isEditAccepted(SourceDefinition inEffect) {
+    boolean isWider = !inEffect.covers(own);
+    if ((isWider || MappingChange.exists(inEffect, own)) && !areSourceNodesCurrent()) {
+      return false;
+    }
+    return (!isWider && own.source().capabilities().covers(inEffect.source().capabilities()))
+        || areMediatorsCurrent(State.READY);
+  }
+
+  /** Returns true if the caller should read the metadata again at once. */
+  private boolean tryRecord(
+      DefinitionRegistry.@Nullable Entry entry,
+      @Nullable SourceDefinition inEffect,
+      Map<String, byte[]> metadata,
+      List<String> initialNames) {
+    if (entry == null && inEffect != null && shard.number() != 0) {
+      // Only the first shard's directory is certain to know the shard count of the stored data.
+      state.reportActivation(State.READY, "");
+      return false;
+    }
+    if (!state.isReady()
+        || (inEffect == null
+            && !initialNames.contains(shard.source().name())
+            && !areMediatorsCurrent(State.READY))) {
+      return false;
+    }
+    boolean needsFence = inEffect != null && !inEffect.covers(own);
+    DefinitionRegistry.replaceEntry(
+        log,
+        metadata,
+        entry == null
+            ? new DefinitionRegistry.Entry(own, 0, 0, needsFence)
+            : entry.createSuccessor(
+                own, entry.definition().source().readOnly() != own.source().readOnly(), needsFence),
+        lifetime);
     return true;
   }
 
@@ -122,7 +251,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
     if (!state.isReady()) {
       return false;
     }
-    String problem = attachment.checkIds(snapshot, lifetime);
+    String problem = steps.attachment().checkIds(snapshot, lifetime);
     if (problem != null) {
       state.reportActivation(State.RECOVERING, problem);
       return false;
@@ -130,13 +259,13 @@ final class ViewActivation implements Runnable, AutoCloseable {
     if (!areMediatorsCurrent(State.RECOVERING)) {
       return false;
     }
-    Shard prerequisite = attachment.findPrerequisite(snapshot, initialNames);
+    Shard prerequisite = steps.attachment().findPrerequisite(snapshot, initialNames);
     state.reportActivation(
         State.RECOVERING,
         prerequisite == null
             ? "it is attaching its rows"
             : "it waits until shard " + prerequisite + " is attached");
-    return prerequisite == null && attachment.tryCommit(snapshot, lifetime);
+    return prerequisite == null && steps.attachment().tryCommit(snapshot, lifetime);
   }
 
   /** Nothing else stops an outdated replica from answering, so every one must confirm. */

@@ -1,26 +1,51 @@
 package io.docfed.source.node;
 
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.ValueParser;
+import io.docfed.source.client.DefinitionRegistry;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node may show and accept while some mediator may not know its views.
+ * What a node may show and accept while some mediator may not know its definition.
  *
+ * @param source as the node's federation file defines it
  * @param needsAttachment whether the shard's rows exist only from its first commit on
  * @param isAttachmentPending whether that commit is still to come
- * @param narrowerViews the registered views, if the node's own are wider
+ * @param inEffect the source as every mediator knows it, or null until the log has recorded it
+ * @param narrowerViews the views of inEffect, if the node's own definition is wider
+ * @param earlierCapabilities allows what mediators planned before an edit removed a capability
  */
 record Visibility(
     Source source,
     boolean needsAttachment,
     boolean isAttachmentPending,
-    @Nullable SourceViews narrowerViews) {
+    @Nullable Source inEffect,
+    @Nullable SourceViews narrowerViews,
+    @Nullable CapabilityCheck earlierCapabilities) {
+  static Visibility create(
+      SourceDefinition own,
+      @Nullable SourceDefinition inEffect,
+      boolean needsAttachment,
+      boolean isAttachmentPending,
+      @Nullable CapabilityCheck earlierCapabilities) {
+    return new Visibility(
+        own.source(),
+        needsAttachment,
+        isAttachmentPending,
+        inEffect == null ? null : inEffect.source(),
+        inEffect == null || inEffect.covers(own) ? null : SourceViews.of(inEffect.source()),
+        earlierCapabilities);
+  }
+
   /** Returns whether the shard is empty at a snapshot in which its last commit is lastCommit. */
   boolean hidesRows(long lastCommit) {
     return needsAttachment && lastCommit == 0;
@@ -28,10 +53,14 @@ record Visibility(
 
   /**
    * Refuses to read the rows that a wider condition has added to a read-only source: an outdated
-   * mediator would assume that they satisfy the narrower one.
+   * mediator would assume that they satisfy the narrower one. Refuses the versions of a source that
+   * becomes managed, because they are still in the commit log.
    */
-  void checkReadable() {
-    if (narrowerViews == null || !source.readOnly()) {
+  void checkReadable(Subquery<?> subquery) {
+    if (isBecomingManaged() && Subquery.readsVersion(subquery)) {
+      throw createRefusal();
+    }
+    if (narrowerViews == null || inEffect == null || !inEffect.readOnly()) {
       return;
     }
     for (FragmentView view : source.views()) {
@@ -45,14 +74,37 @@ record Visibility(
 
   /** Refuses a change that an outdated mediator would misread, or erase with its next amendment. */
   void checkChange(DocumentChange change) {
-    if (narrowerViews == null) {
-      return;
+    if (inEffect == null || isBecomingManaged()) {
+      throw createRefusal();
     }
     for (RowChange row : change.rows()) {
-      if (row.after() != null && !narrowerViews.coversRow(row.fragmentIndex(), row.after())) {
+      Row after = row.after();
+      if (after != null
+          && ((narrowerViews != null && !narrowerViews.coversRow(row.fragmentIndex(), after))
+              || exceedsPrecision(inEffect, row, after))) {
         throw createRefusal();
       }
     }
+  }
+
+  private static boolean exceedsPrecision(Source definition, RowChange row, Row after) {
+    for (FragmentView view : definition.views()) {
+      if (view.fragment().index() == row.fragmentIndex()) {
+        for (Field field : view.fields()) {
+          if (field.type().precision() > 0
+              && after.get(field) instanceof Long value
+              && (row.before() == null || !value.equals(row.before().get(field)))
+              && !ValueParser.isInRange(field.type(), value)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isBecomingManaged() {
+    return inEffect != null && inEffect.readOnly() && !source.readOnly();
   }
 
   void checkAmendable(long lastCommit) {
@@ -62,16 +114,12 @@ record Visibility(
   }
 
   void checkImportable() {
-    if (isAttachmentPending || narrowerViews != null) {
+    if (isAttachmentPending || inEffect == null || narrowerViews != null) {
       throw createRefusal();
     }
   }
 
   private DocfedException createRefusal() {
-    return new DocfedException(
-        ErrorCode.SOURCE_UNREACHABLE,
-        "the new view of "
-            + source
-            + " takes effect once every mediator runs with the current federation file");
+    return DefinitionRegistry.createPendingError(source);
   }
 }

@@ -331,6 +331,16 @@ public final class VersionedStore {
     write(snapshot, List.of(), importId, puts, update.deletes());
   }
 
+  /**
+   * Corrects stored rows at the current position. The changes have no before-images, so the
+   * snapshots below {@code oldestSnapshot} become unreadable.
+   */
+  public synchronized void applyWithoutCommit(List<DocumentChange> changes, long oldestSnapshot) {
+    Map<String, byte[]> puts = new HashMap<>();
+    history.startAt(Math.max(oldestSnapshot, history.getOldestSnapshot()), puts);
+    write(position, changes, null, puts, List.of());
+  }
+
   /** Writes journal records without waiting for the disk. {@link Store#sync} makes them durable. */
   public synchronized void writeJournal(JournalUpdate update) {
     write(position, List.of(), null, update.puts(), update.deletes());

@@ -1,7 +1,6 @@
 package io.docfed.source.wire;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import com.google.common.collect.Iterables;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
@@ -44,24 +43,37 @@ public final class DocumentDecoder {
         id = DocumentId.read(input);
         rowsByFragment = new ArrayList<>(Collections.nCopies(schema.fragments().size(), List.of()));
       } else {
-        checkArgument(tag <= rowsByFragment.size(), "unexpected row of fragment %s", tag - 1);
+        Row row = readRow(schema, source, input, tag - 1);
         if (rowsByFragment.get(tag - 1).isEmpty()) {
           rowsByFragment.set(tag - 1, new CompactRows());
         }
-        rowsByFragment.get(tag - 1).add(readRow(input, schema.getFragment(tag - 1)));
+        rowsByFragment.get(tag - 1).add(row);
       }
     }
   }
 
+  /** Throws SOURCE_ERROR if a decoder with these arguments would refuse a row of the chunk. */
+  public static void checkChunk(Schema schema, Source source, byte[] chunk) {
+    ByteReader input = new ByteReader(chunk);
+    while (input.getRemaining() > 0) {
+      int tag = input.readVarInt();
+      var _ =
+          tag == DocumentEncoder.DOCUMENT_TAG
+              ? DocumentId.read(input)
+              : readRow(schema, source, input, tag - 1);
+    }
+  }
+
   /** A sender with a newer federation file may have values that the store would drop. */
-  private Row readRow(ByteReader input, Fragment fragment) {
+  private static Row readRow(Schema schema, Source source, ByteReader input, int fragmentIndex) {
     Row row = Row.read(input);
-    FragmentView view = source.findView(fragment);
+    Fragment fragment = Iterables.get(schema.fragments(), fragmentIndex, null);
+    FragmentView view = fragment == null ? null : source.findView(fragment);
     if (view == null || !view.coversRow(row)) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "a row of %s is outside the view that this node has of source %s"
-              .formatted(fragment, source));
+          "a row of %s is outside the view that this process's federation file has of source %s"
+              .formatted(fragment == null ? "an unknown collection" : fragment, source));
     }
     return row;
   }

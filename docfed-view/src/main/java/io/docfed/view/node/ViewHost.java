@@ -102,9 +102,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     deleteOtherViews(directory);
     Federation federation = environment.federation();
     // With an outdated federation file, a build would miss the documents of a new source.
-    environment
-        .log()
-        .setMetadataCheck(metadata -> ViewRegistry.checkAllAreKnown(federation, metadata));
+    ViewRegistry.installCheck(environment.log(), federation);
     fingerprints = new ViewFingerprints(federation, environment.log());
     follower = new ViewFollower(federation, environment.log(), settings.maxRowCount(), lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);

@@ -1,0 +1,252 @@
+package io.docfed.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.ClusterConnection;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.MongoDatabases;
+import io.docfed.systemtests.fixture.Polling;
+import io.docfed.systemtests.fixture.PortRange;
+import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.RegionDatabases;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Edits of the mapping and the mode of a source that has a database. */
+class DatabaseEditTest {
+  private static final String FEDERATION =
+      """
+      document: orders
+      identity: {id: BIGINT}
+      fields: {state: VARCHAR, placed_at: TIMESTAMP, total: "DECIMAL(9,2)"}
+      collections:
+        items: {number: INTEGER}
+      materialized_views:
+        headers: {fields: ["*"]}
+      sources:
+        office: {view: "SELECT id, * FROM orders"}
+        warehouse: {view: "SELECT id, items FROM orders"}
+      """;
+  private static final String OFFICE_NODE = "office-s0-r0";
+  private static final String SEARCH = "SELECT placed_at, total FROM orders WHERE total > 0";
+
+  private final ObjectNode original = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
+  @AutoClose private final PostgresServer postgres = PostgresServer.start();
+  @AutoClose private LocalFederation federation;
+  private ApiClient client;
+
+  DatabaseEditTest() throws Exception {
+    execute(
+        """
+        CREATE TABLE orders (id bigint PRIMARY KEY, state text NOT NULL, placed_at timestamp NOT NULL,
+          total numeric NOT NULL, cost numeric);
+        INSERT INTO orders VALUES (1, 'O', '2026-03-01 09:00', 50, 40), (2, 'O', '2026-03-01 09:00', 0, 0)""");
+    ObjectNode options = Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("postgres"));
+    options
+        .put("time_zone", "UTC")
+        .withObject("/mapping/orders/fields/state/codes")
+        .put("O", "OPEN");
+    original.withObject("/sources/office/store").put("type", "postgresql").set("options", options);
+  }
+
+  @Test
+  void refusesAMappingThatChangesValuesUnlessTheAdoptionIsForced() throws Exception {
+    startCluster(original, 1);
+    client.waitUntilViewsAreBuilt();
+    JsonNode expectedRows = client.sendQuery(SEARCH).requireSuccess().get("rows");
+    ObjectNode paris = editOptions("{\"time_zone\": \"Europe/Paris\"}");
+
+    for (ObjectNode edited :
+        List.of(
+            paris,
+            editFields("{\"total\": {\"unit\": 0.01}}"),
+            editFields("{\"state\": {\"codes\": {\"O\": \"OVERDUE\"}}}"))) {
+      federation.startNode(OFFICE_NODE, edited);
+      Polling.waitUntil(
+          "the node refuses " + edited,
+          () -> String.valueOf(probeOffice()).contains("the mapping of the managed source office"));
+      client.sendQuery(createSourceQuery()).requireError(503, "SOURCE_UNREACHABLE");
+    }
+    restartOffice(original);
+    assertThat(client.sendQuery(createSourceQuery()).requireSuccess().get("rows"))
+        .isEqualTo(expectedRows);
+
+    federation.stopSource("office");
+    Files.createFile(
+        federation.getClusterFile().path().resolveSibling(OFFICE_NODE + "/data/force-adoption"));
+    restartOffice(paris);
+    assertThat(client.sendQuery(SEARCH).getColumn("placed_at").getFirst()).contains("08:00");
+    client.waitUntilViewsAreBuilt();
+    assertThat(client.sendQuery(SEARCH).getColumn("placed_at").getFirst()).contains("08:00");
+  }
+
+  @Test
+  void acceptsAnAddedCodeAndARenamedColumnButNoOtherColumn() throws Exception {
+    execute("ALTER TABLE orders ALTER cost SET DEFAULT 0, ALTER cost SET NOT NULL");
+    startCluster(original, 1);
+    federation.startNode(OFFICE_NODE, editFields("{\"total\": \"cost\"}"));
+    Polling.waitUntil(
+        "the node refuses the column", () -> String.valueOf(probeOffice()).contains("rows of"));
+
+    federation.stopSource("office");
+    execute("ALTER TABLE orders RENAME total TO amount");
+    restartOffice(
+        editFields("{\"total\": \"amount\", \"state\": {\"codes\": {\"C\": \"CLOSED\"}}}"));
+
+    client
+        .sendAmendment("orders", 1, Json.parse("{\"set\": {\"state\": \"CLOSED\"}}"))
+        .requireSuccess();
+    assertThat(client.sendQuery(createSourceQuery()).getColumn("total").getFirst())
+        .matches("50|5E\\+1|50.00");
+  }
+
+  @Test
+  void keepsVersionsWhenAPostgresHeaderBecomesManaged() throws Exception {
+    checkKeepsVersions();
+  }
+
+  @Test
+  void keepsVersionsWhenAMongoHeaderBecomesManaged(@TempDir Path directory) throws Exception {
+    assumeTrue(MongoDatabases.isInstalled(), "mongod is not installed");
+    try (PortRange ports = PortRange.reserve();
+        MongoDatabases mongo = new MongoDatabases(directory, "127.0.0.1", ports.firstPort())) {
+      original
+          .withObject("/sources/office")
+          .put("view", "SELECT id, state, placed_at, total FROM orders");
+      mongo.attachSource(original, "office");
+      try (MongoClient owner =
+          MongoClients.create(original.at("/sources/office/store/options/url").asText())) {
+        for (int id = 1; id <= 2; id++) {
+          owner
+              .getDatabase("office")
+              .getCollection("orders", BsonDocument.class)
+              .insertOne(
+                  BsonDocument.parse(
+                      "{id: NumberLong(%d), state: 'OPEN', placed_at: '2026-03-01T09:00:00Z', total: NumberDecimal('5.00')}"
+                          .formatted(id)));
+        }
+      }
+      checkKeepsVersions();
+    }
+  }
+
+  private void checkKeepsVersions() throws Exception {
+    ObjectNode readOnly = original.deepCopy();
+    readOnly.withObject("/sources/office").put("read_only", true);
+    readOnly.putObject("materialized_views");
+    startCluster(readOnly, 2);
+    List<String> versions = new ArrayList<>();
+    for (int number = 1; number <= 3; number++) {
+      versions.add(insertItem(client, number, null).requireSuccess().get("version").asText());
+    }
+
+    federation.restartNodes(original, "mediator-1");
+    assertThat(client.getDocument("orders", 1).requireSuccess().get("_version").asText())
+        .isEqualTo(versions.getLast());
+    restartOffice(original);
+    client.getDocument("orders", 1).requireError(503, "SOURCE_UNREACHABLE");
+    assertThat(
+            client
+                .sendQuery("SELECT count(*) AS n FROM orders WHERE state = 'OPEN'")
+                .getColumn("n"))
+        .containsExactly("2");
+    federation.restartNodes(original, "mediator-2");
+    Polling.waitUntil(
+        "the source is managed", () -> client.getDocument("orders", 1).status() == 200);
+    client.waitUntilViewsAreBuilt();
+
+    assertThat(client.sendQuery("SELECT _version FROM orders WHERE id = 1").getColumn("_version"))
+        .containsExactly(versions.getLast());
+    insertItem(client, 4, "1").requireError(409, "VERSION_CONFLICT");
+    insertItem(client, 4, versions.getLast()).requireSuccess();
+    federation.restartNodes(original, "mediator-1");
+    federation.startNode("mediator-2", readOnly);
+    Polling.waitUntil(
+        "the outdated mediator refuses",
+        () -> federation.getClient(1).sendGet("/health").body().toString().contains("outdated"));
+  }
+
+  @Test
+  void removesAReadOnlySourceThatWasAddedLater() throws Exception {
+    ObjectNode added = RegionDatabases.createDatabases(postgres.getServer());
+    added.withObject("/sources/south").put("read_only", true);
+    postgres.getServer().execute("south", "INSERT INTO orders VALUES (9, 'S', '')");
+    ObjectNode removed = added.deepCopy();
+    removed.withObjectProperty("sources").remove("south");
+    federation = LocalFederation.startBeforeEdit(removed, added, 1);
+    client = federation.getClient(0);
+    federation.restartNodes(added, "mediator-1", "south-s0-r0");
+    client.waitUntilSourcesAreReachable();
+    assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id")).hasSize(5);
+
+    federation.stopSource("south");
+    removed.putArray("removed_sources").add("south");
+    federation.restartNodes(removed, "north-s0-r0", "mediator-1");
+
+    assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id"))
+        .containsExactly("4", "3", "2", "1");
+  }
+
+  private void startCluster(ObjectNode file, int mediatorCount) throws Exception {
+    federation = LocalFederation.start(file, List.of(), mediatorCount);
+    client = federation.getClient(0);
+  }
+
+  private void restartOffice(ObjectNode file) throws Exception {
+    federation.restartNodes(file, OFFICE_NODE);
+    Polling.waitUntil(
+        "office answers", () -> client.sendQuery(createSourceQuery()).status() == 200);
+  }
+
+  private String probeOffice() throws Exception {
+    ClusterConfig config = ClusterConfig.load(federation.getClusterFile().path());
+    try (ClusterConnection connection = new ClusterConnection(config)) {
+      return connection.probeNode(config.getNode(OFFICE_NODE));
+    }
+  }
+
+  private static ObjectNode createSourceQuery() {
+    return ApiClient.createQuery(SEARCH).put("use_views", false);
+  }
+
+  private static ApiResponse insertItem(ApiClient client, int number, String expectedVersion) {
+    ObjectNode change = Json.createObject();
+    change.withObjectProperty("insert").putArray("items").addObject().put("number", number);
+    if (expectedVersion != null) {
+      change.put("expected_version", Long.parseLong(expectedVersion));
+    }
+    return client.sendAmendment("orders", 1, change);
+  }
+
+  private ObjectNode editFields(String fields) throws IOException {
+    return editOptions("{\"mapping\": {\"orders\": {\"fields\": " + fields + "}}}");
+  }
+
+  /** Returns the original file with the options merged into the source's. */
+  private ObjectNode editOptions(String options) throws IOException {
+    ObjectNode edited = original.deepCopy();
+    Json.MAPPER.readerForUpdating(edited.at("/sources/office/store/options")).readValue(options);
+    return edited;
+  }
+
+  private void execute(String sql) throws Exception {
+    postgres.getServer().execute("postgres", sql);
+  }
+}
