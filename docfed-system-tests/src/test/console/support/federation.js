@@ -1,6 +1,7 @@
 // Calls the federation that ConsoleFederation.java runs.
 import assert from "node:assert/strict";
 import { randomInt, randomUUID } from "node:crypto";
+import { setTimeout } from "node:timers/promises";
 
 /** @param {string} name */
 function getVariable(name) {
@@ -77,6 +78,17 @@ export async function createUser(definition) {
   const user = `user-${randomInt(1e9)}`;
   await callApi(`users/${user}`, { method: "PUT", body: definition });
   return issueToken(user);
+}
+
+/**
+ * Waits until the browser's mediator has seen a change of the token's account.
+ * @param {string} token @param {RegExp} expected matches the answer of GET /v1/me
+ */
+export async function waitForAccountChange(token, expected) {
+  const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(60_000) };
+  while (!expected.test(await (await fetch(`${MEDIATOR_URL}/v1/me`, options)).text())) {
+    await setTimeout(100);
+  }
 }
 
 /** @param {string} user */

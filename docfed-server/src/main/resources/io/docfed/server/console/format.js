@@ -31,5 +31,6 @@ export function formatValue(value, type) {
 
 /** @param {Value | undefined} value @param {string} [type] */
 export function createValue(value, type) {
+  if (value === "") return createElement("span.null", "blank text");
   return value === null || value === undefined ? createElement("span.null", "empty") : formatValue(value, type);
 }

@@ -1,9 +1,10 @@
 // Signs the user in, and shows the page that the URL's fragment names.
 import { finishOidcSignIn } from "./account/oidc.js";
+import { claimTab, endSession, markHistoryEntry, removeForeignLink } from "./account/session.js";
 import { createSignInPage } from "./account/sign-in-page.js";
-import { deleteDraft, listDraftIds } from "./amendment/drafts.js";
+import { amendmentEvents, deleteDraft, listDraftIds } from "./amendment/drafts.js";
 import { apiEvents, callApi, createSignalSource, getToken, hasErrorCode, setToken } from "./api.js";
-import { createErrorBanner, describeError } from "./banners.js";
+import { createBanner, createErrorBanner, describeError } from "./banners.js";
 import { createDocumentPage } from "./document/document-page.js";
 import { createButton, createElement, setChildren } from "./dom.js";
 import { getDocumentLink } from "./schema.js";
@@ -20,7 +21,8 @@ const renewPageSignal = createSignalSource();
 function showSignIn(problem) {
   setToken(null);
   renewPageSignal();
-  window.onhashchange = null;
+  removeForeignLink();
+  window.onhashchange = removeForeignLink;
   setChildren(navigation);
   setChildren(account);
   setChildren(main, createSignInPage(problem, startConsole));
@@ -32,8 +34,7 @@ function signOut(user) {
   const draftIds = listDraftIds(user);
   if (draftIds.length === 0 || confirm(`Signing out discards your drafts for ${draftIds.join(", ")}.`)) {
     draftIds.forEach((id) => deleteDraft(user, id));
-    sessionStorage.clear();
-    location.replace(location.pathname);
+    endSession(user);
   }
 }
 
@@ -44,6 +45,8 @@ function showPages(schema, user) {
   const searchPage = createSearchPage(schema, sqlPage.replaceSql);
 
   window.onhashchange = () => {
+    removeForeignLink();
+    markHistoryEntry();
     const [path, query] = location.hash.split("?");
     const [, name = "search", id = ""] = path.split("/");
     const signal = renewPageSignal();
@@ -92,7 +95,7 @@ async function startConsole() {
   }
   try {
     const [schema, user] = await Promise.all([callApi("schema"), callApi("me")]);
-    showPages(schema, user);
+    if (claimTab(user)) showPages(schema, user);
   } catch (error) {
     if (!hasErrorCode(error, "UNAUTHENTICATED")) {
       setChildren(main, createErrorBanner(error, startConsole));
@@ -100,6 +103,16 @@ async function startConsole() {
   }
 }
 
+/** Reports an amendment that was not certainly saved after the user had left its form. @param {AmendmentOutcome} outcome */
+function showLateOutcome({ id, status, isShown, error }) {
+  if (!isShown && status !== "committed" && getToken() !== null) {
+    const text = status === "pending" ? "may not have been saved." : `was not saved. ${describeError(error)}`;
+    const link = createElement("a", { href: getDocumentLink(id) }, "Open the draft");
+    main.prepend(createBanner("error", `The amendment of ${id} ${text} `, link));
+  }
+}
+
+amendmentEvents.addEventListener("outcome", (event) => showLateOutcome(/** @type {CustomEvent} */ (event).detail));
 apiEvents.addEventListener("unauthenticated", () =>
   showSignIn("The token is unknown, expired or revoked. Sign in to continue where you were."),
 );

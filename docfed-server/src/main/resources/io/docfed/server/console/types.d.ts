@@ -94,6 +94,9 @@ type RowEdit = { fragment: string; original: Row | null; texts: Record<string, s
 /** `unresolved` is an amendment that was sent, and whose outcome is unknown. */
 type Draft = { version: string; reason: string; edits: RowEdit[]; unresolved?: Amendment };
 
+/** `isShown` is false if the user has left the form. `error` is why nothing was saved. */
+type AmendmentOutcome = { id: string; status: string; isShown: boolean; error?: unknown };
+
 /** Typed text as a value, or a `problem` that blocks it. Each choice replaces the text and confirms it. */
 type ParsedValue = { value?: Value; note?: string; problem?: string; choices?: { label: string; text: string }[] };
 

@@ -5,8 +5,9 @@ import { createChangeTable } from "../document/changes.js";
 import { createHistory } from "../document/history.js";
 import { createButton, createCard, createElement, revealElement, setChildren } from "../dom.js";
 import { focusFirstProblem } from "../values/value-input.js";
-import { deleteDraft, findDraft, saveDraft } from "./drafts.js";
-import { markInvalidValue, markRepeatedKeys, markExistingKeys, readVersion } from "./refusals.js";
+import { amendmentEvents, deleteDraft, findDraft, resolveDraft, saveDraft, watchDrafts } from "./drafts.js";
+import { markInvalidValue, markRepeatedKeys, markExistingKeys } from "./refusals.js";
+import { rebaseDraft } from "./rebase.js";
 import { createRowEditor, formatRowTitle } from "./row-editor.js";
 
 /** Covers the mediator's queue and its wait for the commit log. */
@@ -41,16 +42,19 @@ async function sendAmendment(body, isRepeated) {
  * @param {string} options.id
  * @param {string} options.version the version that the page shows
  * @param {AbortSignal} options.signal
- * @param {(version: number) => void} options.onCommitted
- * @param {() => void} options.onDiscarded
+ * @param {() => void} options.onEdited
+ * @param {(options?: {notice?: HTMLElement, showsPreview?: boolean}) => void} options.reload replaces the form
  */
-export function createAmendmentForm({ schema, user, id, version, signal: pageSignal, onCommitted, onDiscarded }) {
-  const draft = findDraft(user, id) ?? { version, reason: "", edits: [] };
+export function createAmendmentForm({ schema, user, id, version, signal: pageSignal, onEdited, reload }) {
+  /** @type {Draft} */
+  let draft = { version, reason: "", edits: [] };
+  /** The stored draft that the inputs show, as JSON. */
+  let storedText = "null";
   /** @type {import("./row-editor.js").RowEditor[]} */
   const editors = [];
   const editorList = createElement("div");
   const outcome = createElement("div.outcome");
-  const reason = createElement("input.spacer", { value: draft.reason, maxLength: 10_000 });
+  const reason = createElement("input.spacer", { maxLength: 10_000 });
   const inputs = createElement(
     "div",
     { oninput: recordEdit },
@@ -66,7 +70,43 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   const element = createCard("Amendment", hint, inputs, outcome);
   const renewSignal = createSignalSource();
 
+  /** Shows what another tab has stored meanwhile. Returns false if there is nothing new. */
+  function loadDraft() {
+    const stored = findDraft(user, id);
+    if (JSON.stringify(stored) === storedText) {
+      return false;
+    }
+    renewSignal();
+    storedText = JSON.stringify(stored);
+    if (!stored) {
+      inputs.inert = true;
+      const text = "The draft has been committed or discarded elsewhere. The history shows what was saved.";
+      reload({ notice: createBanner("info", text) });
+      return true;
+    }
+    draft = stored;
+    reason.value = draft.reason;
+    editors.splice(0).forEach((editor) => editor.element.remove());
+    for (const edit of draft.edits) {
+      const fragment = schema.fragments.find(({ name }) => name === edit.fragment);
+      if (fragment) addEditor(fragment, edit);
+    }
+    element.hidden = editors.length === 0;
+    inputs.inert = draft.unresolved !== undefined;
+    setChildren(outcome, draft.unresolved && createUnknownOutcomeBanner(draft.unresolved));
+    return true;
+  }
+
+  /** An edit is compared with the page's row, so the page must not be older than the draft. */
+  function followOtherTabs() {
+    if (loadDraft() && BigInt(draft.version) > BigInt(version)) reload();
+  }
+
+  /** Returns false, and stores nothing, if that would overwrite another tab's draft. */
   function storeDraft() {
+    if (loadDraft()) {
+      return false;
+    }
     element.hidden = editors.length === 0;
     Object.assign(draft, { reason: reason.value, edits: editors.map((editor) => editor.getEdit()) });
     if (editors.length > 0) {
@@ -75,18 +115,24 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
       deleteDraft(user, id);
       draft.version = version;
     }
+    storedText = JSON.stringify(findDraft(user, id));
+    return true;
   }
 
   /** Withdraws the preview, also one that is loading, so that a commit always holds what the inputs show. */
   function recordEdit() {
     renewSignal();
     setChildren(outcome);
+    onEdited();
     storeDraft();
   }
 
   function discardDraft() {
-    deleteDraft(user, id);
-    onDiscarded();
+    if (!loadDraft()) {
+      deleteDraft(user, id);
+      storedText = "null";
+      reload();
+    }
   }
 
   /** @param {...Child} content */
@@ -110,6 +156,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
 
   /** Opens the editor of a row, or of a new item if `original` is null. @param {Fragment} fragment @param {Row | null} original */
   function editRow(fragment, original) {
+    followOtherTabs();
     if (draft.unresolved) {
       revealElement(outcome);
       return;
@@ -158,11 +205,12 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
 
   /** Lists the amendments since the draft began. The next preview expects a version that the list includes. @param {AbortSignal} signal */
   async function showConflict(signal) {
-    const latestVersion = await readVersion(schema, id, undefined, signal);
+    const rebased = await rebaseDraft(schema, id, draft, signal);
     const repeatPreview = () => {
-      draft.version = latestVersion ?? draft.version;
-      storeDraft();
-      showPreview();
+      if (!loadDraft()) {
+        saveDraft(user, id, rebased);
+        reload({ showsPreview: true });
+      }
     };
     showOutcome(
       createBanner(
@@ -197,13 +245,6 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
     }
   }
 
-  /** @param {Amendment | undefined} amendment locks the inputs until its outcome is known */
-  function setUnresolved(amendment) {
-    draft.unresolved = amendment;
-    inputs.inert = amendment !== undefined;
-    storeDraft();
-  }
-
   /** @param {Amendment} amendment */
   function createUnknownOutcomeBanner(amendment) {
     return createBanner(
@@ -216,28 +257,39 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   /** Continues after the user has left the page, so that the stored draft learns the outcome. @param {Amendment} amendment */
   async function commitAmendment(amendment) {
     const isRepeated = draft.unresolved !== undefined;
-    setUnresolved(amendment);
+    // The inputs are locked until the outcome is known.
+    draft.unresolved = amendment;
+    if (!storeDraft()) {
+      return;
+    }
+    inputs.inert = true;
     showOutcome(createElement("div.bar", createElement("progress", { ariaLabel: "Committing" }), "Committing…"));
-    try {
-      const answer = await sendAmendment(amendment, isRepeated);
-      if (answer.status === "committed") {
-        deleteDraft(user, id);
-        onCommitted(answer.version);
-      } else {
-        showOutcome(createUnknownOutcomeBanner(amendment));
-      }
-    } catch (error) {
-      setUnresolved(undefined);
+    const {
+      status,
+      version: savedVersion,
+      error,
+    } = await sendAmendment(amendment, isRepeated).then(
+      (answer) => ({ ...answer, error: undefined }),
+      (cause) => ({ status: "aborted", version: 0, error: cause }),
+    );
+    const isShown = !pageSignal.aborted && draft.unresolved?.amendment_id === amendment.amendment_id;
+    if (status !== "pending") resolveDraft(user, amendment, status === "committed");
+    if (isShown && status === "committed") {
+      storedText = JSON.stringify(findDraft(user, id));
+      reload({ notice: createBanner("success", `The amendment is saved as version ${savedVersion}.`) });
+    } else if (isShown && status === "pending") {
+      showOutcome(createUnknownOutcomeBanner(amendment));
+    } else if (isShown) {
+      draft.unresolved = undefined;
+      storedText = JSON.stringify(draft);
+      inputs.inert = false;
       showRefusal(error, () => commitAmendment(amendment));
     }
+    amendmentEvents.dispatchEvent(new CustomEvent("outcome", { detail: { id, status, isShown, error } }));
   }
 
-  for (const edit of draft.edits) {
-    const fragment = schema.fragments.find(({ name }) => name === edit.fragment);
-    if (fragment) addEditor(fragment, edit);
-  }
-  element.hidden = editors.length === 0;
-  inputs.inert = draft.unresolved !== undefined;
-  setChildren(outcome, draft.unresolved && createUnknownOutcomeBanner(draft.unresolved));
-  return { element, editRow };
+  element.hidden = true;
+  loadDraft();
+  watchDrafts(followOtherTabs, pageSignal);
+  return { element, editRow, showPreview };
 }

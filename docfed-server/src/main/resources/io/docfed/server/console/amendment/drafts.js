@@ -1,4 +1,8 @@
 // Stores each user's drafts in the browser, until they are committed or discarded, or the user signs out.
+// All tabs share one draft of a document.
+
+/** Emits "outcome" after each attempt to commit, as a CustomEvent with an AmendmentOutcome. */
+export const amendmentEvents = new EventTarget();
 
 /** @param {User} user */
 function getKeyPrefix(user) {
@@ -18,6 +22,31 @@ export function saveDraft(user, id, draft) {
 /** @param {User} user @param {string} id */
 export function deleteDraft(user, id) {
   localStorage.removeItem(getKeyPrefix(user) + id);
+}
+
+/**
+ * Ends the stored draft's wait for an amendment's outcome, unless another draft has replaced it.
+ * @param {User} user @param {Amendment} amendment @param {boolean} isCommitted
+ */
+export function resolveDraft(user, amendment, isCommitted) {
+  const { id } = amendment;
+  const draft = findDraft(user, id);
+  if (!draft || draft.unresolved?.amendment_id !== amendment.amendment_id) {
+    return;
+  } else if (isCommitted) {
+    deleteDraft(user, id);
+  } else {
+    saveDraft(user, id, { ...draft, unresolved: undefined });
+  }
+}
+
+/**
+ * Calls the listener when another tab, or an earlier form of this tab, may have changed a draft.
+ * @param {() => void} listener @param {AbortSignal} signal
+ */
+export function watchDrafts(listener, signal) {
+  window.addEventListener("storage", listener, { signal });
+  amendmentEvents.addEventListener("outcome", listener, { signal });
 }
 
 /** @param {User} user */

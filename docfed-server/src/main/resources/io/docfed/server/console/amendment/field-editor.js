@@ -36,6 +36,23 @@ function parseFieldText(fragment, field, text, isConfirmed) {
   return (!isConfirmed && findTextQuestion(text)) || { value: text };
 }
 
+/**
+ * A textarea turns every line break into LF. Those before and after the edited lines get their stored form again.
+ * @param {string} text @param {string} original
+ */
+function restoreLineBreaks(text, original) {
+  const breaks = original.match(/\r\n?|\n/g) ?? [];
+  const [lines, originalLines] = [text.split("\n"), original.split(/\r\n?|\n/)];
+  const firstEditedIndex = lines.findIndex((line, index) => line !== originalLines[index]);
+  const addedCount = lines.length - originalLines.length;
+  /** @param {number} index */
+  function getBreak(index) {
+    const isBeforeEdit = firstEditedIndex < 0 || index < firstEditedIndex;
+    return breaks[isBeforeEdit ? index : Math.max(firstEditedIndex, index - addedCount)] ?? breaks.at(-1) ?? "\n";
+  }
+  return lines.map((line, index) => (index === 0 ? line : getBreak(index - 1) + line)).join("");
+}
+
 /** @param {Fragment} fragment @param {Field} field @param {RowEdit} edit */
 export function createFieldEditor(fragment, field, edit) {
   const originalValue = edit.original?.[field.name] ?? null;
@@ -43,8 +60,12 @@ export function createFieldEditor(fragment, field, edit) {
   control.setText(originalValue === null ? "" : formatValue(originalValue, field.type));
   // A textarea turns CRLF into LF, so its own text is the reference for "unchanged".
   const originalText = control.getText();
-  const lineBreak = String(originalValue).includes("\r\n") ? "\r\n" : "\n";
-  const isChanged = () => control.getText() !== originalText;
+  // No typing can change a stored text of no characters into NULL.
+  const nullChoice =
+    field.nullable &&
+    originalValue === "" &&
+    createElement("input", { type: "checkbox", checked: edit.texts[field.name] === "" });
+  const isChanged = () => control.getText() !== originalText || Boolean(nullChoice && nullChoice.checked);
   const input = createValueInput({
     fragment,
     field,
@@ -64,13 +85,18 @@ export function createFieldEditor(fragment, field, edit) {
 
   return {
     name: field.name,
-    element: createElement("div", label, input.element),
+    element: createElement(
+      "div",
+      label,
+      input.element,
+      nullChoice && createElement("label", nullChoice, " Make this blank text empty"),
+    ),
     getText: control.getText,
     isChanged,
     /** Returns undefined after showing a problem. */
     readValue() {
       const value = input.readValue();
-      return typeof value === "string" ? value.replaceAll("\n", lineBreak) : value;
+      return typeof value === "string" ? restoreLineBreaks(value, String(originalValue ?? "")) : value;
     },
     /** @param {string} [problem] */
     showProblem: (problem) => input.showMessage({ problem }),

@@ -1,5 +1,6 @@
 // One document: its header, its collections with their sources, and its history.
 import { createAmendmentForm } from "../amendment/amendment-form.js";
+import { deleteDraft, findDraft } from "../amendment/drafts.js";
 import { readVersion } from "../amendment/refusals.js";
 import { createSignalSource, runQuery } from "../api.js";
 import { createBanner, createErrorBanner, createPartialBanner } from "../banners.js";
@@ -97,22 +98,37 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
         position: positions.get(collection.name) ?? { searchText: "", firstIndex: 0 },
         createAction: writingForm && createAction,
         onSnapshotExpired: () =>
-          loadDocument(createBanner("info", "The snapshot had expired, so the page now shows the latest.")),
+          loadDocument({ notice: createBanner("info", "The snapshot had expired, so the page now shows the latest.") }),
       });
     const action = writingForm && createButton("Add", () => writingForm.editRow(collection, null), ".link");
     return createPartCard(`${name} (${formatCount(count)})`, views, action, items);
   }
 
-  /** @param {ResultPage} page @param {string | undefined} version @param {AbortSignal} signal */
-  function createDocumentContent({ rows: [row], snapshot }, version, signal) {
+  /** A draft of a document that the user cannot open has no form to discard it in. */
+  function createDraftBanner() {
+    const discardDraft = () => {
+      deleteDraft(user, id);
+      loadDocument();
+    };
+    return (
+      findDraft(user, id) &&
+      createBanner(
+        "info",
+        "You have a draft for this document.",
+        createButton("Discard", () => confirm("Discard this draft?") && discardDraft()),
+      )
+    );
+  }
+
+  /** @param {ResultPage} page @param {string | undefined} version @param {AbortSignal} signal @param {boolean} showsPreview */
+  function createDocumentContent({ rows: [row], snapshot }, version, signal, showsPreview) {
     const documentId = row[schema.identity.name];
-    /** @param {number} savedVersion */
-    const onCommitted = (savedVersion) =>
-      loadDocument(createBanner("success", `The amendment is saved as version ${savedVersion}.`));
+    const onEdited = () => setChildren(noticeSlot);
     const form =
       mayAmend && version !== undefined
-        ? createAmendmentForm({ schema, user, id: documentId, version, signal, onCommitted, onDiscarded: loadDocument })
+        ? createAmendmentForm({ schema, user, id: documentId, version, signal, onEdited, reload: loadDocument })
         : undefined;
+    if (form && showsPreview) queueMicrotask(form.showPreview);
     const context = { schema, id: documentId, snapshot, signal };
     return [
       createElement(
@@ -128,10 +144,12 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
     ];
   }
 
-  /** Shows the latest snapshot, without the parts whose sources are down. @param {HTMLElement} [notice] */
-  async function loadDocument(notice) {
+  /** Shows the latest snapshot, without the parts whose sources are down. @param {{notice?: HTMLElement, showsPreview?: boolean}} [options] */
+  async function loadDocument({ notice, showsPreview = false } = {}) {
     const signal = AbortSignal.any([pageSignal, renewSignal()]);
     const retry = () => loadDocument();
+    // Input on the old page would be based on its rows.
+    content.inert = true;
     setChildren(noticeSlot);
     if (notice) showNotice(notice);
     try {
@@ -147,15 +165,17 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
         content,
         !page.complete && createPartialBanner(page.unreachable_sources, retry),
         row
-          ? createDocumentContent(page, version, signal)
+          ? createDocumentContent(page, version, signal, showsPreview)
           : createBanner(
               "error",
               `${title} ${page.complete ? "does not exist" : "cannot be shown or amended until those sources are back"}.`,
             ),
+        (!row || !mayAmend) && createDraftBanner(),
       );
     } catch (error) {
       if (!signal.aborted) setChildrenKeepingFocus(content, createErrorBanner(error, retry));
     }
+    if (!signal.aborted) content.inert = false;
   }
 
   loadDocument();

@@ -1,5 +1,5 @@
 // Saves all pages of a result as one CSV or JSON file.
-import { readAllPages } from "../api.js";
+import { callApi, readAllPages } from "../api.js";
 import { createElement } from "../dom.js";
 import { getItemCount } from "./result-table.js";
 
@@ -11,9 +11,25 @@ const URL_LIFETIME_MILLIS = 60_000;
 /** Without it, Excel does not read a CSV file as UTF-8. */
 const BYTE_ORDER_MARK = "\uFEFF";
 
-/** Quotes text, and keeps a spreadsheet from evaluating it as a formula. @param {string} text */
+/** Any number but a short integer without leading zeros, as in CsvDialect.java. */
+const ALTERED_NUMBER =
+  /^(?!(0|[1-9]\d{0,10})$)\(?\p{Sc}?(\d{1,3}([.,]\d{3}){1,6}([.,]\d*)?|\d+([.,]\d*)?|[.,]\d+)([eE][+-]?\d+)?\s?[%\p{Sc}]?\)?$/u;
+const MAX_NAMED_SOURCES = 5;
+
+/** Quotes text, and keeps a spreadsheet from reading it as a formula or another number. @param {string} text */
 function formatCsvText(text) {
-  return `"${text.replace(/^(?=[=+\-@\t\r\n])/, "'").replaceAll('"', '""')}"`;
+  const rest = text.replace(/^'+/, "");
+  const needsEscape = /^([\t\r\n]|\s*[=+\-@＝＋－＠])/.test(rest) || ALTERED_NUMBER.test(rest.trim());
+  return `"${needsEscape ? "'" : ""}${text.replaceAll('"', '""')}"`;
+}
+
+/** @param {string[]} unreachableSources */
+function formatPartialSuffix(unreachableSources) {
+  const names = unreachableSources.slice(0, MAX_NAMED_SOURCES);
+  const otherCount = unreachableSources.length - names.length;
+  return names.length === 0
+    ? ""
+    : `-without-${names.join("-")}${otherCount > 0 ? `-and-${otherCount}-more` : ""}-partial`;
 }
 
 /** @param {ResultRow} row @param {ResultColumn} column */
@@ -70,10 +86,11 @@ function createJsonFormat(columns) {
  * @param {string} download.baseName
  * @param {QueryRequest} download.request names the snapshot
  * @param {ResultColumn[]} download.columns
+ * @param {User} download.user the user and policy under which the screen was read
  * @param {AbortSignal} download.signal
  * @param {(rowCount: number) => void} download.onProgress
  */
-export async function downloadResult({ extension, baseName, request, columns, signal, onProgress }) {
+export async function downloadResult({ extension, baseName, request, columns, user, signal, onProgress }) {
   const format = extension === "csv" ? createCsvFormat(columns) : createJsonFormat(columns);
   // A browser can move a Blob to disk, so the file need not fit in the tab's memory.
   const parts = [new Blob([format.start])];
@@ -88,8 +105,11 @@ export async function downloadResult({ extension, baseName, request, columns, si
     unreachableSources = page.unreachable_sources;
     onProgress(rowCount);
   }
+  if (JSON.stringify(await callApi("me", { signal })) !== JSON.stringify(user)) {
+    throw new Error("Your rights have changed since this result was read. Run the query again.");
+  }
   const href = URL.createObjectURL(new Blob([...parts, format.end]));
-  const download = `${baseName}${unreachableSources.length > 0 ? "-partial" : ""}.${extension}`;
+  const download = `${baseName}${formatPartialSuffix(unreachableSources)}.${extension}`;
   createElement("a", { href, download }).click();
   setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MILLIS);
   return unreachableSources;

@@ -14,11 +14,19 @@ export function createQueryState({ pageName, results, getText, setText, run }) {
   let saved = JSON.parse(sessionStorage.getItem(storageKey) ?? '{"linkedText": null}');
   let isOpen = false;
 
+  /** Each link keeps its edits, so that Back and Forward lose no text. @param {string | null} linkedText */
+  const getEditKey = (linkedText) => `${storageKey}/${JSON.stringify(linkedText)}`;
+
   /** @param {typeof saved} next */
   function saveState(next) {
     saved = next;
     results.setOutdated(saved.editedText !== undefined && saved.editedText !== saved.linkedText);
     sessionStorage.setItem(storageKey, JSON.stringify(saved));
+    if (saved.editedText === undefined) {
+      sessionStorage.removeItem(getEditKey(saved.linkedText));
+    } else {
+      sessionStorage.setItem(getEditKey(saved.linkedText), saved.editedText);
+    }
   }
 
   function getLink() {
@@ -34,7 +42,7 @@ export function createQueryState({ pageName, results, getText, setText, run }) {
         return;
       }
       isOpen = true;
-      const editedText = linkedText === saved.linkedText ? saved.editedText : undefined;
+      const editedText = sessionStorage.getItem(getEditKey(linkedText)) ?? undefined;
       results.clear();
       if (setText(linkedText) && linkedText !== null) run();
       if (editedText !== undefined) setText(editedText);
@@ -47,6 +55,7 @@ export function createQueryState({ pageName, results, getText, setText, run }) {
 
     /** Puts the form, which has just been run, into the URL and the browser's history. */
     publishLink() {
+      saveState({ linkedText: saved.linkedText });
       saveState({ linkedText: getText() });
       location.hash = getLink();
     },

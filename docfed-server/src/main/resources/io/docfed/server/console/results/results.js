@@ -1,7 +1,8 @@
 // Runs a query, and shows its rows, its plan or its failure.
-import { createSignalSource, hasErrorCode, runQuery } from "../api.js";
+import { amendmentEvents } from "../amendment/drafts.js";
+import { callApi, createSignalSource, hasErrorCode, runQuery } from "../api.js";
 import { createBanner, createErrorBanner, createPartialBanner } from "../banners.js";
-import { createButton, createElement, setChildrenKeepingFocus } from "../dom.js";
+import { createButton, createElement, setChildren, setChildrenKeepingFocus } from "../dom.js";
 import { createPlanView } from "./plan-view.js";
 import { createRowsCard } from "./rows-card.js";
 
@@ -21,7 +22,8 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
     "warning",
     "The query above has been edited. This is the result before the edit.",
   );
-  const element = createElement("div", outdatedNotice, content);
+  const noticeSlot = createElement("div");
+  const element = createElement("div", outdatedNotice, noticeSlot, content);
   const renewSignal = createSignalSource();
   const retry = () => rerun(false);
   let isOutdated = false;
@@ -42,17 +44,34 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
 
   function clear() {
     renewSignal();
+    setChildren(noticeSlot);
     showContent(false);
+  }
+
+  function onDownloadAborted() {
+    setChildren(noticeSlot, createBanner("warning", "The download of the previous result was cancelled."));
+  }
+
+  /** @param {AmendmentOutcome} outcome */
+  function showAmendmentNotice({ status }) {
+    if (hasAnswer && status !== "aborted") {
+      const text = "This result and its downloads are from before your amendment.";
+      setChildren(noticeSlot, createBanner("warning", text, createButton("Run again", retry)));
+    }
   }
 
   /** @param {Statement & {countSql?: string}} query @param {boolean} [allowPartial] */
   async function run({ countSql, ...statement }, allowPartial = false) {
     const signal = renewSignal();
+    setChildren(noticeSlot);
     const request = { ...statement, allow_partial: allowPartial };
     const progress = createElement("progress", { ariaLabel: "Running" });
     showContent(false, createElement("div.card.bar", progress, "Running…", createButton("Cancel", clear)));
     try {
-      const firstPage = await runQuery({ ...request, ...FIRST_PAGE_OPTIONS }, signal);
+      const [user, firstPage] = await Promise.all([
+        callApi("me", { signal }),
+        runQuery({ ...request, ...FIRST_PAGE_OPTIONS }, signal),
+      ]);
       showContent(
         true,
         firstPage.plan
@@ -60,7 +79,17 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
               !firstPage.complete && createPartialBanner(firstPage.unreachable_sources, retry),
               createPlanView(firstPage.plan),
             ]
-          : createRowsCard({ schema, request, countSql, firstPage, hasPlainHeadings, rerun: retry, signal }),
+          : createRowsCard({
+              schema,
+              request,
+              countSql,
+              firstPage,
+              hasPlainHeadings,
+              user,
+              rerun: retry,
+              onDownloadAborted,
+              signal,
+            }),
       );
     } catch (error) {
       if (!signal.aborted) {
@@ -72,6 +101,9 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
     }
   }
 
+  amendmentEvents.addEventListener("outcome", (event) =>
+    showAmendmentNotice(/** @type {CustomEvent} */ (event).detail),
+  );
   clear();
   return { element, run, clear, setOutdated };
 }

@@ -26,10 +26,22 @@ function describeWork({ stats, snapshot }) {
  * @param {string | undefined} options.countSql counts the rows with the same parameters
  * @param {ResultPage} options.firstPage
  * @param {boolean} options.hasPlainHeadings
+ * @param {User} options.user
  * @param {() => void} options.rerun
+ * @param {() => void} options.onDownloadAborted is called if the signal ends a download
  * @param {AbortSignal} options.signal
  */
-export function createRowsCard({ schema, request, countSql, firstPage, hasPlainHeadings, rerun, signal }) {
+export function createRowsCard({
+  schema,
+  request,
+  countSql,
+  firstPage,
+  hasPlainHeadings,
+  user,
+  rerun,
+  onDownloadAborted,
+  signal,
+}) {
   const snapshotRequest = { ...request, snapshot: firstPage.snapshot };
   const columns = firstPage.columns ?? [];
   const table = createResultTable(schema, columns, hasPlainHeadings);
@@ -71,6 +83,7 @@ export function createRowsCard({ schema, request, countSql, firstPage, hasPlainH
       await task(taskSignal, (rowCount) => setChildren(progress, `${label} ${formatRowCount(rowCount)}`));
       if (progress.parentNode === slot) setChildrenKeepingFocus(slot, buttons);
     } catch (error) {
+      if (slot === downloadSlot && signal.aborted) onDownloadAborted();
       const retry = hasErrorCode(error, "SNAPSHOT_EXPIRED") ? rerun : () => runTask(slot, label, task);
       setChildrenKeepingFocus(slot, buttons, !taskSignal.aborted && createErrorBanner(error, retry));
     }
@@ -110,7 +123,7 @@ export function createRowsCard({ schema, request, countSql, firstPage, hasPlainH
 
   /** @param {"csv" | "json"} extension */
   function createDownloadButton(extension) {
-    const download = { extension, baseName: `${schema.type}-snapshot-${firstPage.snapshot}`, columns };
+    const download = { extension, baseName: `${schema.type}-snapshot-${firstPage.snapshot}`, columns, user };
     return createButton(`Download ${extension.toUpperCase()}`, () =>
       runTask(downloadSlot, "Downloading…", async (taskSignal, onProgress) =>
         showUnreachableSources(
@@ -135,7 +148,8 @@ export function createRowsCard({ schema, request, countSql, firstPage, hasPlainH
       createElement("span.badge", `read without a snapshot: ${firstPage.unversioned_sources.join(", ")}`),
     createElement("div.bar.trailing", navigator.clipboard && createCopyLinkButton(), shownCount > 0 && downloadSlot),
   ];
-  const content = shownCount > 0 ? table.element : createElement("span.muted", "Nothing matches.");
+  const emptyText = firstPage.complete ? "Nothing matches." : "No match is certain without the unreachable sources.";
+  const content = shownCount > 0 ? table.element : createElement("span.muted", emptyText);
   return [partialNotice, createCard(title, toolbar, content, moreSlot)];
 }
 

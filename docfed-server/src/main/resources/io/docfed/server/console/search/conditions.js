@@ -1,8 +1,9 @@
 // The rows of the search form. Each is built from its state, which is also what a link holds.
 import { createButton, createElement, createSelect, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
-import { getCollections, getHeader } from "../schema.js";
+import { getCollections, getHeader, isNumericType } from "../schema.js";
 import { createSearchControl } from "../values/controls.js";
+import { formatUnambiguously } from "../values/parse-number.js";
 import { parseValue } from "../values/parse-value.js";
 import { createValueInput } from "../values/value-input.js";
 import { listOperators, needsValue } from "./search-sql.js";
@@ -16,6 +17,12 @@ const QUANTIFIERS = [
   ["EXISTS", "Has"],
   ["NOT EXISTS", "Has no"],
 ];
+
+/** A link must mean the same number in a browser with another number format. @param {Field} field @param {string} text */
+function toPortableText(field, text) {
+  const value = isNumericType(field.type) ? parseValue(field, text).value : undefined;
+  return typeof value === "string" ? formatUnambiguously(value) : text;
+}
 
 /** @param {Fragment} fragment @param {Field} field @param {ComparisonState} state */
 function createOperands(fragment, field, state) {
@@ -62,9 +69,14 @@ function createComparison(fragment, fields, state) {
   /** Shows a value's problem, in which case the caller must not use the result. */
   function readComparisons() {
     if (!operands) return [];
-    const { field, operator, input } = operands;
+    const { field, operator, control, input } = operands;
     return [
-      { field, operator: operator.value, value: needsValue(operator.value) ? (input.readValue() ?? null) : null },
+      {
+        field,
+        operator: operator.value,
+        value: needsValue(operator.value) ? (input.readValue() ?? null) : null,
+        typedText: control.getText(),
+      },
     ];
   }
 
@@ -77,7 +89,7 @@ function createComparison(fragment, fields, state) {
     getState: () => ({
       field: operands?.field.name,
       operator: operands?.operator.value,
-      text: operands?.control.getText(),
+      text: operands && toPortableText(operands.field, operands.control.getText()),
     }),
     readComparisons,
   };

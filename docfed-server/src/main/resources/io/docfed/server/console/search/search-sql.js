@@ -2,7 +2,7 @@
 import { escapeLikePattern, isNumericType, quoteName } from "../schema.js";
 
 /**
- * @typedef {{field: Field, operator: string, value: Value}} Comparison
+ * @typedef {{field: Field, operator: string, value: Value, typedText?: Value}} Comparison
  * @typedef {{collection?: Fragment, quantifier?: string, comparisons: Comparison[]}} Condition
  * @typedef {{conditions: Condition[], order: string, direction: string}} Search
  * @typedef {(value: Value, field: Field) => string} ValueFormatter
@@ -10,6 +10,7 @@ import { escapeLikePattern, isNumericType, quoteName } from "../schema.js";
 
 const MINUTE_MILLIS = 60_000;
 const DAY_MILLIS = 24 * 60 * MINUTE_MILLIS;
+const LAST_TIMESTAMP = "9999-12-31T23:59:59.999999Z";
 
 const NUMBER_OPERATORS = { ">": "is over", ">=": "is at least", "<": "is under", "<=": "is at most" };
 const TIME_OPERATORS = { ">=": "is from", "<=": "is up to", "<": "is before", ">": "is after" };
@@ -43,7 +44,9 @@ function formatPeriodComparison(column, operator, text, addValue) {
   const end = start + (hasTime ? MINUTE_MILLIS : DAY_MILLIS);
   /** @param {">=" | "<"} sign @param {number} millis */
   const formatBound = (sign, millis) =>
-    `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
+    millis > Date.parse(LAST_TIMESTAMP)
+      ? `${column} ${sign === "<" ? "<=" : ">"} ${addValue(LAST_TIMESTAMP)}`
+      : `${column} ${sign} ${addValue(new Date(millis).toISOString().replace(".000", ""))}`;
   switch (operator) {
     case "=":
       return `${formatBound(">=", start)} AND ${formatBound("<", end)}`;
@@ -58,7 +61,7 @@ function formatPeriodComparison(column, operator, text, addValue) {
 }
 
 /** @param {string} alias @param {Comparison} comparison @param {ValueFormatter} formatValue */
-function formatComparison(alias, { field, operator, value }, formatValue) {
+function formatComparison(alias, { field, operator, value, typedText = value }, formatValue) {
   const column = `${alias}.${quoteName(field.name)}`;
   /** @param {Value} operand */
   const addValue = (operand) => formatValue(operand, field);
@@ -68,7 +71,10 @@ function formatComparison(alias, { field, operator, value }, formatValue) {
   const predicate =
     field.type === "TIMESTAMP"
       ? formatPeriodComparison(column, operator, String(value), addValue)
-      : `${column} ${operator} ${addValue(value)}`;
+      : field.type === "VARCHAR" && typedText !== value
+        ? // Spaces around the typed text may be an accident, or part of the stored value.
+          `${column} ${operator === "=" ? "IN" : "NOT IN"} (${addValue(value)}, ${addValue(typedText)})`
+        : `${column} ${operator} ${addValue(value)}`;
   // SQL's <> is unknown for NULL, but an empty field "is not" any value.
   return operator === "<>" && field.nullable ? `(${predicate} OR ${column} IS NULL)` : predicate;
 }

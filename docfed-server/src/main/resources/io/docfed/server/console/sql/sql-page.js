@@ -73,7 +73,11 @@ export function createSqlPage(schema) {
     generatedSql = sql;
   }
 
-  input.addEventListener("input", state.recordEdit);
+  input.addEventListener("input", () => {
+    // Undo would overwrite this edit.
+    setChildren(undoNotice);
+    state.recordEdit();
+  });
   const element = createElement(
     "div",
     undoNotice,

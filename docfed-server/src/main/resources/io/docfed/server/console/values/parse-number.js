@@ -36,6 +36,11 @@ function findRangeProblem(number, type) {
   return BigInt(whole) >= limit || -BigInt(whole) >= limit ? "This number is too large." : undefined;
 }
 
+/** A fourth decimal digit excludes a group separator. @param {string} number a plain spelling */
+export function formatUnambiguously(number) {
+  return number.replace(/\.\d{3}$/, "$&0");
+}
+
 /** @param {string} text trimmed @param {string} type @returns {ParsedValue} */
 export function parseNumber(text, type) {
   const withPoint = readNumber(text, ".");
@@ -48,10 +53,9 @@ export function parseNumber(text, type) {
       const decimal = (text.includes(".") ? withPoint : withComma).replace(/\.?0+$/, "");
       return {
         problem: `${text} can mean ${whole} or ${decimal}.`,
-        // A fourth decimal digit excludes a group separator.
         choices: [
           { label: `Use ${whole}`, text: whole },
-          { label: `Use ${decimal}`, text: decimal.replace(/\.\d{3}$/, "$&0") },
+          { label: `Use ${decimal}`, text: formatUnambiguously(decimal) },
         ],
       };
     }
