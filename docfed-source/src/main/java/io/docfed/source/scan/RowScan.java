@@ -28,10 +28,14 @@ public record RowScan(
     boolean descending,
     @Nullable Object afterKey,
     int expectedRowCount) {
+  /** Returns whether the id is within the range and among the ids. */
+  public boolean selectsId(DocumentId id) {
+    return range.contains(id) && (ids == null || ids.contains(id));
+  }
+
   /** Returns whether the request needs the row. */
   public boolean matches(DocumentId id, Row row) {
-    return range.contains(id)
-        && (ids == null || ids.contains(id))
+    return selectsId(id)
         && (afterKey == null || Values.compare(row.getKey(), afterKey) > 0)
         && atom.matches(row);
   }

@@ -10,9 +10,11 @@ import io.docfed.model.value.Row;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScannedRow;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ final class Endpoint {
   private final JsonPointer records;
   private final @Nullable JsonPointer items;
   private final boolean hasIdInPath;
+
+  /** Whether the property with the identity's name is an item's own key or field. */
+  private final boolean ignoresRecordId;
+
   private final boolean notFoundIsEmpty;
   private final int estimatedRowCount;
 
@@ -48,11 +54,18 @@ final class Endpoint {
   Endpoint(Source source, FragmentMapping mapping, StoreOptions options) {
     this.mapping = mapping;
     options.checkKeys(KEYS);
-    planner = new RequestPlanner(source, mapping, options);
     paging = Paging.read(options.getMap("paging"));
+    planner = new RequestPlanner(source, mapping, paging, options);
     records = options.findString("records").map(Endpoint::toPointer).orElse(JsonPointer.empty());
     items = options.findString("items").map(Endpoint::toPointer).orElse(null);
     hasIdInPath = options.getString("path").contains(ID_PLACEHOLDER);
+    String identityName = mapping.identity().getName();
+    ignoresRecordId =
+        items == null
+            && !mapping.getFragment().isHeader()
+            && (identityName.matches("(?i)_?id")
+                || mapping.fields().stream()
+                    .anyMatch(field -> field.getName().equals(identityName)));
     notFoundIsEmpty = options.getBoolean("not_found_is_empty", false);
     estimatedRowCount = options.getInt("estimated_rows", 1_000_000, 0, Integer.MAX_VALUE);
     if (items != null && mapping.getFragment().isHeader()) {
@@ -97,21 +110,49 @@ final class Endpoint {
     return listObjects(client, value, records);
   }
 
-  /** The record may omit an id that was in the path. */
+  /**
+   * The record may omit an id that was in the path. It may differ only in letter case, which a
+   * service may ignore; the record then belongs to the other document.
+   */
   DocumentId readId(JsonNode record, @Nullable DocumentId pathId) {
-    Object externalId = readValue(record, mapping.identity());
-    return externalId == null && pathId != null ? pathId : mapping.toDocumentId(externalId);
+    if (pathId != null && ignoresRecordId) {
+      return pathId;
+    }
+    FieldMapping identity = mapping.identity();
+    Object externalId = toExternalValue(readProperty(record, identity), identity);
+    if (externalId == null && pathId != null) {
+      return pathId;
+    }
+    DocumentId id = mapping.toDocumentId(externalId);
+    if (pathId != null && !id.toString().equalsIgnoreCase(pathId.toString())) {
+      throw identity.createValueError(
+          Objects.requireNonNull(externalId),
+          "differs from the id in the path; if the property is not the document's id, set mapping.%s.identity to a name that the records lack"
+              .formatted(mapping.getFragment()));
+    }
+    return id;
   }
 
-  /** Returns every field of the record's rows. */
-  List<ScannedRow> readRows(ServiceClient client, JsonNode record, DocumentId id) {
+  /**
+   * Returns the record's rows. Only the scan's fields of an id that it selects are converted. The
+   * other fields of such an id, and the key of any other, stay JSON nodes, by which pages are
+   * compared.
+   */
+  List<ScannedRow> readRows(ServiceClient client, JsonNode record, DocumentId id, RowScan scan) {
     if (items == null) {
-      return List.of(readRow(id, record));
+      return List.of(readRow(id, record, scan));
     }
     JsonNode array = record.at(items);
     return array.isNull()
         ? List.of()
-        : listObjects(client, array, items).stream().map(item -> readRow(id, item)).toList();
+        : listObjects(client, array, items).stream().map(item -> readRow(id, item, scan)).toList();
+  }
+
+  /** Returns a row of {@link #readRows} without its unconverted values. */
+  static ScannedRow selectFields(ScannedRow row, RowScan scan) {
+    @Nullable Object[] values = new Object[scan.atom().fragment().fields().size()];
+    scan.fields().forEach(field -> values[field.index()] = row.row().get(field));
+    return new ScannedRow(row.id(), new Row(values));
   }
 
   private List<JsonNode> listObjects(ServiceClient client, JsonNode array, JsonPointer pointer) {
@@ -123,14 +164,20 @@ final class Endpoint {
     return array.valueStream().toList();
   }
 
-  private ScannedRow readRow(DocumentId id, JsonNode object) {
+  private ScannedRow readRow(DocumentId id, JsonNode object, RowScan scan) {
     @Nullable Object[] values = new Object[mapping.getFragment().fields().size()];
     if (mapping.view().fields().contains(Schema.VERSION_FIELD)) {
       values[Schema.VERSION_FIELD.index()] = 0L;
     }
+    boolean isSelected = scan.selectsId(id);
     for (FieldMapping field : mapping.fields()) {
-      values[field.getField().index()] =
-          field.toStoredValue(!field.isConstant() ? readValue(object, field) : null);
+      JsonNode value = field.isConstant() ? NullNode.getInstance() : readProperty(object, field);
+      int index = field.getField().index();
+      if (isSelected && scan.fields().contains(field.getField())) {
+        values[index] = field.toStoredValue(toExternalValue(value, field));
+      } else if (isSelected || index == 0) {
+        values[index] = value.isMissingNode() ? NullNode.getInstance() : value;
+      }
     }
     return new ScannedRow(id, new Row(values));
   }
@@ -144,19 +191,23 @@ final class Endpoint {
         .toList();
   }
 
-  private @Nullable Object readValue(JsonNode object, FieldMapping field) {
+  private JsonNode readProperty(JsonNode object, FieldMapping field) {
     JsonNode value =
         object.has(field.getName())
             ? object.get(field.getName())
             : findValue(object, toPointer(field.getName()));
-    if (value.isContainerNode()) {
-      throw field.createValueError(value, "is not a single value");
-    }
     if (value.isMissingNode() && field.needsPresenceCheck()) {
       throw field.createAbsenceError("a record lacks the property " + field.getName());
     }
     if (!presenceByField.getOrDefault(field, false)) {
       presenceByField.merge(field, !value.isMissingNode(), Boolean::logicalOr);
+    }
+    return value;
+  }
+
+  private static @Nullable Object toExternalValue(JsonNode value, FieldMapping field) {
+    if (value.isContainerNode()) {
+      throw field.createValueError(value, "is not a single value");
     }
     return value.isMissingNode() || value.isNull() ? null : value.asText();
   }

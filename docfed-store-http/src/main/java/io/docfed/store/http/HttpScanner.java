@@ -1,5 +1,6 @@
 package io.docfed.store.http;
 
+import com.google.common.collect.Maps;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -12,6 +13,7 @@ import io.docfed.source.scan.ScannedRow;
 import io.docfed.store.http.PageReader.RowKey;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -47,9 +49,11 @@ final class HttpScanner implements RowScanner {
     endpoint.getPlanner().planRequests(scan).stream()
         .gather(
             Gatherers.mapConcurrent(
-                client.getMaxConcurrency(), request -> readPages(endpoint, request, rowCount)))
+                client.getMaxConcurrency(),
+                request -> readPages(endpoint, scan, request, rowCount)))
         .forEachOrdered(rows::putAll);
-    return (scan.descending() ? rows.descendingMap() : rows).values().stream();
+    return (scan.descending() ? rows.descendingMap() : rows)
+        .values().stream().map(row -> Endpoint.selectFields(row, scan));
   }
 
   @Override
@@ -59,7 +63,7 @@ final class HttpScanner implements RowScanner {
   }
 
   private Map<RowKey, ScannedRow> readPages(
-      Endpoint endpoint, RequestPlanner.PlannedRequest planned, AtomicLong rowCount) {
+      Endpoint endpoint, RowScan scan, RequestPlanner.PlannedRequest planned, AtomicLong rowCount) {
     Fragment fragment = endpoint.getMapping().getFragment();
     IntConsumer rowCounter =
         count -> {
@@ -70,15 +74,18 @@ final class HttpScanner implements RowScanner {
                     .formatted(maxRowCount, fragment));
           }
         };
+    Set<RowKey> previousKeys = null;
     for (int i = 0; i < MAX_READ_COUNT; i++) {
-      Map<RowKey, ScannedRow> rows =
-          new PageReader(client, endpoint, planned, deadline, rowCounter).readRows();
-      if (rows != null) {
-        return rows;
+      PageReader reader = new PageReader(client, endpoint, scan, planned, deadline, rowCounter);
+      Map<RowKey, ScannedRow> rows = reader.readRows();
+      if (rows != null && (!reader.needsConfirmation() || rows.keySet().equals(previousKeys))) {
+        return Maps.filterKeys(rows, key -> scan.selectsId(key.id()));
       }
+      previousKeys = rows == null ? null : rows.keySet();
+      rowCounter.accept(-reader.getRowCount());
     }
     throw client.createError(
-        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total; check the paging options, and that the service's order is stable. Pages of one record need paging.monotonic"
+        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total; check the paging options, and that the service's order is stable. Pages of one record need paging.monotonic, and cursors that cannot be read twice need paging.stable_cursor"
             .formatted(MAX_READ_COUNT, fragment));
   }
 

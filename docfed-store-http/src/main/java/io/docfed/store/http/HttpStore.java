@@ -1,21 +1,27 @@
 package io.docfed.store.http;
 
 import com.google.common.collect.Lists;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.DataType;
-import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScanningStore;
 import io.docfed.source.store.ReadOptions;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A read-only store over one HTTP service, with an endpoint for each fragment. */
 final class HttpStore extends ScanningStore {
@@ -69,15 +75,34 @@ final class HttpStore extends ScanningStore {
     return new HttpScanner(client, endpoints, maxRowCount, options.deadline());
   }
 
+  /** Converts every value of the view's rows with the ids, or of all rows if ids is null. */
+  void checkValues(FragmentView view, @Nullable IdList ids) {
+    RowScan scan =
+        new RowScan(
+            new Atom(view.fragment(), view.selection()),
+            IdRange.ALL,
+            ids,
+            view.fields(),
+            false,
+            null,
+            maxRowCount);
+    try (RowScanner scanner = openScanner(ReadOptions.createLatest(Deadline.createUnlimited()))) {
+      scanner.scanRows(scan).close();
+    }
+  }
+
   /** Returns the warnings about the options, and about the records that were read so far. */
   List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
-      for (Field field : endpoint.getPlanner().listUnvalidatedFields()) {
-        warnings.add(
-            "endpoints.%s.filters.%s lacks validated: true, so its parameters are not sent"
-                .formatted(endpoint.getMapping().getFragment(), field));
-      }
+      endpoint
+          .getPlanner()
+          .getMissingAssertions()
+          .forEach(
+              (field, option) ->
+                  warnings.add(
+                      "endpoints.%s.filters.%s lacks %s: true, so its parameters are not sent"
+                          .formatted(endpoint.getMapping().getFragment(), field, option)));
       for (FieldMapping field : endpoint.listAbsentFields()) {
         warnings.add(
             "no checked record has the property %s of field %s; check its name in the mapping"

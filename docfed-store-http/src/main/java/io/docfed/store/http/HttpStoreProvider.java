@@ -1,15 +1,11 @@
 package io.docfed.store.http;
 
-import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.Selection;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
@@ -43,10 +39,7 @@ public final class HttpStoreProvider implements StoreProvider {
     List<String> warnings = new ArrayList<>();
     try (HttpStore store = new HttpStore(schema, shard)) {
       for (FragmentView view : source.views()) {
-        var _ =
-            store.count(
-                Selection.of(Atom.of(view.fragment())).withIds(ids),
-                ReadOptions.createLatest(Deadline.createUnlimited()));
+        store.checkValues(view, ids);
       }
       warnings.addAll(store.listWarnings());
       if (!scans) {

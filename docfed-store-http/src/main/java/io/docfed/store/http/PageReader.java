@@ -1,14 +1,18 @@
 package io.docfed.store.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Values;
+import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScannedRow;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to read all pages of a request.
  *
- * <p>With offsets or page numbers, deleting an earlier record moves a later one to a page that was
- * already read. So each page is tied to the one before it: an offset overlaps it by one record, and
- * where that is impossible it is read again. A failed comparison ends the attempt.
+ * <p>With offsets or page numbers, which a cursor or link may hold too, deleting an earlier record
+ * moves a later one to a page that was already read. So each page is tied to the one before it: an
+ * offset overlaps it by one record, and where that is impossible it is read again. A failed
+ * comparison ends the attempt.
  */
 final class PageReader {
   /** Ends a service that keeps sending new cursors with empty pages. */
@@ -46,23 +51,27 @@ final class PageReader {
   private final Endpoint endpoint;
   private final Paging paging;
   private final Fragment fragment;
+  private final RowScan scan;
   private final RequestPlanner.PlannedRequest planned;
   private final Deadline deadline;
   private final IntConsumer rowCounter;
   private final Map<RowKey, ScannedRow> rows = new HashMap<>();
-  private final Set<Long> totalCounts = new HashSet<>();
+  private final List<Long> totalCounts = new ArrayList<>();
   private long recordCount;
   private int rowCount;
+  private boolean assumesMonotonicList;
 
   /** The counter receives the number of rows of each record, and may throw to end the scan. */
   PageReader(
       ServiceClient client,
       Endpoint endpoint,
+      RowScan scan,
       RequestPlanner.PlannedRequest planned,
       Deadline deadline,
       IntConsumer rowCounter) {
     this.client = client;
     this.endpoint = endpoint;
+    this.scan = scan;
     this.planned = planned;
     this.deadline = deadline;
     this.rowCounter = rowCounter;
@@ -79,18 +88,30 @@ final class PageReader {
     }
     Page first = parsePage(response);
     addEntries(first, first.entries());
-    boolean isConsistent = true;
-    if (paging.isNumbered()) {
-      isConsistent = readNumberedPages(first);
-    } else {
-      readLinkedPages(first);
+    boolean isConsistent = paging.isNumbered() ? readNumberedPages(first) : readLinkedPages(first);
+    return isConsistent && matchesTotalCount() ? rows : null;
+  }
+
+  /** Returns the sum of the counts that the counter has received. */
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /**
+   * Returns whether another attempt must find the same rows, because the pages were compared as
+   * those of a monotonic list, although records can enter and leave it at any position.
+   */
+  boolean needsConfirmation() {
+    return assumesMonotonicList && endpoint.getPlanner().hasMutableFilter(planned.request());
+  }
+
+  /** If the total changed between the pages, its smallest value is a lower bound. */
+  private boolean matchesTotalCount() {
+    if (totalCounts.isEmpty()) {
+      return true;
     }
-    // A total that changed between the pages proves nothing.
-    if (isConsistent && (totalCounts.size() != 1 || totalCounts.contains(recordCount))) {
-      return rows;
-    }
-    rowCounter.accept(-rowCount);
-    return null;
+    long min = Collections.min(totalCounts);
+    return min == Collections.max(totalCounts) ? recordCount == min : recordCount >= min;
   }
 
   private boolean readNumberedPages(Page first) {
@@ -112,10 +133,9 @@ final class PageReader {
         // A second read would not reveal an insertion that undoes a deletion.
         isAdjacent = false;
       } else {
+        assumesMonotonicList |= !keys.isEmpty() || !isOffset;
         // A page with nothing but the overlap, and then an empty one, both mark the same end.
-        isAdjacent =
-            (previousIsOverlapOnly && keys.isEmpty())
-                || listKeys(fetchPage(previous.response().url())).equals(previousKeys);
+        isAdjacent = (previousIsOverlapOnly && keys.isEmpty()) || isUnchanged(previous);
       }
       // A row that comes twice has taken another one's position.
       if (!isAdjacent || !addEntries(page, page.entries().subList(overlap, keys.size()))) {
@@ -127,13 +147,15 @@ final class PageReader {
     return true;
   }
 
-  private void readLinkedPages(Page first) {
+  private boolean readLinkedPages(Page first) {
     Set<URI> visitedUrls = new HashSet<>(Set.of(first.response().url()));
     URI url = paging.findNextUrl(client, planned.request(), first.response());
     if (url == null) {
       paging.checkOnlyPage(client, fragment, first.response(), first.entries().size());
     }
-    for (Page previous = first; url != null; ) {
+    Page previous = first;
+    boolean hasBoundary = false;
+    while (url != null) {
       if (!visitedUrls.add(url) || visitedUrls.size() > recordCount + MAX_EMPTY_PAGES) {
         throw client.createError("the pages of " + fragment + " do not end");
       }
@@ -142,10 +164,21 @@ final class PageReader {
         throw client.createError(
             "the service repeats a page of " + fragment + "; check the paging parameter");
       }
+      hasBoundary = recordCount > 0 && !paging.hasStableCursor();
+      if (hasBoundary && !isUnchanged(previous)) {
+        return false;
+      }
       addEntries(page, page.entries());
       url = paging.findNextUrl(client, planned.request(), page.response());
       previous = page;
     }
+    // The last page's second read reveals a deletion that an insertion has undone since.
+    return !hasBoundary
+        || (isUnchanged(previous) && Comparators.isInOrder(totalCounts, Comparator.naturalOrder()));
+  }
+
+  private boolean isUnchanged(Page page) {
+    return listKeys(fetchPage(page.response().url())).equals(listKeys(page));
   }
 
   private Page fetchPage(URI url) {
@@ -160,7 +193,7 @@ final class PageReader {
             .map(
                 record -> {
                   DocumentId id = endpoint.readId(record, planned.pathId());
-                  return new Entry(id, endpoint.readRows(client, record, id));
+                  return new Entry(id, endpoint.readRows(client, record, id, scan));
                 })
             .toList());
   }
@@ -182,7 +215,10 @@ final class PageReader {
   /** Returns false if an earlier page had one of the rows. */
   @CanIgnoreReturnValue
   private boolean addEntries(Page page, List<Entry> entries) {
-    paging.readTotalCount(client, page.response()).ifPresent(totalCounts::add);
+    // A service that counts with a window function has no total for an empty page.
+    if (recordCount == 0 || !page.entries().isEmpty()) {
+      paging.readTotalCount(client, page.response()).ifPresent(totalCounts::add);
+    }
     if (paging.isNumbered()
         && entries.stream()
             .flatMap(entry -> entry.rows().stream())

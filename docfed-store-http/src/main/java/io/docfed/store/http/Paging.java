@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param total the number of records in all pages, in a response
  * @param pageSize the number of records in every page but the last, or 0 if unknown
  * @param isMonotonic whether the service adds records only at the end, or never removes one
+ * @param hasStableCursor whether a cursor or link keeps its position when earlier records change
  */
 record Paging(
     Type type,
@@ -30,7 +31,8 @@ record Paging(
     @Nullable JsonPointer next,
     @Nullable JsonPointer total,
     int pageSize,
-    boolean isMonotonic) {
+    boolean isMonotonic,
+    boolean hasStableCursor) {
   private static final Pattern LINK = Pattern.compile("<([^>]*)>([^<]*)");
   private static final Pattern NEXT_RELATION =
       Pattern.compile(
@@ -60,8 +62,9 @@ record Paging(
         switch (type) {
           case NONE -> List.of("type", "total", "page_size");
           case OFFSET, PAGE -> List.of("type", "parameter", "first", "total", "monotonic");
-          case CURSOR -> List.of("type", "parameter", "next", "total", "page_size");
-          case LINK -> List.of("type", "next", "total", "page_size");
+          case CURSOR ->
+              List.of("type", "parameter", "next", "total", "page_size", "stable_cursor");
+          case LINK -> List.of("type", "next", "total", "page_size", "stable_cursor");
         });
     if (type == Type.PAGE && options.findString("first").isEmpty()) {
       throw options.createError(
@@ -83,7 +86,8 @@ record Paging(
             next.map(Endpoint::toPointer).orElse(null),
             options.findString("total").map(Endpoint::toPointer).orElse(null),
             options.getInt("page_size", 0, 0, Integer.MAX_VALUE),
-            isMonotonic);
+            isMonotonic,
+            options.getBoolean("stable_cursor", false));
     if (type == Type.LINK && next.isEmpty() && paging.total == null && paging.pageSize == 0) {
       throw options.createError(
           "page_size",

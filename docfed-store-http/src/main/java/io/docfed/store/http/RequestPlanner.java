@@ -23,8 +23,10 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +43,7 @@ final class RequestPlanner {
   private static final int MAX_OPTIONAL_REQUESTS = 16;
 
   private static final String VALIDATED = "validated";
+  private static final String IMMUTABLE = "immutable";
 
   /** A request, and the id in its path if it has one. */
   record PlannedRequest(Request request, @Nullable DocumentId pathId) {}
@@ -55,9 +58,13 @@ final class RequestPlanner {
   /** The query parameter of each of equals, prefix, min and max that the field has. */
   private final Map<Field, Map<String, String>> parametersByField = new HashMap<>();
 
-  private final List<Field> unvalidatedFields = new ArrayList<>();
+  /** For each field whose parameters are never sent, the assertion that it lacks. */
+  private final Map<Field, String> missingAssertions = new LinkedHashMap<>();
 
-  RequestPlanner(Source source, FragmentMapping mapping, StoreOptions options) {
+  /** The parameters of fields whose updates move records into and out of a filtered list. */
+  private final Set<String> mutableParameters = new HashSet<>();
+
+  RequestPlanner(Source source, FragmentMapping mapping, Paging paging, StoreOptions options) {
     this.source = source;
     this.mapping = mapping;
     base =
@@ -72,7 +79,7 @@ final class RequestPlanner {
             .getMap("filters")
             .checkKeys(Lists.transform(mapping.fields(), field -> field.getField().name()));
     for (String name : filters.listKeys()) {
-      readFilter(mapping.getFragment().getField(name), filters.getMap(name));
+      readFilter(mapping.getFragment().getField(name), filters.getMap(name), paging);
     }
     if (!base.path()
         .replace(Endpoint.ID_PLACEHOLDER, "")
@@ -87,25 +94,43 @@ final class RequestPlanner {
   /**
    * A service's filter drops a row with an invalid value, which must fail the subquery. So the
    * parameters are sent only if the operator asserts that the field has no such value.
+   *
+   * <p>Page numbers need a monotonic list, which a list filtered by a mutable field is not. So with
+   * them such a filter is sent only if the service requires it.
    */
-  private void readFilter(Field field, StoreOptions entry) {
-    entry.checkKeys(List.of("equals", "prefix", "min", "max", VALIDATED));
-    if (entry.getBoolean(VALIDATED, false)) {
-      parametersByField.put(
-          field, Maps.filterKeys(entry.toStringMap(), key -> !key.equals(VALIDATED)));
-    } else if (source.capabilities().bindingFields().contains(field)) {
-      throw entry.createError(
-          VALIDATED,
-          "must be true for a required_binding. It asserts that the service holds only values that fit %s, since its filter would hide the others"
-              .formatted(field));
+  private void readFilter(Field field, StoreOptions entry, Paging paging) {
+    entry.checkKeys(List.of("equals", "prefix", "min", "max", VALIDATED, IMMUTABLE));
+    boolean isBinding = source.capabilities().bindingFields().contains(field);
+    boolean isImmutable = entry.getBoolean(IMMUTABLE, false);
+    if (!entry.getBoolean(VALIDATED, false)) {
+      if (isBinding) {
+        throw entry.createError(
+            VALIDATED,
+            "must be true for a required_binding. It asserts that the service holds only values that fit %s, since its filter would hide the others"
+                .formatted(field));
+      }
+      missingAssertions.put(field, VALIDATED);
+    } else if (paging.type() == Paging.Type.PAGE && !isImmutable && !isBinding) {
+      missingAssertions.put(field, IMMUTABLE);
     } else {
-      unvalidatedFields.add(field);
+      Map<String, String> parameters =
+          Maps.filterKeys(
+              entry.toStringMap(), key -> !key.equals(VALIDATED) && !key.equals(IMMUTABLE));
+      parametersByField.put(field, parameters);
+      if (!isImmutable) {
+        mutableParameters.addAll(parameters.values());
+      }
     }
   }
 
-  /** Returns the fields whose parameters are configured, but never sent. */
-  List<Field> listUnvalidatedFields() {
-    return List.copyOf(unvalidatedFields);
+  /** Returns the option that each field lacks whose parameters are configured, but never sent. */
+  Map<Field, String> getMissingAssertions() {
+    return Collections.unmodifiableMap(missingAssertions);
+  }
+
+  /** Returns whether the request filters by a field that is not asserted to be immutable. */
+  boolean hasMutableFilter(Request request) {
+    return mutableParameters.stream().anyMatch(request::hasParameter);
   }
 
   List<PlannedRequest> planRequests(RowScan scan) {

@@ -172,7 +172,18 @@ class HttpStoreTest extends LicencesFixture {
   void reportsInvalidResponse(int httpStatus, String body, ErrorCode code, String message) {
     options.put("max_attempts", 2);
     service.setHandler(_ -> new Reply(httpStatus, body, Map.of()));
-    assertCountFails(code, message);
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of("a")),
+            List.of(RowProjection.of(licences, licences.fields())),
+            null,
+            1000);
+    try (Store store = openStore()) {
+      assertThatThrownBy(() -> store.fetch(fetch, LATEST))
+          .hasMessageContaining(message)
+          .isInstanceOfSatisfying(
+              DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+    }
   }
 
   @Test

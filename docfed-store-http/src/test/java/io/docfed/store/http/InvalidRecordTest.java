@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
@@ -70,5 +72,36 @@ class InvalidRecordTest extends LicencesFixture {
         .satisfiesExactly(
             warning -> assertThat(warning).contains("filters.status lacks validated"),
             warning -> assertThat(warning).contains("has the property fees"));
+  }
+
+  @Test
+  void failsOnlyTheReadsThatDependOnAnInvalidValue() {
+    service.setHandler(
+        _ ->
+            Reply.of(
+                """
+        [{"id": "a", "number": 1, "status": "V", "fee": "free"},
+         {"id": "b", "number": 1, "status": "X", "fee": 1}]"""));
+    assertThat(count(Selection.of())).isEqualTo(2);
+    assertThat(count(valid.withIds(IdList.of(DocumentId.of("a"))))).isEqualTo(1);
+    assertThatThrownBy(() -> count(valid)).hasMessageContaining("licences.status");
+    assertThatThrownBy(() -> new HttpStoreProvider().checkSource(schema, createShard(), true))
+        .hasMessageContaining("licences.fee");
+  }
+
+  @Test
+  void assignsItemsToTheIdInThePath() {
+    bindingFields = Set.of();
+    endpoint.put("path", "/traders/{id}/licences");
+    Selection selection = valid.withIds(IdList.of(DocumentId.of("b")));
+    service.setHandler(_ -> Reply.of(ONE_ROW));
+    assertThat(count(selection)).isEqualTo(1);
+
+    identityMapping.put("name", "trader");
+    service.setHandler(_ -> Reply.of(ONE_ROW.replace("\"id\"", "\"trader\"")));
+    assertThatThrownBy(() -> count(selection))
+        .hasMessageContaining("differs from the id in the path");
+    identityMapping.put("name", "absent");
+    assertThat(count(selection)).isEqualTo(1);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -13,6 +15,7 @@ import io.docfed.store.http.FakeService.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,5 +166,119 @@ class PagingTest extends LicencesFixture {
                     ? "{\"rows\": " + ONE_ROW + "}"
                     : "{\"rows\": [], \"next\": \"" + link + "\"}"));
     assertThat(count(Selection.of())).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: link, next: link}",
+        "{type: cursor, parameter: at, next: cursor, total: count}"
+      })
+  void losesNoRowWhenALinkHoldsAnOffset(String paging) {
+    setPaging(paging);
+    for (int deletingCall = 2; deletingCall <= 6; deletingCall++) {
+      List<Integer> ids = new ArrayList<>(IntStream.range(0, 10).boxed().toList());
+      AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
+      service.setHandler(
+          call -> {
+            if (callsUntilDeletion.decrementAndGet() == 0) {
+              ids.removeFirst();
+            }
+            return createLinkedPage(ids, Integer.parseInt(call.get("at", "0")));
+          });
+      assertThat(findIds(Selection.of())).containsAll(ids);
+    }
+  }
+
+  @Test
+  void readsEachPageOnceWithAStableCursor() {
+    setPaging("{type: link, next: link, stable_cursor: true}");
+    service.setHandler(
+        call -> createLinkedPage(List.of(1, 2, 3, 4), Integer.parseInt(call.get("at", "0"))));
+    assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4);
+    assertThat(service.listCalls()).hasSize(2);
+  }
+
+  /** The service has at least 10 records, and serves only the first 4. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsCappedListWhoseTotalChanges(boolean isGrowing) {
+    setPaging("{type: offset, parameter: at, total: count}");
+    service.setHandler(
+        call -> {
+          int start = Integer.parseInt(call.get("at", ""));
+          return Reply.of(
+              "{\"data\": %s, \"count\": %d}"
+                  .formatted(
+                      formatRecords(IntStream.range(start, 4).limit(2).boxed()),
+                      isGrowing ? 10 + start : start < 4 ? 10 : 0));
+        });
+    assertCountFails(ErrorCode.SOURCE_ERROR, "differed from paging.total");
+  }
+
+  /** In the first attempt, record 1 leaves the filtered list whenever the second page is read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNoRowOfAListThatIsFilteredByAMutableField(boolean isBinding) {
+    setPaging("{type: page, parameter: at, first: 0, monotonic: true}");
+    bindingFields = isBinding ? Set.of(status) : null;
+    endpoint.putAll(
+        Map.of(
+            "id_parameter",
+            "id",
+            "filters",
+            Map.of("status", Map.of("equals", "state", "validated", true))));
+    service.setHandler(
+        call -> {
+          int page = Integer.parseInt(call.get("at", ""));
+          boolean isShifted =
+              call.parameters().containsKey("state") && page > 0 && service.listCalls().size() <= 5;
+          return createLinkedPage(
+              isShifted ? List.of(2, 3, 4, 5) : List.of(1, 2, 3, 4, 5), page * 3);
+        });
+    assertThat(findIds(Selection.of(Atom.of(licences, FieldFilter.In.of(status, "VALID")))))
+        .containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void sendsFilterOfAnImmutableFieldWithPageNumbers() {
+    setPaging("{type: page, parameter: at, first: 0, monotonic: true}");
+    endpoint.put(
+        "filters",
+        Map.of("status", Map.of("equals", "state", "validated", true, "immutable", true)));
+    service.setHandler(call -> createLinkedPage(List.of(1), Integer.parseInt(call.get("at", ""))));
+    assertThat(findIds(Selection.of(Atom.of(licences, FieldFilter.In.of(status, "VALID")))))
+        .containsExactly(1);
+    assertThat(service.listCalls()).allMatch(call -> call.get("state", "").equals("V"));
+  }
+
+  private void setPaging(String paging) {
+    options.put("requests_per_second", 10_000);
+    endpoint.putAll(
+        Map.of("records", "data", "paging", ConfigNode.parse("paging", paging).toPlainMap()));
+  }
+
+  private List<Integer> findIds(Selection selection) {
+    try (Store store = openStore()) {
+      return store
+          .find(new Subquery.Find(selection, Order.IDENTITY_ASCENDING, 100, List.of()), LATEST)
+          .ids()
+          .toList()
+          .stream()
+          .map(id -> Integer.valueOf(id.toString()))
+          .toList();
+    }
+  }
+
+  /** Returns up to three records from the offset, with a link and a cursor to the next ones. */
+  private static Reply createLinkedPage(List<Integer> ids, int offset) {
+    int end = offset + 3;
+    return Reply.of(
+        "{\"data\": %s, \"count\": %d, \"cursor\": %s, \"link\": %s}"
+            .formatted(
+                formatRecords(ids.stream().skip(offset).limit(3)),
+                ids.size(),
+                end < ids.size() ? end : null,
+                end < ids.size() ? "\"/licences?at=" + end + "\"" : null));
   }
 }
