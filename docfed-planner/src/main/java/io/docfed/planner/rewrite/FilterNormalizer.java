@@ -12,6 +12,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.logical.Expressions;
@@ -119,7 +120,8 @@ public final class FilterNormalizer {
   }
 
   private ItemCondition analyzeItems(Variable variable, Expression condition) {
-    return ItemCondition.analyze(condition, variable::equals, variable.collection(), parameters);
+    return ItemCondition.analyze(
+        condition, variable::equals, variable.collection(), parameters, this::mayHoldInvalidValues);
   }
 
   private static Condition matchAny(ItemCondition items) {
@@ -127,6 +129,13 @@ public final class FilterNormalizer {
   }
 
   private Condition normalizePredicate(Expression predicate, boolean negated) {
+    FieldFilter range = extractor.findEnclosingRange(predicate, negated, this::resolveField);
+    if (range != null && mayHoldInvalidValues(range.field())) {
+      return Condition.allOf(
+          List.of(
+              toCondition(range),
+              new Condition.Residual(negated ? new Expression.Not(predicate) : predicate)));
+    }
     List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
     if (filters != null) {
       return Condition.anyOf(filters.stream().map(this::toCondition).toList());
@@ -142,6 +151,17 @@ public final class FilterNormalizer {
       return compareTextIdentity(negated ? operator.negate() : operator, DocumentId.of(text));
     }
     return normalizeResidual(negated ? new Expression.Not(predicate) : predicate);
+  }
+
+  /** A read-only source's values are not checked in advance, but a binding's are asserted valid. */
+  private boolean mayHoldInvalidValues(Field field) {
+    if (field.equals(identityField) || field.equals(Schema.VERSION_FIELD)) {
+      return false;
+    }
+    List<Source> sources = federation.getGroup(field).sources();
+    return sources.stream().anyMatch(Source::readOnly)
+        && sources.stream()
+            .noneMatch(source -> source.capabilities().bindingFields().contains(field));
   }
 
   private @Nullable Field resolveField(Expression operand) {

@@ -28,7 +28,18 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       Predicate<Variable> isVariable,
       Fragment collection,
       @Nullable Object[] parameters) {
-    return new Analyzer(new FilterExtractor(parameters), isVariable, collection)
+    return analyze(condition, isVariable, collection, parameters, _ -> false);
+  }
+
+  /** A field that mayHoldInvalidValues gets {@link FilterExtractor#findEnclosingRange}. */
+  static ItemCondition analyze(
+      Expression condition,
+      Predicate<Variable> isVariable,
+      Fragment collection,
+      @Nullable Object[] parameters,
+      Predicate<Field> mayHoldInvalidValues) {
+    return new Analyzer(
+            new FilterExtractor(parameters), isVariable, collection, mayHoldInvalidValues)
         .analyze(condition, false);
   }
 
@@ -45,7 +56,10 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
   }
 
   private record Analyzer(
-      FilterExtractor extractor, Predicate<Variable> isVariable, Fragment collection) {
+      FilterExtractor extractor,
+      Predicate<Variable> isVariable,
+      Fragment collection,
+      Predicate<Field> mayHoldInvalidValues) {
     ItemCondition analyze(Expression condition, boolean negated) {
       if (Expressions.isConstant(condition)) {
         return Objects.equals(!negated, extractor.evaluate(condition))
@@ -66,6 +80,10 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
     }
 
     private ItemCondition analyzePredicate(Expression predicate, boolean negated) {
+      FieldFilter range = extractor.findEnclosingRange(predicate, negated, this::resolveField);
+      if (range != null && mayHoldInvalidValues.test(range.field())) {
+        return new ItemCondition(List.of(Atom.of(collection, range)), false);
+      }
       List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
       if (filters != null) {
         return new ItemCondition(

@@ -35,8 +35,14 @@ public final class DatabaseInspector {
         SELECT unnest(indkey) FROM pg_index WHERE indrelid = conrelid AND indisunique)) DESC, 1""";
   private static final String REFERENCE_QUERY =
       """
-      SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND conkey = ARRAY[attnum]
-      WHERE conrelid = {} AND confrelid = {}""";
+      SELECT a.attname, target.attname
+      FROM pg_constraint JOIN pg_attribute a ON a.attrelid = conrelid AND a.attnum = ANY(conkey)
+        JOIN pg_attribute target ON target.attrelid = confrelid
+          AND target.attnum = confkey[array_position(conkey, a.attnum)]
+      WHERE conrelid = {} AND confrelid = {} ORDER BY cardinality(conkey), a.attnum""";
+
+  /** A column of a foreign key, and the header's column that it refers to. */
+  private record Reference(String columnName, String targetName) {}
 
   /**
    * A federation file as nested maps and lists.
@@ -148,15 +154,26 @@ public final class DatabaseInspector {
       CatalogColumn identity,
       Map<String, Object> collections)
       throws SQLException {
-    String reference =
+    List<Reference> references =
         Sql.of(
                 REFERENCE_QUERY,
                 Sql.bind(table.sqlName(), "regclass"),
                 Sql.bind(header.sqlName(), "regclass"))
-            .queryStrings(connection)
-            .stream()
-            .findFirst()
-            .orElse(identity.name());
+            .queryRows(connection, row -> new Reference(row.getString(1), row.getString(2)));
+    List<String> candidates =
+        references.stream()
+            .filter(candidate -> candidate.targetName().equals(identity.name()))
+            .map(Reference::columnName)
+            .distinct()
+            .toList();
+    if (candidates.isEmpty() && !references.isEmpty()) {
+      notes.add(
+          "Left out table %s: it refers to %s.%s, and the identity is %s."
+              .formatted(
+                  name, header.sqlName(), references.getFirst().targetName(), identity.name()));
+      return;
+    }
+    String reference = candidates.isEmpty() ? identity.name() : candidates.getFirst();
     // An item's key is the rest of a key that includes the reference, or else a key of its own.
     Optional<CatalogColumn> key =
         Stream.concat(
@@ -167,11 +184,20 @@ public final class DatabaseInspector {
             .map(column -> Objects.requireNonNull(table.columns().get(column)))
             .filter(column -> findType(column).isPresent())
             .findFirst();
-    if (!table.columns().containsKey(reference) || key.isEmpty()) {
+    // Without a foreign key, a unique column of the identity's name is the table's own id.
+    boolean isOwnId =
+        candidates.isEmpty()
+            && listUniqueKeys(table, 1).anyMatch(names -> names.contains(reference));
+    if (!table.columns().containsKey(reference) || key.isEmpty() || isOwnId) {
       notes.add(
           "Left out table %s: it has no reference to %s with a key for its items."
               .formatted(name, header.sqlName()));
     } else {
+      if (candidates.size() != 1) {
+        notes.add(
+            "Check that %s.%s is the document's id: the table has %d foreign keys to %s."
+                .formatted(name, reference, candidates.size(), header.sqlName()));
+      }
       collections.put(toGlobalName(name), draftFragment(name, table, reference, key.get()));
     }
   }

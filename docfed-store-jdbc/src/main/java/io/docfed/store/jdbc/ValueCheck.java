@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +46,9 @@ final class ValueCheck {
   /** The fields whose columns may hold an undecidable or inexact value. */
   private final Set<Field> fieldsToCheck = new HashSet<>();
 
+  /** The fields whose columns may hold NaN or another value out of range. */
+  private final Set<Field> fieldsWithOutliers = new HashSet<>();
+
   /** The indexes of the fragments that need a check whichever of their fields a subquery uses. */
   private final BitSet fragmentsToCheck = new BitSet();
 
@@ -63,6 +67,9 @@ final class ValueCheck {
           if (!Sql.or(List.of(matchUndecidableValue(field), column.matchInexactValue("t")))
               .equals(Sql.FALSE)) {
             fieldsToCheck.add(field);
+          }
+          if (!column.matchOutOfRange("t").equals(Sql.FALSE)) {
+            fieldsWithOutliers.add(field);
           }
         }
       }
@@ -86,10 +93,9 @@ final class ValueCheck {
     }
     return switch (subquery) {
       case Subquery.Find find ->
-          !fieldsToCheck.isEmpty()
-              && (needsCheck(find.selection())
-                  || fieldsToCheck.contains(find.order().field())
-                  || find.outputs().stream().anyMatch(this::needsCheck));
+          needsCheck(find.selection())
+              || fieldsToCheck.contains(find.order().field())
+              || find.outputs().stream().anyMatch(this::needsCheck);
       case Subquery.Fetch fetch ->
           fetch.projections().stream()
               .anyMatch(projection -> hasFieldToCheck(projection.atom().filters()));
@@ -113,7 +119,28 @@ final class ValueCheck {
   }
 
   private boolean hasFieldToCheck(List<FieldFilter> filters) {
-    return filters.stream().anyMatch(filter -> fieldsToCheck.contains(filter.field()));
+    return filters.stream()
+        .anyMatch(
+            filter ->
+                fieldsToCheck.contains(filter.field())
+                    || (isInequality(filter) && fieldsWithOutliers.contains(filter.field())));
+  }
+
+  private static boolean isInequality(FieldFilter filter) {
+    return filter instanceof FieldFilter.Range range && range.min() != range.max();
+  }
+
+  /** Matches a row {@code t} whose column in an inequality of the atom satisfies the condition. */
+  private Sql matchComparedValue(Atom atom, BiFunction<MappedColumn, String, Sql> condition) {
+    MappedTable table = getTable(atom.fragment());
+    return Sql.or(
+        Lists.transform(
+            atom.filters(),
+            filter ->
+                isInequality(filter)
+                        && table.getField(filter.field()) instanceof MappedColumn column
+                    ? condition.apply(column, "t")
+                    : Sql.FALSE));
   }
 
   /** A find reports such an id when it returns it. */
@@ -243,7 +270,10 @@ final class ValueCheck {
           atom,
           atoms,
           selection,
-          Sql.or(Lists.transform(fields, this::matchUndecidableValue)),
+          Sql.or(
+              List.of(
+                  Sql.or(Lists.transform(fields, this::matchUndecidableValue)),
+                  matchComparedValue(atom, MappedColumn::matchUnorderedValue))),
           fields);
       Sql invalidId = invalidIds.getOrDefault(atom.fragment(), Sql.FALSE);
       if (selection.ids() == null && !invalidId.equals(Sql.FALSE)) {
@@ -256,7 +286,10 @@ final class ValueCheck {
     }
   }
 
-  /** A range also matches the values with too many digits next to its bounds. */
+  /**
+   * A range also matches the values with too many digits next to its bounds, and those out of
+   * range.
+   */
   private void checkMatchedRows(Connection connection, Selection selection) throws SQLException {
     List<Atom> atoms = listAtoms(selection);
     for (Atom atom : atoms) {
@@ -270,7 +303,9 @@ final class ValueCheck {
                       table.getField(field) instanceof MappedColumn column
                           ? column.matchInexactValue("t")
                           : Sql.FALSE));
-      checkNoRow(connection, atom, atoms, selection, isInexact, fields);
+      Sql isOutOfRange = matchComparedValue(atom, MappedColumn::matchOutOfRange);
+      checkNoRow(
+          connection, atom, atoms, selection, Sql.or(List.of(isInexact, isOutOfRange)), fields);
     }
   }
 
@@ -339,7 +374,10 @@ final class ValueCheck {
                 Sql.or(
                     List.of(
                         table.getField(filter.field()).matchFilter("t", filter),
-                        matchUndecidableValue(filter.field())))));
+                        matchUndecidableValue(filter.field()),
+                        matchComparedValue(
+                            Atom.of(atom.fragment(), filter),
+                            MappedColumn::matchUnorderedValue)))));
   }
 
   private Sql matchUndecidableValue(Field field) {

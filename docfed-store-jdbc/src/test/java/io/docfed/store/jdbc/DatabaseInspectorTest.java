@@ -10,6 +10,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The federation that is drafted from a database. */
@@ -25,15 +26,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             CREATE INDEX ON "SalesOrders" (total);
             CREATE TABLE lines (product text, owner bigint REFERENCES "SalesOrders", n smallint, PRIMARY KEY (owner, n));
             CREATE INDEX ON lines (product)""");
-    LocalPostgres server = SERVER.get();
-    DatabaseInspector.Draft draft =
-        DatabaseInspector.inspect(
-            new Endpoint(
-                server.getUrl(database),
-                LocalPostgres.USER,
-                Files.readString(server.getPasswordFile())),
-            null,
-            server.getStoreOptions(database));
+    DatabaseInspector.Draft draft = inspect(database, null);
     Federation federation =
         FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
 
@@ -56,5 +49,36 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             new PostgresStoreProvider()
                 .checkSource(schema, federation.getShards().getFirst(), true))
         .isEmpty();
+  }
+
+  @Test
+  void joinsOnlyOnAReferenceToTheIdentity() throws IOException {
+    String database =
+        SERVER.createDatabase(
+            """
+            CREATE TABLE orders (id integer PRIMARY KEY, number integer UNIQUE);
+            CREATE TABLE items (owner integer REFERENCES orders (number), n integer, PRIMARY KEY (owner, n));
+            CREATE TABLE users (id integer PRIMARY KEY, email text UNIQUE);
+            CREATE TABLE remarks (id integer, n integer, PRIMARY KEY (id, n))""");
+    DatabaseInspector.Draft draft = inspect(database, "orders");
+    assertThat(JsonInput.MAPPER.valueToTree(draft.federation()).get("collections").fieldNames())
+        .toIterable()
+        .containsExactly("remarks");
+    assertThat(draft.notes())
+        .anyMatch(note -> note.startsWith("Left out table items") && note.contains("number"))
+        .anyMatch(note -> note.startsWith("Left out table users"))
+        .anyMatch(note -> note.startsWith("Check that remarks.id"));
+  }
+
+  private static DatabaseInspector.Draft inspect(String database, @Nullable String headerName)
+      throws IOException {
+    LocalPostgres server = SERVER.get();
+    return DatabaseInspector.inspect(
+        new Endpoint(
+            server.getUrl(database),
+            LocalPostgres.USER,
+            Files.readString(server.getPasswordFile())),
+        headerName,
+        server.getStoreOptions(database));
   }
 }

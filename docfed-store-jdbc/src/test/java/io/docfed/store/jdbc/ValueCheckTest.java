@@ -286,4 +286,65 @@ class ValueCheckTest extends ReadOnlyFixture {
         ErrorCode.SOURCE_ERROR,
         expected);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          numeric(9,2) | DECIMAL(9,2) | 1, 'NaN'                   | false | 0          |
+          numeric(9,2) | DECIMAL(9,2) | 1, 'NaN'                   | true  | 5          |
+          float8       | DECIMAL(9,2) | 1, 'NaN'                   | true  | 5          |
+          bigint       | INTEGER      | 1, 2147483648              | false | 0          |
+          date         | DATE         | '2026-03-01', 'infinity'   | false | 2026-01-01 |
+          text         | DATE         | '01.03.2026', '2026-03-01' | true  | 2026-12-31 | format: DD.MM.YYYY
+          text         | DATE         | '01.03.2026', '2026-03-01' | false | 2026-01-01 | format: DD.MM.YYYY
+          """)
+  void reportsInvalidValueInAnInequality(
+      String columnType,
+      String fieldType,
+      String values,
+      boolean isUpperBound,
+      String bound,
+      @Nullable String fieldMapping) {
+    TestSource source = createSource(columnType, fieldType, values);
+    source.execute("ALTER TABLE orders ALTER v SET NOT NULL");
+    long value = (Long) source.parseValue("v", bound);
+    FieldFilter filter =
+        new FieldFilter.Range(
+            source.getField("v"),
+            isUpperBound ? Long.MIN_VALUE : value,
+            isUpperBound ? value : Long.MAX_VALUE);
+    try (Store store =
+        source.openReadOnly(
+            "mapping: {orders: {fields: {v: {%s}}}}"
+                .formatted(Objects.toString(fieldMapping, "")))) {
+      assertFails(
+          () -> source.findIds(store, filter), ErrorCode.SOURCE_ERROR, "field v", "document 2");
+      source.execute("DELETE FROM orders WHERE id = 2");
+      assertThat(source.findIds(store, filter)).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE FOREIGN TABLE orders (id integer NOT NULL, v integer NOT NULL)",
+        "CREATE TABLE orders (id integer NOT NULL, v integer NOT NULL) PARTITION BY RANGE (id); CREATE FOREIGN TABLE part PARTITION OF orders DEFAULT"
+      })
+  void ignoresNotNullConstraintOfAForeignTable(String definition) {
+    TestSource source = createSource("integer", "INTEGER", "1");
+    source.execute(
+        "DROP TABLE orders; CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw; "
+            + definition
+            + " SERVER files OPTIONS (program 'echo 1,1; echo 2,', format 'csv')");
+    try (Store store = source.openReadOnly("")) {
+      assertFails(
+          () -> source.findIds(store, source.createRange("v", "1", "1")),
+          ErrorCode.SOURCE_ERROR,
+          "field v",
+          "NULL");
+    }
+  }
 }

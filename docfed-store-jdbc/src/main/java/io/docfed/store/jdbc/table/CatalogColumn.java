@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param typeName the internal name, such as {@code int4}
  * @param sqlType the name for a cast, without length or precision
  * @param modifier PostgreSQL's encoding of the length or precision, or -1
+ * @param isDeclaredNotNull whether it has a NOT NULL constraint, enforced or not
  * @param collation the quoted name, or null if the type has none
  * @param isDeterministic whether the collation calls only identical strings equal
  * @param hasCodePointOrder whether the collation orders as the engine does
@@ -20,6 +21,7 @@ public record CatalogColumn(
     String sqlType,
     int modifier,
     boolean nullable,
+    boolean isDeclaredNotNull,
     @Nullable String collation,
     boolean isDeterministic,
     boolean hasCodePointOrder,

@@ -99,8 +99,16 @@ public record CatalogTable(
     Kind kind = kinds.getFirst();
     Sql table = Sql.bind(sqlName, "regclass");
     Map<String, CatalogColumn> columns = new LinkedHashMap<>();
+    // PostgreSQL does not enforce the constraints of a foreign table, which may be a partition.
+    boolean enforcesNotNull =
+        !kind.hasChildTables()
+            && Sql.of(
+                    "SELECT ftrelid::text FROM pg_foreign_table, {} WHERE ftrelid = t.id LIMIT 1",
+                    selectDescendants(Sql.of("ARRAY[{}]", table)))
+                .queryStrings(connection)
+                .isEmpty();
     Sql.of(COLUMN_QUERY, table, table)
-        .queryRows(connection, row -> readColumn(row, !kind.hasChildTables()))
+        .queryRows(connection, row -> readColumn(row, enforcesNotNull))
         .forEach(column -> columns.put(column.name(), column));
     List<Index> indexes =
         Sql.of(INDEX_QUERY, table)
@@ -137,6 +145,7 @@ public record CatalogTable(
         row.getString(3),
         row.getInt(4),
         !(enforcesNotNull && row.getBoolean(5)),
+        row.getBoolean(5),
         row.getString(6),
         row.getBoolean(7),
         row.getBoolean(8),

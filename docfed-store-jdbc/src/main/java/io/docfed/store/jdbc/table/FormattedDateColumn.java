@@ -3,6 +3,9 @@ package io.docfed.store.jdbc.table;
 import com.google.common.collect.Lists;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -10,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A text or integer column that spells a date. An index serves a range or an order only if the
- * format begins with the year. A value that is no date compares like its digits, and is an error
- * where it matches.
+ * format begins with the year. No filter is decidable for a value that is no date.
  */
 final class FormattedDateColumn extends TextColumn {
   private final DateFormat format;
@@ -100,6 +102,12 @@ final class FormattedDateColumn extends TextColumn {
         selectPart(alias, "MM"),
         day,
         day);
+  }
+
+  @Override
+  public Sql matchUndecidableValue(Connection connection, String alias) throws SQLException {
+    return Sql.or(
+        List.of(super.matchUndecidableValue(connection, alias), matchInexactValue(alias)));
   }
 
   @Override

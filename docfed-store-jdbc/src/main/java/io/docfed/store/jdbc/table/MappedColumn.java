@@ -73,6 +73,11 @@ public abstract class MappedColumn implements SqlField {
     return Sql.FALSE;
   }
 
+  /** Matches a value that equals none of the field's, and is neither below nor above them. */
+  public Sql matchUnorderedValue(String alias) {
+    return Sql.FALSE;
+  }
+
   /** Matches a value that lies between two of the field's, such as one with too many digits. */
   public Sql matchInexactValue(String alias) {
     return Sql.FALSE;
@@ -84,7 +89,13 @@ public abstract class MappedColumn implements SqlField {
    * is not among them, because it compares correctly with every value of the field.
    */
   public Sql matchUndecidableValue(Connection connection, String alias) throws SQLException {
-    return mayOmitValue() ? Sql.of("{} IS NULL", getReference(alias)) : Sql.FALSE;
+    return mayOmitValue() ? matchNull(alias) : Sql.FALSE;
+  }
+
+  /** The planner refutes IS NULL by a NOT NULL constraint, even by one that is not enforced. */
+  private Sql matchNull(String alias) {
+    return Sql.of(
+        column.isDeclaredNotNull() ? "num_nulls({}) = 1" : "{} IS NULL", getReference(alias));
   }
 
   /** Returns an expression whose text is the same for equal values in any type of the family. */
@@ -236,7 +247,7 @@ public abstract class MappedColumn implements SqlField {
     return mayOmitValue()
         ? Sql.of(
             "CASE WHEN {} THEN 'NaN'::numeric ELSE {} END",
-            Sql.of("bool_or({} IS NULL)", getReference(alias)).filterRows(condition),
+            Sql.of("bool_or({})", matchNull(alias)).filterRows(condition),
             sum)
         : sum;
   }

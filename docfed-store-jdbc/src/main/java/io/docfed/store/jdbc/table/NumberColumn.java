@@ -202,6 +202,11 @@ final class NumberColumn extends MappedColumn {
   }
 
   @Override
+  public Sql matchUnorderedValue(String alias) {
+    return isInteger ? Sql.FALSE : Sql.of("{} = 'NaN'", getReference(alias));
+  }
+
+  @Override
   public Sql matchInexactValue(String alias) {
     boolean hasScale = isInteger || (!isFloat && column.modifier() >= 0);
     return hasScale
