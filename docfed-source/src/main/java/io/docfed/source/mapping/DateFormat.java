@@ -52,6 +52,27 @@ public final class DateFormat {
     return pattern.startsWith("YYYY") && pattern.endsWith("DD");
   }
 
+  /** Returns a regular expression, without anchors, for the dates of the years 1 to 9999. */
+  public String toRegex() {
+    String year = "(?!0000)[0-9]{4}";
+    String multipleOfFour = "(?:0[48]|[2468][048]|[13579][26])";
+    String leapYear = "(?:[0-9]{2}" + multipleOfFour + "|" + multipleOfFour + "00)";
+    return String.join(
+        "|",
+        formatRegex(year, "(?:0[1-9]|1[0-2])", "(?:0[1-9]|1[0-9]|2[0-8])"),
+        formatRegex(year, "(?:0[13-9]|1[0-2])", "(?:29|30)"),
+        formatRegex(year, "(?:0[13578]|1[02])", "31"),
+        formatRegex(leapYear, "02", "29"));
+  }
+
+  private String formatRegex(String year, String month, String day) {
+    return pattern
+        .replace(".", "[.]")
+        .replace("YYYY", year)
+        .replace("MM", month)
+        .replace("DD", day);
+  }
+
   /** Throws DateTimeException for text that is no date of the years 1 to 9999. */
   LocalDate parseDate(String text) {
     LocalDate date = LocalDate.parse(text, formatter);

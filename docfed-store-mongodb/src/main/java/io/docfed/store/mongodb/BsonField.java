@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import com.google.common.collect.Lists;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.value.Row;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.StoreOptions;
 import java.math.BigDecimal;
@@ -42,6 +43,11 @@ record BsonField(FieldMapping mapping, Type type) {
    * value.
    */
   private static final long MAX_DOUBLE_VALUE = 1_000_000_000_000_000L;
+
+  static final LocalDate FIRST_DATE = LocalDate.of(1, 1, 1);
+
+  /** The day after the last valid date. */
+  static final LocalDate END_DATE = LocalDate.of(10_000, 1, 1);
 
   /** The BSON types that a field can have. */
   enum Type {
@@ -141,6 +147,27 @@ record BsonField(FieldMapping mapping, Type type) {
     return mapping.isConstant()
         ? mapping.getConstant()
         : mapping.toStoredValue(readExternalValue(document));
+  }
+
+  /** Returns whether the BSON type can hold a time outside the years 1 to 9999. */
+  boolean isInstant() {
+    return !mapping.isConstant() && (type == Type.DATE || isEpochMicros());
+  }
+
+  /** Throws SOURCE_ERROR if the row's value is a time outside the years 1 to 9999. */
+  void checkYear(Row row) {
+    DataType dataType = getField().type();
+    if (isInstant()
+        && row.get(getField()) instanceof Long value
+        && (value < toStoredTime(FIRST_DATE) || value >= toStoredTime(END_DATE))) {
+      throw mapping.createValueError(
+          Objects.requireNonNull(dataType.toSqlValue(value)), "is outside the years 1 to 9999");
+    }
+  }
+
+  /** Returns the stored value of the start of the date. */
+  long toStoredTime(LocalDate date) {
+    return getField().type().toStoredScale(date).longValueExact();
   }
 
   @Nullable Object readExternalValue(BsonDocument document) {

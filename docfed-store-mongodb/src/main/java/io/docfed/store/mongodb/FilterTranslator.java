@@ -30,6 +30,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonNull;
 import org.bson.BsonObjectId;
 import org.bson.BsonValue;
+import org.bson.Document;
 import org.bson.conversions.Bson;
 import org.bson.types.Decimal128;
 import org.bson.types.ObjectId;
@@ -118,11 +119,13 @@ final class FilterTranslator {
       BsonField field = fragment.getField(filter.field());
       String path = fragment.getPath(field);
       Bson clause = translateFilter(field, path, filter, includesInvalid);
-      if (clause != null) {
-        clauses.add(
-            includesInvalid && !field.mapping().isConstant()
-                ? Filters.or(clause, matchInvalid(fragment, field))
-                : clause);
+      if (clause == null) {
+        continue;
+      }
+      if (!includesInvalid || field.mapping().isConstant()) {
+        clauses.add(clause);
+      } else if (canMatchInvalid(fragment, field)) {
+        clauses.add(Filters.or(clause, matchInvalid(fragment, field)));
       }
     }
     if (scan.afterKey() != null && fragment.arrayPath() == null) {
@@ -142,12 +145,16 @@ final class FilterTranslator {
   private static Bson matchWrongType(BsonField field, String path) {
     List<String> expected =
         field.type().isNumber() ? NUMBER_TYPES : List.of(field.type().getAlias());
-    Bson wrongType =
-        new org.bson.Document(
-            path,
-            new org.bson.Document(
-                "$type", ALL_TYPES.stream().filter(type -> !expected.contains(type)).toList()));
+    Bson wrongType = matchOtherType(path, expected);
     return field.getField().nullable() ? wrongType : Filters.or(wrongType, Filters.eq(path, null));
+  }
+
+  /** Matches a value that is not null, and has none of the expected types. */
+  private static Bson matchOtherType(String path, List<String> expected) {
+    return new Document(
+        path,
+        new Document(
+            "$type", ALL_TYPES.stream().filter(type -> !expected.contains(type)).toList()));
   }
 
   /** An anchored literal pattern becomes an index range. */
@@ -155,27 +162,68 @@ final class FilterTranslator {
     return Filters.regex(path, "^" + prefix.replaceAll("\\p{Punct}", "\\\\$0"));
   }
 
+  /** No query finds a number that spells no date within an array of items. */
+  private static boolean canMatchInvalid(MappedFragment fragment, BsonField field) {
+    return fragment.arrayPath() == null
+        || field.mapping().getDateFormat() == null
+        || !field.type().isNumber();
+  }
+
   private static Bson matchInvalid(MappedFragment fragment, BsonField field) {
-    Bson wrongType = matchWrongType(field, fragment.getPath(field));
-    if (!field.mapping().hasCodes()) {
-      return field.type().isNumber()
-          ? Filters.or(
-              wrongType,
-              Filters.in(
-                  fragment.getPath(field),
-                  Double.NaN,
-                  Double.NEGATIVE_INFINITY,
-                  Double.POSITIVE_INFINITY))
-          : wrongType;
+    String path = fragment.getPath(field);
+    String arrayPath = fragment.arrayPath();
+    List<Bson> clauses = new ArrayList<>(List.of(matchWrongType(field, path)));
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      String parent = path.substring(0, dot);
+      if (parent.equals(arrayPath)) {
+        clauses.add(Filters.elemMatch(parent, BsonDocument.parse("{$not: {$type: 'object'}}")));
+        clauses.add(
+            Filters.and(Filters.ne(parent, null), Filters.not(Filters.type(parent, "array"))));
+      } else {
+        clauses.add(matchOtherType(parent, List.of("object")));
+      }
     }
-    List<BsonValue> codes = new ArrayList<>(field.listCodes(_ -> true));
-    codes.add(BsonNull.VALUE);
-    Bson unknownCode = Filters.nin(field.getPath(), codes);
-    return Filters.or(
-        wrongType,
-        fragment.arrayPath() == null
-            ? unknownCode
-            : Filters.elemMatch(fragment.arrayPath(), unknownCode));
+    Bson invalidValue = matchInvalidValue(field);
+    if (invalidValue != null) {
+      clauses.add(arrayPath == null ? invalidValue : Filters.elemMatch(arrayPath, invalidValue));
+    }
+    return Filters.or(clauses);
+  }
+
+  /**
+   * Matches a row whose value has the field's BSON type, but is not comparable with the valid ones.
+   */
+  private static @Nullable Bson matchInvalidValue(BsonField field) {
+    String path = field.getPath();
+    if (field.mapping().hasCodes()) {
+      List<BsonValue> codes = new ArrayList<>(field.listCodes(_ -> true));
+      codes.add(BsonNull.VALUE);
+      return Filters.nin(path, codes);
+    }
+    DateFormat format = field.mapping().getDateFormat();
+    if (format != null) {
+      String regex = "^(?!(?:" + format.toRegex() + ")\\z)";
+      if (!field.type().isNumber()) {
+        return Filters.regex(path, regex);
+      }
+      // A null input stays null, which matches no pattern.
+      Document text =
+          new Document(
+              "$convert",
+              new Document("input", "$" + path).append("to", "string").append("onError", ""));
+      return Filters.expr(
+          new Document("$regexMatch", new Document("input", text).append("regex", regex)));
+    }
+    if (field.isInstant()) {
+      return Filters.or(
+          Filters.lt(
+              path, toBound(field, field.toStoredTime(BsonField.FIRST_DATE), RoundingMode.FLOOR)),
+          Filters.gte(
+              path, toBound(field, field.toStoredTime(BsonField.END_DATE), RoundingMode.FLOOR)));
+    }
+    return field.type().isNumber()
+        ? Filters.in(path, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)
+        : null;
   }
 
   private static List<Bson> translateIds(MappedFragment fragment, RowScan scan) {

@@ -1,18 +1,29 @@
 package io.docfed.store.mongodb;
 
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScanningStore;
 import io.docfed.source.store.ReadOptions;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 
 /** A read-only store over collections that their owner writes to. */
 class MongoStore extends ScanningStore {
+  private static final String LAST_WRITE = "lastWrite";
+  private static final String MAJORITY_TIME = "majorityOpTime";
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   final Database database;
   final List<MappedFragment> fragments;
   private final boolean readsSnapshots;
   private final PropertyCheck properties = new PropertyCheck();
+  private final MajorityWait majorityWait;
 
   MongoStore(
       Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) {
@@ -20,11 +31,49 @@ class MongoStore extends ScanningStore {
     this.readsSnapshots = readsSnapshots;
     this.database = database;
     this.fragments = fragments;
+    majorityWait = new MajorityWait(database);
   }
 
   @Override
   protected RowScanner openScanner(ReadOptions options) {
+    awaitCurrentState(options.deadline());
     return new ReadOnlyScanner(database, fragments, properties, options.deadline(), readsSnapshots);
+  }
+
+  /**
+   * Waits until a read sees every write that the primary has acknowledged. A snapshot is taken at
+   * the majority commit point. A router reports no such point, and chooses the snapshot's time
+   * itself.
+   */
+  private void awaitCurrentState(Deadline deadline) {
+    BsonDocument server = describePrimary();
+    if (!readsSnapshots || !server.containsKey(LAST_WRITE)) {
+      return;
+    }
+    BsonTimestamp writeTime = readTime(server, "opTime");
+    for (; readTime(server, MAJORITY_TIME).compareTo(writeTime) < 0; server = describePrimary()) {
+      majorityWait.checkProgress(readTime(server, MAJORITY_TIME));
+      deadline.check();
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /** On a direct connection, the driver ignores the read preference. */
+  private BsonDocument describePrimary() {
+    BsonDocument server = database.describeServer();
+    if (!server.getBoolean("isWritablePrimary", BsonBoolean.FALSE).getValue()) {
+      throw database.createUnreachableException(
+          "its MongoDB server is not the primary; to follow a failover, set replicaSet in the url");
+    }
+    return server;
+  }
+
+  /** A new primary may have no majority commit point yet. */
+  private static BsonTimestamp readTime(BsonDocument server, String name) {
+    return server
+        .getDocument(LAST_WRITE)
+        .getDocument(name, new BsonDocument())
+        .getTimestamp("ts", new BsonTimestamp());
   }
 
   @Override

@@ -4,11 +4,13 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class PropertyCheck {
   /** The properties that need no further query, as returned by {@link #qualifyPath}. */
   private final Set<String> confirmedPaths = ConcurrentHashMap.newKeySet();
+
+  /**
+   * By property: the {@code _id} of a document that had it. The owner may rename a property at any
+   * time, so each check looks that document up again.
+   */
+  private final Map<String, BsonValue> sampleIds = new ConcurrentHashMap<>();
 
   /** Returns a check that skips the properties that a managed database's state lists. */
   static PropertyCheck fromState(@Nullable BsonDocument state) {
@@ -71,19 +79,33 @@ final class PropertyCheck {
 
   private boolean isAbsent(
       MongoCollection<BsonDocument> collection, MappedFragment fragment, String path, Bson hasRow) {
-    if (confirmedPaths.contains(qualifyPath(fragment, path)) || !hasMatch(collection, hasRow)) {
+    String key = qualifyPath(fragment, path);
+    Bson hasPath = Filters.exists(path);
+    BsonValue sampleId = sampleIds.get(key);
+    if (confirmedPaths.contains(key)
+        || (sampleId != null
+            && findMatch(collection, Filters.and(Filters.eq(sampleId), hasPath)) != null)) {
       return false;
     }
-    if (!hasMatch(collection, Filters.exists(path))) {
-      return true;
+    // Rows must exist before and after the search, since the owner may insert or delete all of
+    // them.
+    if (findMatch(collection, hasRow) == null) {
+      return false;
     }
-    confirmedPaths.add(qualifyPath(fragment, path));
+    BsonDocument sample = findMatch(collection, hasPath);
+    if (sample == null) {
+      return findMatch(collection, hasRow) != null;
+    }
+    // A view's documents may lack an _id.
+    if (sample.containsKey(SideCollections.ID)) {
+      sampleIds.put(key, sample.get(SideCollections.ID));
+    }
     return false;
   }
 
-  private static boolean hasMatch(MongoCollection<BsonDocument> collection, Bson filter) {
-    return collection.find(filter).projection(Projections.include(SideCollections.ID)).first()
-        != null;
+  private static @Nullable BsonDocument findMatch(
+      MongoCollection<BsonDocument> collection, Bson filter) {
+    return collection.find(filter).projection(Projections.include(SideCollections.ID)).first();
   }
 
   /** A collection's name cannot contain the separator. */

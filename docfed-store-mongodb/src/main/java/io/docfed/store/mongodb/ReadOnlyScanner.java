@@ -38,7 +38,8 @@ final class ReadOnlyScanner extends MongoScanner {
       // Throws the error that names the identity.
       var _ = fragment.readRows(skipped, fragment.fields());
     }
-    return super.scanRows(scan);
+    List<BsonField> fields = fragment.selectFields(scan.fields());
+    return super.scanRows(scan).peek(row -> fields.forEach(field -> field.checkYear(row.row())));
   }
 
   /** A query finds nothing in a collection that was dropped, or under a misspelled name. */

@@ -90,6 +90,7 @@ final class SourceCheck {
         .forEach(
             document -> {
               for (ScannedRow row : fragment.readRows(document, fragment.fields())) {
+                fragment.fields().forEach(field -> field.checkYear(row.row()));
                 if (!database.getSource().readOnly()) {
                   IdLength.checkId(fragment.mapping(), row.id());
                 }

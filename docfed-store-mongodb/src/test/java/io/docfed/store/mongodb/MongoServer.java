@@ -128,7 +128,7 @@ final class MongoServer {
             .start();
   }
 
-  private void awaitPrimary() {
+  void awaitPrimary() {
     Deadline deadline = Deadline.after(Duration.ofMinutes(2));
     while (!isPrimary()) {
       deadline.check();

@@ -64,6 +64,21 @@ class PropertyCheckTest extends PaymentsFixture {
   }
 
   @Test
+  void failsReadWhileAPropertyIsRenamed() {
+    insert(PAID);
+    insert(PAID.replace("id: 1", "id: 2"));
+    try (Store store = openMapped(true, "paid")) {
+      assertThat(store.count(paid, LATEST)).isEqualTo(2);
+      payments.deleteOne(Filters.eq("id", 1));
+      assertThat(store.count(paid, LATEST)).isEqualTo(1);
+      payments.updateMany(Filters.empty(), Updates.rename("paid", "settled"));
+      assertFails(() -> store.count(paid, LATEST), ErrorCode.SOURCE_ERROR, "has the property paid");
+      payments.updateMany(Filters.empty(), Updates.rename("settled", "paid"));
+      assertThat(store.count(paid, LATEST)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void checksEachNameOfManagedSourceOnce() {
     insert(PAID);
     insert("{id: 2, number: 1, status: 'U', amount: 5}");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
@@ -35,6 +36,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of an owner's documents, valid or not. */
 class ReadOnlyStoreTest extends PaymentsFixture {
@@ -267,5 +269,84 @@ class ReadOnlyStoreTest extends PaymentsFixture {
                   selection.withIds(IdList.of(DocumentId.of(1), DocumentId.of(102))), LATEST))
           .isEqualTo(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      format: YYYY-MM-DD | string | {v: '2024-02-29'} | {v: '2024-2-29'}
+      format: YYYY-MM-DD | string | {v: '2024-02-29'} | {v: '2100-02-29'}
+      format: YYYY-MM-DD | string | {v: '2024-02-29'} | {v: '2024-02-29\\n'}
+      format: DD.MM.YYYY | string | {v: '29.02.2024'} | {v: '31.04.2024'}
+      format: YYYYMMDD   | int    | {v: 20240229}     | {v: 20241301}
+      name: site.v       | date   | {site: {v: {$date: '2024-02-29T00:00:00Z'}}} | {site: 'L7'}
+      name: v            | date   | {v: {$date: '2024-02-29T00:00:00Z'}} | {v: {$date: 253402300800000}}
+      name: v            | date   | {v: {$date: '2024-02-29T00:00:00Z'}} | {v: {$date: -62135683200000}}
+      """)
+  void reportsInvalidDateThatTheFilterWouldHide(
+      String mapping, String type, String valid, String invalid) {
+    String row = "{id: %d, n: 1, %s";
+    assertDateIsReported(
+        mapping,
+        type,
+        false,
+        row.formatted(1, valid.substring(1)),
+        row.formatted(2, invalid.substring(1)));
+    String document = "{id: %d, payments: [{n: 1, %s, {n: 2}]}";
+    assertDateIsReported(
+        mapping,
+        type,
+        true,
+        document.formatted(1, valid.substring(1)),
+        document.formatted(2, invalid.substring(1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[[{n: 1}]]", "[{n: 1}, null]", "[7]", "{n: 1}", "'none'"})
+  void reportsItemsThatAreNoArrayOfDocuments(String items) {
+    assertDateIsReported(
+        "format: YYYYMMDD",
+        "string",
+        true,
+        "{id: 1, payments: [{n: 1, v: '20240229'}]}",
+        "{id: 2, payments: %s}".formatted(items));
+  }
+
+  private void assertDateIsReported(
+      String mapping, String type, boolean isNested, String valid, String invalid) {
+    Federation federation =
+        FederationLoader.parse(
+            """
+        {document: invoices, identity: {id: BIGINT}, fields: {region: VARCHAR}, collections: {payments: {n: INTEGER, v: 'DATE?'}},
+         sources: {port: {view: 'SELECT id, region FROM invoices'}, tested: {view: 'SELECT id, payments FROM invoices', read_only: true}}}""");
+    Map<String, Object> options =
+        ConfigNode.parse(
+                "options",
+                "{%s types: {payments: {v: %s}}, mapping: {payments: {fields: {v: {%s}}}}}"
+                    .formatted(isNested ? "collection: payments," : "", type, mapping))
+            .toPlainMap();
+    Source source = federation.findSource("tested");
+    Fragment items = federation.getSchema().getCollection("payments");
+    Selection selection =
+        Selection.of(
+            Atom.of(
+                items,
+                FieldFilter.In.of(items.getField("v"), LocalDate.of(2024, 2, 29).toEpochDay())));
+    payments.deleteMany(new BsonDocument());
+    insert(valid);
+    try (Store store = server.openStore(federation.getSchema(), source, database, options)) {
+      assertThat(store.count(selection, LATEST)).isEqualTo(1);
+      insert(invalid);
+      assertFails(() -> store.count(selection, LATEST), ErrorCode.SOURCE_ERROR, "field payments.");
+    }
+    assertFails(
+        () ->
+            new MongoStoreProvider()
+                .checkSource(
+                    federation.getSchema(), server.createShard(source, database, options), true),
+        ErrorCode.SOURCE_ERROR,
+        "field payments.");
   }
 }
