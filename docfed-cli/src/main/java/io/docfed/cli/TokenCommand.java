@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.server.auth.Tokens;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -49,9 +50,12 @@ final class TokenCommand {
       name = "revoke",
       description = "Make a token invalid on every mediator, within 3 seconds.")
   void revokeToken(
-      @Mixin ConnectionOptions connection, @Parameters(paramLabel = "TOKEN_ID") String tokenId)
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "TOKEN_ID", description = "The id, or the token itself.")
+          String tokenId)
       throws IOException, InterruptedException {
-    ApiCall.send(connection, "DELETE", "/v1/tokens/" + ApiCall.escape(tokenId), null);
+    ApiCall.send(
+        connection, "DELETE", "/v1/tokens/" + ApiCall.escape(Tokens.resolveId(tokenId)), null);
   }
 
   private static Duration parseLifetime(String text) {

@@ -102,6 +102,20 @@ class AuditTest extends ClusterTestBase {
     assertThat(readFirstRecord(token)).contains("STARTED", token.getOk().path("token_id").asText());
   }
 
+  @Test
+  void writesOutcomeOfChangeBeforeAnswer() throws IOException {
+    Path file = cluster.getNextMediatorDirectory().resolve("audit/audit.jsonl");
+    ApiClient client = new ApiClient(cluster.startServer("{}"), TestCluster.ADMIN_TOKEN);
+    for (int i = 1; i <= 5; i++) {
+      String amendment =
+          "{\"amendment_id\": \"outcome-%d\", \"type\": \"orders\", \"id\": 78, \"set\": {\"total\": %d}}";
+      client.post("/v1/amendments", amendment.formatted(i, i)).getOk();
+      assertThat(Files.readAllLines(file)).hasSize(4 * i - 2).last().asString().contains("\"OK\"");
+      client.send("PUT", "/v1/users/outcome", "{\"role\": \"analyst\"}").getOk();
+      assertThat(Files.readAllLines(file)).hasSize(4 * i).last().asString().contains("\"OK\"");
+    }
+  }
+
   private static String readFirstRecord(ApiClient.Answer answer) throws IOException {
     String queryId = answer.headers().firstValue("docfed-query-id").orElseThrow();
     return readLines(cluster.getMediatorDirectory(0).resolve("audit")).stream()

@@ -65,6 +65,7 @@ public final class AccountEndpoints {
   private static void auditStart(Exchange exchange, JsonNode... parameters) {
     exchange.request().describe(exchange.request().getText(), List.of(parameters));
     exchange.request().auditStart();
+    exchange.checkAccess();
   }
 
   private void listUsers(Exchange exchange) {
@@ -169,7 +170,7 @@ public final class AccountEndpoints {
 
   private void revokeToken(Exchange exchange) {
     auditStart(exchange);
-    directory.revokeToken(exchange.getPathParameter(0));
+    directory.revokeToken(Tokens.resolveId(exchange.getPathParameter(0)));
     exchange.writeJson(Map.of("status", "revoked"));
   }
 

@@ -56,6 +56,7 @@ public final class AmendmentEndpoints {
         (amendmentId, documentId) -> {
           request.describe(request.getText(), List.of(amendmentId, documentId.getStoredValue()));
           runBeforeAmendment(request::auditStart);
+          runBeforeAmendment(exchange::checkAccess);
         };
     AmendmentOutcome outcome;
     try {
@@ -73,7 +74,9 @@ public final class AmendmentEndpoints {
     try {
       step.run();
     } catch (DocfedException e) {
-      throw new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
+      boolean isDenied =
+          e.getCode() == ErrorCode.UNAUTHENTICATED || e.getCode() == ErrorCode.FORBIDDEN;
+      throw isDenied ? e : new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
     }
   }
 

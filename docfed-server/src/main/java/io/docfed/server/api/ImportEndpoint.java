@@ -11,7 +11,9 @@ import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.request.Operation;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -49,7 +51,7 @@ public final class ImportEndpoint {
           mediator
               .createImporter(
                   deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
-              .importJsonLines("the request body", exchange.getBodyStream());
+              .importJsonLines("the request body", openCheckedBody(exchange));
       exchange.request().recordResult(result.documentCount(), result.snapshot());
       exchange.writeJson(
           Json.createObject()
@@ -58,5 +60,31 @@ public final class ImportEndpoint {
     } finally {
       permit.release();
     }
+  }
+
+  /** Returns the body, at whose end the user's access is checked again. */
+  private static InputStream openCheckedBody(Exchange exchange) {
+    return new FilterInputStream(exchange.getBodyStream()) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int byteCount = in.read(target, offset, length);
+        checkIfAtEnd(byteCount < 0);
+        return byteCount;
+      }
+
+      /** A body has no available bytes only at its end, where a decompressor stops reading. */
+      @Override
+      public int available() throws IOException {
+        int byteCount = in.available();
+        checkIfAtEnd(byteCount == 0);
+        return byteCount;
+      }
+
+      private void checkIfAtEnd(boolean isAtEnd) {
+        if (isAtEnd) {
+          exchange.checkAccess();
+        }
+      }
+    };
   }
 }

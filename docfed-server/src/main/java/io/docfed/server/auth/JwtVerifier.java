@@ -67,7 +67,8 @@ public final class JwtVerifier {
           ? null
           : new Identity(
               user, findRole(claims), claims.getExpirationTime().toInstant().toEpochMilli());
-    } catch (ParseException | BadJOSEException e) {
+    } catch (ParseException | BadJOSEException | RuntimeException e) {
+      // The parser throws unchecked exceptions for some malformed JWTs, such as a null header.
       return null;
     } catch (JOSEException e) {
       LOG.warn("cannot verify a JWT with the keys at {}: {}", settings.jwksUrl(), e.toString());

@@ -99,6 +99,20 @@ public final class Exchange implements JsonSink {
     return request.getPrincipal();
   }
 
+  /**
+   * Throws unless the token still grants what it granted when the head arrived. A client can delay
+   * its body, so a handler calls this just before it changes anything. May block.
+   */
+  public void checkAccess() {
+    String token = request.findToken();
+    if (token != null && !protocol.authenticator.authenticate(token).equals(getPrincipal())) {
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN,
+          "the role or policy of user %s changed during the request; send it again"
+              .formatted(getPrincipal().name()));
+    }
+  }
+
   public String getPathParameter(int index) {
     return match.pathParameters().get(index);
   }
@@ -231,7 +245,9 @@ public final class Exchange implements JsonSink {
 
   private void runHandler() {
     try {
+      checkAccess();
       match.route().handler().handle(this);
+      request.auditOutcomeOfChange();
       int byteCount = getBuffer().size();
       if (!output.hasStarted() && byteCount >= ContentEncoder.MIN_BODY_BYTES) {
         startEncoder();
@@ -274,6 +290,7 @@ public final class Exchange implements JsonSink {
     if (channel.eventLoop().inEventLoop() && request.isAuditPending()) {
       Thread.startVirtualThread(() -> sendError(request.awaitFailureAudit(failure)));
     } else {
+      request.auditOutcomeOfChange();
       sendError(request.awaitFailureAudit(failure));
     }
   }

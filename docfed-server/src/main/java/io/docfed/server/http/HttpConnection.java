@@ -4,21 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
-import io.docfed.mediator.admission.Ticket;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.server.auth.Tokens;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
 import io.docfed.server.request.Operation;
 import io.docfed.server.request.RequestTracker;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -48,6 +50,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A refused body is read and dropped, since closing could reset the refusal away. */
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
 
+  /**
+   * The decoder keeps a buffer for the longest line until the connection closes, so a larger head
+   * without a valid token is the connection's last.
+   */
+  private static final int MAX_ANONYMOUS_KEEP_ALIVE_HEAD_BYTES = 2048;
+
   private enum State {
     AWAITING_REQUEST,
     AUTHENTICATING,
@@ -63,6 +71,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private State state = State.AWAITING_REQUEST;
   private @Nullable Exchange exchange;
   private @Nullable RequestBody body;
+  private final ReceiveTimer receiveTimer;
+  private boolean hasUndecodedInput;
   private boolean processing;
   private long discardedBytes;
   private int idleCheckCount;
@@ -71,6 +81,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.protocol = protocol;
     this.channel = channel;
     client = new Client("http", ClientOutput.formatRemoteAddress(channel));
+    receiveTimer = new ReceiveTimer(channel, protocol.unauthenticated);
+  }
+
+  /** Returns a handler to precede the decoder, which does not report an incomplete head. */
+  ChannelHandler createInputObserver() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        hasUndecodedInput = true;
+        context.fireChannelRead(message);
+      }
+    };
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    startReceiveTimer();
+  }
+
+  private void startReceiveTimer() {
+    if (body instanceof BufferedBody && state == State.RECEIVING_BODY) {
+      receiveTimer.startForBody();
+    } else if (state == State.AWAITING_REQUEST && hasUndecodedInput) {
+      receiveTimer.startForHead();
+    }
   }
 
   @Override
@@ -79,6 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    hasUndecodedInput = false;
     backlog.add(object);
     processBacklog();
   }
@@ -120,6 +156,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveHead(HttpRequest head) {
+    receiveTimer.stop();
     Router.Match match = protocol.router.findRoute(head.method(), head.uri());
     if (head.decoderResult().isFailure()) {
       HttpUtil.setKeepAlive(head, false);
@@ -177,6 +214,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               if (state != State.CLOSED) {
                 step.run();
                 processBacklog();
+                startReceiveTimer();
               }
             });
   }
@@ -188,8 +226,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       @Nullable RuntimeException refusal) {
     Route route = match.route();
     ActiveRequest request = protocol.tracker.begin(route.operation(), principal, client);
-    request.describe(head.method() + " " + head.uri(), List.of());
-    request.setToken(findToken(head));
+    request.describe(head.method() + " " + Tokens.redactUri(head.uri()), List.of());
+    boolean isAnonymous = principal.equals(RequestTracker.ANONYMOUS);
+    request.setToken(isAnonymous ? null : findToken(head));
+    if (isAnonymous && mayRetainMemory(head)) {
+      HttpUtil.setKeepAlive(head, false);
+    }
     Exchange opened = new Exchange(protocol, channel, head, match, request, this::finishExchange);
     exchange = opened;
     state = State.RECEIVING_BODY;
@@ -200,7 +242,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         throw refusal;
       }
       checkRole(route, principal);
-      body = createBody(head, route, request.getTicket());
+      body = isAnonymous ? null : createBody(head, route, request);
     } catch (RuntimeException e) {
       if (expectsContinue) {
         // The client may or may not send the body, so the next request cannot be located.
@@ -219,14 +261,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (body instanceof StreamedBody streamed) {
       opened.startHandler(streamed);
+    } else if (isAnonymous) {
+      // No endpoint without a token takes a body, so it is discarded.
+      opened.startHandler(new BufferedBody(0, 0, request, protocol.incompleteBodyBytes));
     }
   }
 
-  private RequestBody createBody(HttpRequest head, Route route, Ticket ticket) {
+  /** A chunked body can end with trailers, which the decoder holds like headers. */
+  private static boolean mayRetainMemory(HttpRequest head) {
+    return HttpUtil.isTransferEncodingChunked(head)
+        || (head.decoderResult() instanceof HttpMessageDecoderResult sizes
+            && sizes.totalSize() > MAX_ANONYMOUS_KEEP_ALIVE_HEAD_BYTES);
+  }
+
+  private RequestBody createBody(HttpRequest head, Route route, ActiveRequest request) {
     long declaredBytes = HttpUtil.getContentLength(head, 0L);
     if (route.streamsBody()
         && (declaredBytes > BufferedBody.MAX_BYTES || HttpUtil.isTransferEncodingChunked(head))) {
-      ticket.reserveMemoryNow(StreamedBody.MAX_QUEUED_BYTES);
+      request.getTicket().reserveMemoryNow(StreamedBody.MAX_QUEUED_BYTES);
       return new StreamedBody(() -> resumeOnEventLoop(() -> {}));
     }
     return new BufferedBody(
@@ -234,7 +286,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         route.operation() == Operation.QUERY
             ? BufferedBody.MAX_QUERY_BYTES
             : BufferedBody.MAX_BYTES,
-        ticket);
+        request,
+        protocol.incompleteBodyBytes);
   }
 
   private static void checkRole(Route route, Principal principal) {
@@ -267,13 +320,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (current.request().getOperation().isAdmissionControlled()) {
           current.request().getTicket().enqueue();
         }
-        body = null;
+        detachBody();
         current.startHandler(target);
       }
     } catch (DocfedException e) {
-      body = null;
+      detachBody();
       current.sendFailure(e);
     }
+  }
+
+  private void detachBody() {
+    if (body instanceof BufferedBody buffered) {
+      buffered.endReception();
+    }
+    body = null;
+    receiveTimer.stop();
   }
 
   /** Called once the socket has taken the whole response, or has failed. */
@@ -286,6 +347,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       state = State.AWAITING_REQUEST;
     }
     processBacklog();
+    startReceiveTimer();
   }
 
   @Override
@@ -307,6 +369,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (body != null) {
       body.abort();
     }
+    detachBody();
     if (exchange != null) {
       exchange.abandon();
     }

@@ -1,8 +1,11 @@
 package io.docfed.server.http;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.docfed.rpc.TlsHandlers;
 import io.docfed.server.auth.Authenticator;
 import io.docfed.server.net.BufferPool;
+import io.docfed.server.net.UnauthenticatedConnections;
 import io.docfed.server.request.RequestTracker;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -22,6 +25,11 @@ public final class HttpProtocol {
   final Authenticator authenticator;
   final RequestTracker tracker;
   final BufferPool buffers = new BufferPool();
+  final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+
+  /** Counts the bytes of incomplete buffered bodies, by user name. */
+  final Multiset<String> incompleteBodyBytes = ConcurrentHashMultiset.create();
+
   private final @Nullable SslContext tls;
 
   public HttpProtocol(
@@ -39,13 +47,17 @@ public final class HttpProtocol {
     if (tls != null) {
       pipeline.addLast(TlsHandlers.createServerHandler(tls, pipeline.channel()));
     }
+    HttpConnection connection = new HttpConnection(this, pipeline.channel());
     pipeline.addLast(
         new IdleStateHandler(0, 0, IDLE_CHECK_SECONDS),
+        connection.createInputObserver(),
         new HttpServerCodec(
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(new LimitedHeadersFactory())
+                .setTrailersFactory(new LimitedHeadersFactory())
                 .setMaxChunkSize(64 << 10)),
-        new HttpConnection(this, pipeline.channel()));
+        connection);
   }
 }

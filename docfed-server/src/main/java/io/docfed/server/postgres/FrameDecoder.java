@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int MAX_LOGIN_MESSAGE_BYTES = 32 << 10;
+
+  /** Any number of connections may hold this much before their password is complete. */
+  private static final int MAX_UNCOUNTED_LOGIN_BYTES = 512;
+
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
@@ -26,6 +30,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private final PostgresProtocol protocol;
   private int messageCount;
   private int negotiationCount;
+  private int startupBytes;
   private boolean failed;
 
   FrameDecoder(PostgresProtocol protocol) {
@@ -39,7 +44,14 @@ final class FrameDecoder extends ByteToMessageDecoder {
       return;
     }
     try {
+      int readableBytes = input.readableBytes();
       FrontendMessage message = readMessage(input);
+      if (messageCount < 2) {
+        trackLogin(
+            context,
+            message == null ? readableBytes : readableBytes - input.readableBytes(),
+            message != null);
+      }
       if (message != null && !(messageCount == 0 && negotiate(context, message, input))) {
         // Only the startup message and the password are counted.
         messageCount = Math.min(messageCount + 1, 2);
@@ -50,6 +62,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       messages.add(e);
     }
+  }
+
+  /** The startup message stays in memory until the login ends, and so does an incomplete one. */
+  private void trackLogin(ChannelHandlerContext context, int messageBytes, boolean isComplete) {
+    if (isComplete && messageCount == 1) {
+      protocol.unauthenticated.remove(context.channel());
+    } else if (startupBytes + messageBytes > MAX_UNCOUNTED_LOGIN_BYTES) {
+      protocol.unauthenticated.add(context.channel());
+    }
+    startupBytes += isComplete ? messageBytes : 0;
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    protocol.unauthenticated.remove(context.channel());
   }
 
   private @Nullable FrontendMessage readMessage(ByteBuf input) {

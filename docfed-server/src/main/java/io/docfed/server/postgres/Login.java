@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 /** The start of a session: the startup message, then a token as the clear-text password. */
 final class Login {
   private static final int MAJOR_VERSION = 3;
+  private static final int MAX_PARAMETER_COUNT = 100;
   private static final int AUTHENTICATION_OK = 0;
   private static final int CLEAR_TEXT_PASSWORD = 3;
   private static final Pattern OPTION =
@@ -55,6 +56,11 @@ final class Login {
     List<String> extensions = new ArrayList<>();
     for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
       String value = message.readString();
+      if (parameters.size() + extensions.size() >= MAX_PARAMETER_COUNT) {
+        throw new PostgresException(
+            PostgresException.PROTOCOL_VIOLATION,
+            "the startup message has more than " + MAX_PARAMETER_COUNT + " parameters");
+      }
       if (name.startsWith("_pq_.")) {
         extensions.add(name);
       } else {

@@ -4,6 +4,7 @@ import io.docfed.mediator.query.QueryService;
 import io.docfed.model.schema.Schema;
 import io.docfed.server.auth.Authenticator;
 import io.docfed.server.net.BufferPool;
+import io.docfed.server.net.UnauthenticatedConnections;
 import io.docfed.server.request.RequestTracker;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
@@ -27,6 +28,7 @@ public final class PostgresProtocol {
   final RequestTracker tracker;
   final @Nullable SslContext tls;
   final BufferPool buffers = new BufferPool();
+  final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
   private final Map<Long, Runnable> cancellersByKey = new ConcurrentHashMap<>();
 
   public PostgresProtocol(

@@ -36,6 +36,8 @@ public final class ActiveRequest {
   private volatile boolean descriptionAudited;
   private volatile @Nullable AuditBarrier auditBarrier;
   private volatile boolean refusalAudited;
+  private volatile boolean outcomeAudited;
+  private volatile boolean suspendedForAudit;
   private volatile @Nullable Duration timeout;
   private boolean cancelled;
   private boolean finished;
@@ -80,17 +82,44 @@ public final class ActiveRequest {
       throwIfPresent(barrier.awaitOutcome());
     }
     descriptionAudited = true;
+    QueryContext started = context;
+    if (suspendedForAudit && started != null && operation.isAdmissionControlled()) {
+      ticket.resume(started.getDeadline());
+    }
+  }
+
+  /** Frees the slot until the STARTED record is queued. */
+  void suspendForAudit() {
+    suspendedForAudit = true;
+    ticket.suspend();
   }
 
   /**
-   * Returns once the STARTED record is durable, or throws. A read must call this before it sends
-   * any output. If it has to wait, it frees its slot.
+   * Returns once the STARTED record is durable and the user is known to have access, or throws. A
+   * read must call this before it sends any output. If it waits for the record, it frees its slot.
    */
   public void awaitAudit() {
     if (context != null && !descriptionAudited && !refusalAudited) {
       auditStart(getRemainingTime());
     }
     throwIfPresent(findAuditFailure());
+    QueryContext started = context;
+    if (started != null && operation.isCancellable() && tracker.isRevoked(this)) {
+      cancel();
+      started.getDeadline().check();
+    }
+  }
+
+  /**
+   * Waits until the outcome of a started change is durable, so that no crash loses the record of an
+   * acknowledged one. If the log is not writable, the record stays queued and the outcome stands.
+   */
+  public void auditOutcomeOfChange() {
+    if (operation.makesChanges() && descriptionAudited && !outcomeAudited) {
+      outcomeAudited = true;
+      ticket.suspend();
+      var _ = new AuditBarrier(tracker.recordOutcome(this), AuditFile.SYNC_TIMEOUT).awaitOutcome();
+    }
   }
 
   private static void throwIfPresent(@Nullable DocfedException failure) {
@@ -271,7 +300,7 @@ public final class ActiveRequest {
     return failureCode;
   }
 
-  @Nullable String findToken() {
+  public @Nullable String findToken() {
     return token;
   }
 
@@ -279,8 +308,9 @@ public final class ActiveRequest {
     return descriptionAudited;
   }
 
-  boolean isRefusalAudited() {
-    return refusalAudited;
+  /** Returns whether the request's last record has been written. */
+  boolean isEndAudited() {
+    return refusalAudited || outcomeAudited;
   }
 
   long getRowCount() {

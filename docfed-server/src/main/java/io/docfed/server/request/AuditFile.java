@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -49,7 +50,10 @@ final class AuditFile implements AutoCloseable {
   private static final int MAX_UNSYNCED_BYTES = 64 << 20;
 
   /** Less, so that a high rate of refusals leaves space for the records of other requests. */
-  private static final int MAX_UNSYNCED_BYTES_FOR_REFUSAL = 16 << 20;
+  private static final int MAX_UNSYNCED_BYTES_FOR_REFUSAL = 40 << 20;
+
+  private static final long MAX_RESERVED_DISK_BYTES = 256 << 20;
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Path path;
   private final long maxFileBytes;
@@ -68,6 +72,8 @@ final class AuditFile implements AutoCloseable {
   private volatile @Nullable Long syncStartNanos;
   private volatile boolean failed;
   private volatile boolean closed;
+  private volatile boolean hasSpareSpace;
+  private long spaceCheckNanos;
 
   private RandomAccessFile file;
   private @Nullable Object fileKey;
@@ -88,6 +94,7 @@ final class AuditFile implements AutoCloseable {
         lines.writeByte('\n');
       }
     }
+    checkSpace();
     archive = new AuditArchive(directory, maxTotalBytes);
     syncThread = Thread.ofPlatform().name("audit-sync").daemon().start(this::runSyncLoop);
   }
@@ -97,6 +104,19 @@ final class AuditFile implements AutoCloseable {
     return !failed
         && !closed
         && (startNanos == null || System.nanoTime() - startNanos < SYNC_TIMEOUT.toNanos());
+  }
+
+  /** Returns whether the disk has more free space than is reserved for users' requests. */
+  boolean hasSpareSpace() {
+    return hasSpareSpace;
+  }
+
+  private void checkSpace() {
+    spaceCheckNanos = System.nanoTime();
+    File directory = path.resolveSibling("").toFile();
+    hasSpareSpace =
+        directory.getUsableSpace()
+            >= Math.min(directory.getTotalSpace() / 2, MAX_RESERVED_DISK_BYTES);
   }
 
   /** Adds a line that the next sync includes. Never waits for the disk. */
@@ -164,6 +184,9 @@ final class AuditFile implements AutoCloseable {
       syncStartNanos = startNanos;
       int countedWaiters = Math.clamp(syncGroup(), 1, MAX_COUNTED_WAITERS);
       syncStartNanos = null;
+      if (startNanos - spaceCheckNanos > SPACE_CHECK_INTERVAL.toNanos()) {
+        checkSpace();
+      }
       Uninterruptibles.sleepUninterruptibly(
           INTERVAL_PER_WAITER
               .multipliedBy(countedWaiters)

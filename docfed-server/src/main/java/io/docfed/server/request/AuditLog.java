@@ -21,39 +21,66 @@ public final class AuditLog implements AutoCloseable {
   private static final int MAX_ANONYMOUS_TEXT_LENGTH = 256;
 
   private final AuditFile file;
+  private final AnonymousRefusals anonymousRefusals;
+  private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
 
   /** Opens {@code audit.jsonl}. The oldest rotated files are deleted beyond maxTotalBytes. */
   public AuditLog(Path directory, long maxTotalBytes) throws IOException {
     file = new AuditFile(directory, maxTotalBytes);
+    anonymousRefusals =
+        new AnonymousRefusals(maxTotalBytes, file::hasSpareSpace, this::recordRefusalCount);
   }
 
   boolean isWritable() {
     return file.isWritable();
   }
 
-  /** Does not block. The result is true once the record is durable, or false after a failure. */
+  /**
+   * Blocks only if the record is large. The result is true once the record is durable, or false
+   * after a failure.
+   */
   CompletableFuture<Boolean> recordStart(ActiveRequest request) {
-    return file.enqueueAndSync(
-        encodeRecord(
-            request,
-            json -> {
-              json.writeStringField("outcome", "STARTED");
-              if (request.getSnapshot() >= 0) {
-                json.writeNumberField("snapshot", request.getSnapshot());
-              }
-            }));
+    OutcomeWriter outcome =
+        json -> {
+          json.writeStringField("outcome", "STARTED");
+          if (request.getSnapshot() >= 0) {
+            json.writeNumberField("snapshot", request.getSnapshot());
+          }
+        };
+    return largeRecords.writeInTurn(
+        request, () -> file.enqueueAndSync(encodeRecord(request, outcome)));
   }
 
   /** Like {@link #recordStart}, for the only record of a request that failed before it started. */
   CompletableFuture<Boolean> recordRefusal(ActiveRequest request) {
-    return isAudited(request)
-        ? file.enqueueRefusal(encodeEnd(request, request.getElapsedNanos()))
-        : CompletableFuture.completedFuture(true);
+    if (!isAudited(request)
+        || (request.getPrincipal().equals(RequestTracker.ANONYMOUS)
+            && !anonymousRefusals.admitRecord(request))) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return largeRecords.writeInTurn(
+        request, () -> file.enqueueRefusal(encodeEnd(request, request.getElapsedNanos())));
+  }
+
+  private void recordRefusalCount(ActiveRequest lastRequest, long refusalCount) {
+    file.enqueue(
+        encodeRecord(
+            lastRequest,
+            json -> {
+              json.writeStringField("outcome", String.valueOf(lastRequest.getFailureCode()));
+              json.writeNumberField("refusal_count", refusalCount);
+            }));
+  }
+
+  /** Like {@link #recordEnd}, and requests a sync, whose result it returns. */
+  CompletableFuture<Boolean> recordOutcome(ActiveRequest request) {
+    file.enqueue(encodeEnd(request, request.getElapsedNanos()));
+    return file.enqueueAndSync(new byte[0]);
   }
 
   /** Does not block. */
   void recordEnd(ActiveRequest request, long elapsedNanos) {
-    if (isAudited(request) && !request.isRefusalAudited()) {
+    if (isAudited(request) && !request.isEndAudited()) {
       file.enqueue(encodeEnd(request, elapsedNanos));
     }
   }
@@ -81,6 +108,7 @@ public final class AuditLog implements AutoCloseable {
 
   @Override
   public void close() {
+    anonymousRefusals.writeCount();
     file.close();
   }
 

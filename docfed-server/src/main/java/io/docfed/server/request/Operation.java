@@ -46,6 +46,11 @@ public enum Operation {
     };
   }
 
+  /** Returns whether the operation may change documents or accounts. */
+  boolean makesChanges() {
+    return this == AMENDMENT || this == IMPORT || this == ACCOUNTS;
+  }
+
   /** Returns whether the operation needs a slot. The others must work under overload. */
   public boolean isAdmissionControlled() {
     return isCancellable() || this == CATALOG || usesAmendmentLane();

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class RequestTracker {
   private final Map<Long, ActiveRequest> requestsById = new ConcurrentHashMap<>();
   private final RateLimiter slowQueryLimiter = RateLimiter.create(10);
   private volatile boolean draining;
+  private volatile Predicate<ActiveRequest> revocationCheck = _ -> false;
 
   public RequestTracker(
       AdmissionController admission,
@@ -117,6 +119,21 @@ public final class RequestTracker {
     return auditLog == null
         ? CompletableFuture.completedFuture(true)
         : auditLog.recordRefusal(request);
+  }
+
+  CompletableFuture<Boolean> recordOutcome(ActiveRequest request) {
+    return auditLog == null
+        ? CompletableFuture.completedFuture(true)
+        : auditLog.recordOutcome(request);
+  }
+
+  void setRevocationCheck(Predicate<ActiveRequest> check) {
+    revocationCheck = check;
+  }
+
+  /** Blocks while the accounts are too old to decide, and throws the failure to read them. */
+  boolean isRevoked(ActiveRequest request) {
+    return revocationCheck.test(request);
   }
 
   void recordFinished(ActiveRequest request) {

@@ -192,6 +192,11 @@ class AuthenticatorTest {
   }
 
   @Test
+  void refusesAJwtWhoseHeaderIsNull() throws IOException {
+    assertRefused(createAuthenticator(Duration.ZERO), "bnVsbA.e30.eA");
+  }
+
+  @Test
   void aDeletedUserDoesNotFallBackToTheClaimedRole() throws IOException, JOSEException {
     String jwt = sign(createClaims("alice"), key);
     putUser(ALICE);
