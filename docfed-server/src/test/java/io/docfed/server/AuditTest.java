@@ -18,6 +18,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +104,35 @@ class AuditTest extends ClusterTestBase {
     admin.send("PUT", "/v1/users/holder", "{\"role\": \"analyst\"}").getOk();
     ApiClient.Answer token = admin.post("/v1/tokens", "{\"user\": \"holder\"}");
     assertThat(readFirstRecord(token)).contains("STARTED", token.getOk().path("token_id").asText());
+  }
+
+  @Test
+  void largeStatementsOfOneUserGetNoRequestRefused() throws Exception {
+    // JSON escapes these characters, so each record takes 6 MB.
+    String sql = "SELECT 1 /*" + "\1".repeat(990_000) + "*/\0";
+    int connectionCount = 24;
+    ClientServer server = cluster.startServer("{interactive_slots: 32}");
+    CyclicBarrier barrier = new CyclicBarrier(connectionCount);
+    List<Future<String>> answers = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < connectionCount; i++) {
+        answers.add(
+            threads.submit(
+                () -> {
+                  try (Socket socket = connect(server.getPostgresPort())) {
+                    sendMessage(socket, "", "\0\3\0\0\0");
+                    sendMessage(socket, "p", TestCluster.ADMIN_TOKEN + "\0");
+                    String login = readUntil(socket, "Z\0\0\0\5");
+                    barrier.await();
+                    sendMessage(socket, "Q", sql);
+                    return login + readUntil(socket, "Z\0\0\0\5");
+                  }
+                }));
+      }
+    }
+    for (Future<String> answer : answers) {
+      assertThat(answer.get()).contains("SELECT 1");
+    }
   }
 
   @Test

@@ -422,6 +422,24 @@ class ViewQueryTest {
   }
 
   @Test
+  void hiddenMatchesOfAViewDoNotDecideWhetherASearchFails() throws IOException {
+    start(
+        FEDERATION.substring(0, FEDERATION.indexOf("  everything:")) + "  days: {fields: [day]}",
+        0);
+    Principal user =
+        new Principal("analyst", Role.ANALYST, new AccessPolicy("code = 'c1'", Set.of()));
+    String sql = "SELECT id FROM orders WHERE id = 8 AND day >= ";
+    federation.stoppedSources.add("r0");
+    // Order 8 is hidden, and its day is 8.
+    for (int day : List.of(8, 9)) {
+      assertThatThrownBy(() -> execute(sql + day, true, user)).hasMessageContaining("r0");
+    }
+    federation.stoppedSources.clear();
+    assertThat(execute(sql + 8, true, user).rows()).isEmpty();
+    assertThat(execute("SELECT id FROM orders WHERE day <= 11", true, user).rows()).hasSize(2);
+  }
+
+  @Test
   void comparesStoredExpressionUnderRowFilter() throws IOException {
     start();
     String sql = "SELECT id FROM orders d WHERE " + VALUE + " > 700";

@@ -3,6 +3,7 @@ package io.docfed.commitlog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
@@ -33,10 +34,14 @@ import io.docfed.model.value.Row;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -46,10 +51,15 @@ import org.jspecify.annotations.Nullable;
 final class CommitLogClient implements CommitLog {
   private static final Duration UPLOAD_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
+  /** How often a caller that waits for another's read of the metadata checks its deadline. */
+  private static final Duration METADATA_LOCK_TIMEOUT = Duration.ofMillis(50);
+
+  private record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
+
+  private final Lock metadataLock = new ReentrantLock();
   private final HeadTracker tracker;
   private final LogConnection connection;
-  private volatile Query.Metadata.MetadataSnapshot metadata =
-      new Query.Metadata.MetadataSnapshot(0, Map.of());
+  private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, Map.of());
   private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
   private volatile long checkedMetadataVersion;
 
@@ -334,7 +344,7 @@ final class CommitLogClient implements CommitLog {
     Command command;
     do {
       deadline.check();
-      Query.Metadata.MetadataSnapshot content = readMetadata(readHead(deadline), deadline);
+      MetadataSnapshot content = readMetadata(readHead(deadline), deadline);
       command =
           new Command.UpdateMetadata(updateId, content.version(), editor.apply(content.entries()));
     } while (connection.propose(command, deadline) instanceof Decision.Conflict);
@@ -350,26 +360,43 @@ final class CommitLogClient implements CommitLog {
     return metadata.entries();
   }
 
-  private Query.Metadata.MetadataSnapshot readMetadata(LogHead minimumHead, Deadline deadline) {
+  /** Concurrent callers share one read, because the map may take tens of megabytes. */
+  private MetadataSnapshot readMetadata(LogHead minimumHead, Deadline deadline) {
     LogHead head = minimumHead;
-    Query.Metadata.MetadataSnapshot content = metadata;
-    while (content.version() < head.metadataVersion()) {
+    while (metadata.version() < head.metadataVersion()) {
       deadline.check();
-      content = connection.query(new Query.Metadata(), head.snapshot().number(), deadline);
-      if (content.version() >= head.metadataVersion()) {
-        publishMetadata(content);
-      } else {
-        head = connection.readHead(deadline);
+      if (!Uninterruptibles.tryLockUninterruptibly(metadataLock, METADATA_LOCK_TIMEOUT)) {
+        continue;
+      }
+      try {
+        if (metadata.version() < head.metadataVersion() && !refreshMetadata(head, deadline)) {
+          head = connection.readHead(deadline);
+        }
+      } finally {
+        metadataLock.unlock();
       }
     }
-    return content;
+    return metadata;
   }
 
-  /** Concurrent readers may finish in any order. */
-  private synchronized void publishMetadata(Query.Metadata.MetadataSnapshot content) {
-    if (content.version() > metadata.version()) {
-      metadata = content;
+  /** Returns false if the map is older than the head, or has changed between two pages. */
+  private boolean refreshMetadata(LogHead head, Deadline deadline) {
+    long number = head.snapshot().number();
+    Query.Metadata.MetadataPage page = connection.query(new Query.Metadata(""), number, deadline);
+    long version = page.version();
+    if (version < head.metadataVersion()) {
+      return false;
     }
+    Map<String, byte[]> entries = new HashMap<>(page.entries());
+    for (String name = page.nextName(); name != null; name = page.nextName()) {
+      page = connection.query(new Query.Metadata(name), number, deadline);
+      if (page.version() != version) {
+        return false;
+      }
+      entries.putAll(page.entries());
+    }
+    metadata = new MetadataSnapshot(version, Collections.unmodifiableMap(entries));
+    return true;
   }
 
   private Commit toCommit(CommitRecord record) {

@@ -46,7 +46,7 @@ public sealed interface Query<R> {
       case 2 -> new AmendmentById(input.readString());
       case 3 -> new History(DocumentId.read(input), input.readVarLong(), input.readVarInt());
       case 4 -> new ChunkContent(ChangePart.read(input));
-      case 5 -> new Metadata();
+      case 21 -> new Metadata(input.readString());
       case 6 -> new ContainsPosition(LogPosition.read(input));
       case 7 -> new ImportChunk(ImportChunkId.read(input));
       case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
@@ -191,20 +191,33 @@ public sealed interface Query<R> {
     }
   }
 
-  /** The metadata map. */
-  record Metadata() implements Query<Metadata.MetadataSnapshot> {
-    /** The entries, which are at least as new as version. */
-    public record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
-
-    @Override
-    public void write(ByteWriter output) {
-      output.writeByte(5);
+  /** A page of the metadata map, from the entry named firstName, or from the start if it is "". */
+  record Metadata(String firstName) implements Query<Metadata.MetadataPage> {
+    /** Entries of exactly this version. nextName is null on the last page. */
+    public record MetadataPage(
+        long version, Map<String, byte[]> entries, @Nullable String nextName) {
+      public void write(ByteWriter output) {
+        output.writeVarLong(version);
+        Codecs.writeMap(output, entries, ByteWriter::writeByteArray);
+        output.writeBoolean(nextName != null);
+        if (nextName != null) {
+          output.writeString(nextName);
+        }
+      }
     }
 
     @Override
-    public MetadataSnapshot readAnswer(ByteReader input) {
-      return new MetadataSnapshot(
-          input.readVarLong(), Codecs.readMap(input, ByteReader::readByteArray));
+    public void write(ByteWriter output) {
+      output.writeByte(21);
+      output.writeString(firstName);
+    }
+
+    @Override
+    public MetadataPage readAnswer(ByteReader input) {
+      return new MetadataPage(
+          input.readVarLong(),
+          Codecs.readMap(input, ByteReader::readByteArray),
+          input.readBoolean() ? input.readString() : null);
     }
   }
 

@@ -9,6 +9,7 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.storage.KeyValueStore;
@@ -178,11 +179,31 @@ public final class Archive {
 
   /** Returns the entries of one version, which is this archive's or a later one. */
   public Map<String, byte[]> readMetadata() {
+    return readMetadataPage("", Long.MAX_VALUE).entries();
+  }
+
+  /** Like {@link #readMetadata}. Returns at most maxBytes from firstName on, or a single entry. */
+  Query.Metadata.MetadataPage readMetadataPage(String firstName, long maxBytes) {
+    Table table = Table.METADATA;
     while (true) {
       long version = LogState.load(store).metadataVersion;
-      Map<String, byte[]> entries = readTable(Table.METADATA, value -> value);
+      Map<String, byte[]> entries = new HashMap<>();
+      String nextName = null;
+      long byteCount = 0;
+      for (byte[] key :
+          store.scanKeys(table.createKey(firstName), table.getEndKey(), false, Integer.MAX_VALUE)) {
+        byte[] value = store.get(key);
+        if (value != null) {
+          byteCount += key.length + value.length;
+          if (byteCount > maxBytes && !entries.isEmpty()) {
+            nextName = Table.getName(key);
+            break;
+          }
+          entries.put(Table.getName(key), value);
+        }
+      }
       if (LogState.load(store).metadataVersion == version) {
-        return entries;
+        return new Query.Metadata.MetadataPage(version, entries, nextName);
       }
     }
   }

@@ -24,6 +24,8 @@ public final class ArchiveAnswers {
   /** An answer ends with the record that passes this size. */
   private static final int MAX_ANSWER_BYTES = 1 << 20;
 
+  private static final int MAX_METADATA_PAGE_BYTES = 8 << 20;
+
   private static final int MAX_PAGE_RECORDS = 2048;
   private static final int MAX_HISTORY_RECORDS = 1024;
   private static final int MAX_CHANGED_ID_COUNT = 256;
@@ -92,10 +94,8 @@ public final class ArchiveAnswers {
         }
         output.writeByteArray(bytes);
       }
-      case Query.Metadata() -> {
-        output.writeVarLong(state.getMetadataVersion());
-        Codecs.writeMap(output, archive.readMetadata(), ByteWriter::writeByteArray);
-      }
+      case Query.Metadata(String firstName) ->
+          archive.readMetadataPage(firstName, MAX_METADATA_PAGE_BYTES).write(output);
     }
   }
 

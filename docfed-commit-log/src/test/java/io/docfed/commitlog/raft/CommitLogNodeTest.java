@@ -42,6 +42,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,20 @@ class CommitLogNodeTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void readsAndShrinksMetadataThatExceedsOneMessage() {
+    Deadline deadline = Deadline.createUnlimited();
+    int entryCount = 36;
+    for (int i = 0; i < entryCount; i++) {
+      log.putMetadata("user/" + i, new byte[960_000], deadline);
+    }
+    assertThat(log.readMetadata(deadline).size()).isEqualTo(entryCount);
+    log.updateMetadata(_ -> Map.of("user/0", Optional.empty()), deadline);
+    assertThat(cluster.connect().readMetadata(deadline).keySet())
+        .hasSize(entryCount - 1)
+        .doesNotContain("user/0");
   }
 
   @Test

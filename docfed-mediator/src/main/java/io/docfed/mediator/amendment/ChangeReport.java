@@ -296,7 +296,8 @@ final class ChangeReport {
     json.writeStringField("collection", fragment.isHeader() ? null : fragment.name());
     Field keyField = fragment.getKeyField();
     writeValue(json, "key", keyField.type(), guard.isVisible(keyField) ? entry.key : null);
-    json.writeObjectField("sources", entry.sourceNames);
+    json.writeObjectField(
+        "sources", guard.hidesPlacement(context.federation()) ? List.of() : entry.sourceNames);
     List<Field> fields = listShownFields(entry);
     writeRow(json, "before", entry.before, fields);
     writeRow(json, "after", entry.after, fields);

@@ -82,7 +82,7 @@ final class ChangeRouter {
     }
     for (ViewGroup group : headerGroups) {
       if (after != null && (before == null || !hasEqualValues(group.fields(), before, after))) {
-        DocumentValidator.checkHeaderGroup(group, after);
+        DocumentValidator.checkHeaderGroup(group, before, after);
       }
     }
     Set<Source> sourcesWithoutRow =
@@ -124,7 +124,7 @@ final class ChangeRouter {
     Fragment collection = federation.getSchema().getFragment(item.fragmentIndex());
     if (item.after() != null) {
       validator.checkChangedItem(
-          collection, requireNonNull(header.after()), item.before(), item.after());
+          collection, header.before(), requireNonNull(header.after()), item.before(), item.after());
     }
     for (Source source : federation.getGroup(collection).sources()) {
       Row before = selectItem(source, collection, header.before(), item.before());

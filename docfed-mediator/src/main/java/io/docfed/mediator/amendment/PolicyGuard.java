@@ -4,6 +4,7 @@ import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -46,6 +47,10 @@ final class PolicyGuard {
 
   boolean isVisible(Fragment fragment) {
     return access.isVisible(fragment);
+  }
+
+  boolean hidesPlacement(Federation federation) {
+    return access.hidesPlacement(federation.getPartitioningFields());
   }
 
   /** A user cannot put a document where they could not see it. */

@@ -13,8 +13,10 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,27 +42,40 @@ public final class DocumentValidator {
     checkRowSize(federation.getSchema().getHeader(), null, header);
     for (ViewGroup group : federation.getGroups()) {
       if (group.fragment().isHeader()) {
-        checkHolder(group, header, header);
+        checkHolder(group, header, header, _ -> true);
       }
     }
   }
 
-  /** Checks the fields of one part of a header. */
-  public static void checkHeaderGroup(ViewGroup group, Row header) {
+  /**
+   * Checks the fields of one part of a header, which replaces {@code before} unless that is null.
+   */
+  public static void checkHeaderGroup(ViewGroup group, @Nullable Row before, Row header) {
     checkRequiredFields(group.fragment(), group.fields(), header);
-    checkHolder(group, header, header);
+    checkHolder(group, header, header, field -> isChanged(field, before, header));
   }
 
   /** Checks a whole item of the document that has this header. */
   public void checkItem(Fragment collection, Row header, Row item) {
-    checkChangedItem(collection, header, null, item);
+    checkChangedItem(collection, null, header, null, item);
   }
 
-  /** Like {@link #checkItem}, for an item that replaces {@code before} unless that is null. */
-  public void checkChangedItem(Fragment collection, Row header, @Nullable Row before, Row item) {
+  /**
+   * Like {@link #checkItem}, for a header and an item that replace the given ones unless those are
+   * null.
+   */
+  public void checkChangedItem(
+      Fragment collection, @Nullable Row headerBefore, Row header, @Nullable Row before, Row item) {
     checkRowSize(collection, before, item);
     checkRequiredFields(collection, item);
-    checkHolder(federation.getGroup(collection), header, item);
+    checkHolder(
+        federation.getGroup(collection),
+        header,
+        item,
+        field ->
+            field.isHeaderField()
+                ? isChanged(field, headerBefore, header)
+                : isChanged(field, before, item));
   }
 
   /** Throws LIMIT_EXCEEDED if the row is, or grows, too large for a later amendment. */
@@ -123,7 +138,12 @@ public final class DocumentValidator {
     }
   }
 
-  private static void checkHolder(ViewGroup group, Row header, Row row) {
+  private static boolean isChanged(Field field, @Nullable Row before, Row after) {
+    return before == null || !Objects.equals(before.get(field), after.get(field));
+  }
+
+  /** The error quotes only new values, because a stored one may be hidden from the user. */
+  private static void checkHolder(ViewGroup group, Row header, Row row, Predicate<Field> isNew) {
     for (Source source : group.sources()) {
       if (FieldFilter.matchesAll(source.getHeaderSelection(), header)
           && source.getView(group.fragment()).selects(row)) {
@@ -139,7 +159,13 @@ public final class DocumentValidator {
                         source.getView(group.fragment()).selection().stream()))
             .map(FieldFilter::field)
             .distinct()
-            .map(field -> describeValue(field, field.isHeaderField() ? header : row))
+            .sorted(Comparator.comparing(isNew.negate()::test))
+            .map(
+                field ->
+                    isNew.test(field)
+                        ? describeValue(field, field.isHeaderField() ? header : row)
+                        : "its stored values")
+            .distinct()
             .collect(Collectors.joining(" AND "));
     throw new DocfedException(
         ErrorCode.INVALID_REQUEST, "no source holds " + group.fragment() + " with " + values);

@@ -92,6 +92,19 @@ public final class DocumentAccess {
     return !hiddenFields.contains(field) && isVisible(schema.getFragment(field.fragmentIndex()));
   }
 
+  /**
+   * Returns whether the name of the source that holds a visible row could disclose a hidden value.
+   *
+   * @param partitioningFields the fields that the sources' views test
+   */
+  public boolean hidesPlacement(Set<Field> partitioningFields) {
+    return hiddenFields.stream()
+        .anyMatch(
+            field ->
+                partitioningFields.contains(field)
+                    && isVisible(schema.getFragment(field.fragmentIndex())));
+  }
+
   public List<Field> getVisibleFields(Fragment fragment) {
     return fragment.fields().stream().filter(this::isVisible).toList();
   }

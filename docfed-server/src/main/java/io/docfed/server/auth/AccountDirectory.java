@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class AccountDirectory {
   public static final Duration MAX_AGE = Duration.ofSeconds(3);
   public static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(3650);
+
+  /** Every node holds the map in memory, and reads it whole after each change. */
+  private static final long MAX_STORED_BYTES = 32 << 20;
+
   private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
   private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@|+-]{0,127}");
   private static final Logger LOG = LoggerFactory.getLogger(AccountDirectory.class);
@@ -236,10 +240,37 @@ public final class AccountDirectory {
         entries -> {
           Map<String, Optional<byte[]>> changes = new HashMap<>();
           result.set(transaction.apply(Accounts.decode(entries), changes));
+          checkSize(entries, changes);
           return changes;
         });
     readLatest();
     return Objects.requireNonNull(result.get());
+  }
+
+  /** A change that adds no bytes always passes, so that an oversized map can shrink. */
+  private static void checkSize(
+      Map<String, byte[]> entries, Map<String, Optional<byte[]>> changes) {
+    long addedBytes = 0;
+    for (Map.Entry<String, Optional<byte[]>> change : changes.entrySet()) {
+      String key = change.getKey();
+      addedBytes +=
+          measureEntry(key, change.getValue().orElse(null)) - measureEntry(key, entries.get(key));
+    }
+    long totalBytes =
+        addedBytes
+            + entries.entrySet().stream()
+                .mapToLong(entry -> measureEntry(entry.getKey(), entry.getValue()))
+                .sum();
+    if (addedBytes > 0 && totalBytes > MAX_STORED_BYTES) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the users and tokens would take %d bytes, and the limit is %d; delete some, or shorten their row filters"
+              .formatted(totalBytes, MAX_STORED_BYTES));
+    }
+  }
+
+  private static long measureEntry(String key, byte @Nullable [] value) {
+    return value == null ? 0 : key.length() + value.length;
   }
 
   private static Map<String, Optional<byte[]>> listTokenRemovals(

@@ -192,6 +192,43 @@ class AuthenticatorTest {
   }
 
   @Test
+  void refusesOnlyGrowthBeyondTheSizeLimit() throws IOException {
+    putUser(ALICE);
+    String token = issueToken("alice");
+    entries.put("other", new byte[32 << 20]);
+    assertThatThrownBy(() -> issueToken("alice")).hasMessageContaining("the limit is 33554432");
+    assertThat(directory.readLatest().tokensByHash()).hasSize(1);
+
+    directory.deleteUser("alice");
+    assertRefused(createAuthenticator(Duration.ZERO), token);
+    entries.remove("other");
+    putUser(ALICE);
+  }
+
+  @Test
+  void readSendsNoOutputWhileTheAccountsAreTooOld() throws IOException {
+    putUser(ALICE);
+    RequestTracker tracker = createTracker();
+    ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
+    request.setToken(issueToken("alice"));
+    request.start(Duration.ofHours(1).toMillis());
+    try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
+      request.awaitAudit();
+      storeIsDown = true;
+      skewNanos.addAndGet(2 * AccountDirectory.MAX_AGE.toNanos());
+      assertThatThrownBy(request::awaitAudit).hasMessageContaining("no quorum");
+    }
+  }
+
+  private static RequestTracker createTracker() {
+    AdmissionController admission =
+        new AdmissionController(
+            ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
+    return new RequestTracker(
+        admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
+  }
+
+  @Test
   void refusesAJwtWhoseHeaderIsNull() throws IOException {
     assertRefused(createAuthenticator(Duration.ZERO), "bnVsbA.e30.eA");
   }
@@ -237,12 +274,7 @@ class AuthenticatorTest {
   @Test
   void mediatorPartitionedFromTheStoreCancelsRunningReads() throws IOException {
     putUser(ALICE);
-    AdmissionController admission =
-        new AdmissionController(
-            ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
-    RequestTracker tracker =
-        new RequestTracker(
-            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
+    RequestTracker tracker = createTracker();
     ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
     request.setToken(issueToken("alice"));
     Deadline deadline = request.start(Duration.ofHours(1).toMillis()).getDeadline();

@@ -11,7 +11,7 @@ import io.docfed.model.ErrorCode;
 public final class StoredValueException extends DocfedException {
   private final String redactedMessage;
 
-  StoredValueException(String message, String redactedMessage) {
+  public StoredValueException(String message, String redactedMessage) {
     super(ErrorCode.SOURCE_ERROR, message);
     this.redactedMessage = redactedMessage;
   }

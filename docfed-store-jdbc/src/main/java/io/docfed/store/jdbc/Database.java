@@ -6,6 +6,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -177,10 +178,14 @@ final class Database implements AutoCloseable {
         && !isRaised(error)) {
       return createUnreachable(settings, describe(error));
     }
-    return new DocfedException(
-        ErrorCode.SOURCE_ERROR,
-        "source %s: %s".formatted(settings.getSource(), describe(error)),
-        error);
+    String message = "source %s: %s".formatted(settings.getSource(), describe(error));
+    // A data exception, such as that of a cast in a database view, quotes the value in its message.
+    return state.startsWith("22")
+        ? new StoredValueException(
+            message,
+            "source %s: its database cannot evaluate a stored value, with SQLSTATE %s"
+                .formatted(settings.getSource(), state))
+        : new DocfedException(ErrorCode.SOURCE_ERROR, message, error);
   }
 
   /** Like {@link #translateError}, but a value or a row that a table refuses is INVALID_REQUEST. */

@@ -22,9 +22,14 @@ record ViewChoice(
     List<Condition> remaining,
     boolean holdsOutput) {
 
-  /** Returns null unless the conjuncts that the view evaluates imply its filter. */
+  /**
+   * Returns null unless the conjuncts that the view evaluates imply its filter, and rowFilter. If
+   * the view passed hidden documents, they would decide which sources are called, and so whether
+   * the search fails while one is down.
+   */
   static @Nullable ViewChoice divide(
       Condition condition,
+      Condition rowFilter,
       List<Field> outputFields,
       MaterializedView view,
       ConditionTranslator translator) {
@@ -39,6 +44,17 @@ record ViewChoice(
       if (result == null) {
         remaining.add(conjunct);
       } else {
+        covered.add(conjunct);
+        translated.add(result);
+      }
+    }
+    for (Condition conjunct :
+        remaining.isEmpty() ? List.<Condition>of() : rowFilter.getConjuncts()) {
+      if (!covered.contains(conjunct)) {
+        Condition result = translator.translate(conjunct);
+        if (result == null) {
+          return null;
+        }
         covered.add(conjunct);
         translated.add(result);
       }

@@ -236,7 +236,8 @@ final class ViewSession implements ViewAccess.Session {
     ViewChoice best = null;
     for (MaterializedView view : views) {
       ViewChoice choice =
-          ViewChoice.divide(condition, needs.outputFields(), view, createTranslator(view));
+          ViewChoice.divide(
+              condition, runner.getRowFilter(), needs.outputFields(), view, createTranslator(view));
       // A view that no node serves is chosen only to put its whole search under the admission
       // limit.
       if (choice != null
