@@ -4,14 +4,13 @@ import io.docfed.cli.cluster.ClusterImport;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
+import io.docfed.mediator.load.CsvDates;
 import io.docfed.mediator.load.CsvDialect;
+import io.docfed.mediator.load.CsvOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.format.DateTimeFormatter;
-import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,15 +32,22 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--date-format",
       paramLabel = "PATTERN",
-      description = "The form of dates in CSV files, such as d/M/yyyy.")
+      description = "The form of dates in CSV files, such as d/M/yyyy or 'M/d/yyyy h:mm a'.")
   private @Nullable String datePattern;
 
   @Option(
       names = "--dialect",
       paramLabel = "DIALECT",
       description =
-          "How CSV files encode text: csv or raw-csv for that format of docfed sql, or plain. Default: auto, which refuses an ambiguous cell.")
+          "How CSV files encode text: csv or raw-csv for that format of docfed sql, plain or unquoted. Default: auto, which refuses an ambiguous cell.")
   private CsvDialect dialect = CsvDialect.AUTO;
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = "MARK",
+      description =
+          "The decimal mark in CSV files: point or comma. Default: auto, which refuses an ambiguous number.")
+  private CsvOptions.DecimalMark decimalMark = CsvOptions.DecimalMark.AUTO;
 
   @Option(
       names = "--generate",
@@ -67,19 +73,13 @@ final class ImportCommand implements Callable<Integer> {
       } else {
         new ClusterImport(cluster)
             .importFiles(
-                files, datePattern == null ? null : parseDatePattern(datePattern), dialect);
+                files,
+                new CsvOptions(
+                    datePattern == null ? CsvDates.UNAMBIGUOUS : CsvDates.fromPattern(datePattern),
+                    dialect,
+                    decimalMark));
       }
     }
     return 0;
-  }
-
-  private static DateTimeFormatter parseDatePattern(String pattern) {
-    try {
-      // In strict mode y is the year of an era, which needs the era too.
-      return DateTimeFormatter.ofPattern(pattern.replace('y', 'u'), Locale.ENGLISH)
-          .withResolverStyle(ResolverStyle.STRICT);
-    } catch (IllegalArgumentException e) {
-      throw new CommandException("--date-format " + pattern + ": " + e.getMessage());
-    }
   }
 }

@@ -72,6 +72,15 @@ public final class Main {
 
   /** Runs a command in this process and returns its exit code. */
   public static int run(String... arguments) {
+    for (int i = 0; i < arguments.length; i++) {
+      // The JVM puts this character in place of bytes that the locale cannot decode.
+      if (arguments[i].contains("\uFFFD")) {
+        System.err.printf(
+            "docfed: argument %d has bytes that are invalid in the locale's encoding, or U+FFFD; convert it, or pass the text in a UTF-8 file%n",
+            i + 1);
+        return CommandLine.ExitCode.USAGE;
+      }
+    }
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -62,6 +62,15 @@ class ClientCommandsTest {
     assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"amend", "sql"})
+  void argumentWithUndecodableBytesIsNotSent(String command) throws IOException {
+    responses.add(COMMITTED);
+
+    assertThat(runCommand(command, "{\"reason\": \"M\uFFFDller\"}")).isEqualTo(2);
+    assertThat(requestBodies).isEmpty();
+  }
+
   @Test
   void amendFailsAtOnceOnARefusal() throws IOException {
     responses.add(REFUSED);

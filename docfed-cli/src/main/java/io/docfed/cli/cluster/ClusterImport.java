@@ -7,7 +7,7 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.mediator.load.CsvDialect;
+import io.docfed.mediator.load.CsvOptions;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -22,10 +22,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** Runs imports from this process, directly to the source nodes and the commit log. */
 public record ClusterImport(LocalCluster cluster) {
@@ -36,12 +34,11 @@ public record ClusterImport(LocalCluster cluster) {
   /**
    * Imports one JSON Lines file, {@code -} for standard input, or the CSV files of one data set.
    */
-  public void importFiles(
-      List<Path> files, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
+  public void importFiles(List<Path> files, CsvOptions options)
       throws IOException, InterruptedException {
     Path first = files.getFirst();
     if (files.stream().allMatch(file -> file.toString().matches("(?i).*\\.(csv|tsv)(\\.gz)?"))) {
-      runImport(importer -> importer.importCsv(files, dateFormat, dialect));
+      runImport(importer -> importer.importCsv(files, options));
     } else if (files.size() > 1) {
       throw new CommandException(
           "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);

@@ -4,7 +4,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
-import io.docfed.mediator.load.CsvDialect;
+import io.docfed.mediator.load.CsvOptions;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
@@ -113,7 +113,7 @@ final class UpCommand implements Callable<Integer> {
           cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),
           false);
       if (!importFiles.isEmpty()) {
-        new ClusterImport(cluster).importFiles(importFiles, null, CsvDialect.AUTO);
+        new ClusterImport(cluster).importFiles(importFiles, CsvOptions.DEFAULT);
       } else if (dossierCount != null) {
         new ClusterImport(cluster).importGenerated(seed, dossierCount);
       }

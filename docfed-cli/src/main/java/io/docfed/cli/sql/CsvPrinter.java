@@ -44,16 +44,25 @@ final class CsvPrinter implements RowPrinter {
       try (Writer buffer = new OutputStreamWriter(firstRow, StandardCharsets.UTF_8)) {
         writeRow(row, buffer);
       }
-      for (int i = 0; i < columns.size(); i++) {
-        output.write(i == 0 ? "" : ",");
-        writeText(columns.get(i), output);
-      }
-      output.write("\r\n");
+      writeHeader(columns);
       firstRow.asByteSource().asCharSource(StandardCharsets.UTF_8).copyTo(output);
     } finally {
       firstRow.reset();
     }
     hasHeader = true;
+  }
+
+  @Override
+  public void printEmptyResult(List<String> columnNames) throws IOException {
+    writeHeader(columnNames);
+  }
+
+  private void writeHeader(List<String> columnNames) throws IOException {
+    for (int i = 0; i < columnNames.size(); i++) {
+      output.write(i == 0 ? "" : ",");
+      writeText(columnNames.get(i), output);
+    }
+    output.write("\r\n");
   }
 
   @Override

@@ -84,6 +84,7 @@ final class QueryOptions {
         MediatorClient.createObject()
             .put("sql", sql)
             .put("page_size", Long.MAX_VALUE)
+            .put("describe_columns", true)
             .put("allow_partial", allowPartial)
             .put("max_collection_size", maxCollectionSize)
             .put("snapshot", snapshot)

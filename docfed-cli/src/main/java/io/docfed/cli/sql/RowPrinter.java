@@ -2,6 +2,7 @@ package io.docfed.cli.sql;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
 /** Prints rows as they arrive, in memory that is bounded whatever their number and size. */
@@ -11,6 +12,9 @@ interface RowPrinter {
 
   /** Consumes the object that the parser is at the start of. */
   void printRow(JsonParser row) throws IOException;
+
+  /** Called instead of {@link #printRow} if the result has no rows. */
+  default void printEmptyResult(List<String> columnNames) throws IOException {}
 
   /** Returns the number of rows whose _truncated key the format has omitted. */
   default long getUnmarkedTruncationCount() {

@@ -12,10 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,34 +66,17 @@ final class StatementRunner {
   }
 
   private JsonNode exportRows(JsonParser body, Path file, String sql) throws IOException {
-    // A device or a pipe cannot be replaced, and has no earlier content to keep.
-    boolean isReplaced =
-        !Files.exists(file) || Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS);
-    Path target =
-        isReplaced
-            ? Files.createTempFile(file.toAbsolutePath().getParent(), ".docfed-", ".partial")
-            : file;
-    if (isReplaced) {
-      // Ctrl-C ends the process without running the finally block.
-      target.toFile().deleteOnExit();
-    }
-    try {
+    try (OutputFile outputFile = new OutputFile(file)) {
       JsonNode summary;
-      try (Writer output = Files.newBufferedWriter(target)) {
+      try (Writer output = outputFile.openWriter()) {
         if (options.getFormat(isTerminal) == OutputFormat.CSV) {
           // Without a byte order mark, Excel does not read the file as UTF-8.
           output.write('\uFEFF');
         }
         summary = printRows(body, output, sql);
       }
-      if (isReplaced) {
-        Files.move(target, file, StandardCopyOption.ATOMIC_MOVE);
-      }
+      outputFile.commit();
       return summary;
-    } finally {
-      if (isReplaced) {
-        Files.deleteIfExists(target);
-      }
     }
   }
 
@@ -124,6 +104,9 @@ final class StatementRunner {
     } catch (IOException e) {
       throw new IOException(
           "the result is incomplete after " + rowCount + " rows: " + e.getMessage(), e);
+    }
+    if (rowCount == 0 && summary.has("columns")) {
+      printer.printEmptyResult(summary.get("columns").findValuesAsText("name"));
     }
     printer.finish();
     output.flush();

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jline.terminal.Terminal;
@@ -107,6 +108,16 @@ class ShellTest {
     "'  =1', true",
     "0101, true",
     "12E5, true",
+    "0101.21, true",
+    "8471.30, true",
+    "'8471,30', true",
+    "'1,234,567', true",
+    "1.5E3, true",
+    ".5, true",
+    "50%, true",
+    "(12), true",
+    "2026-03-01, false",
+    "12 Main Street, false",
     "1234567890123456, true",
     "'''=1', true",
     "'''s-Hertogenbosch', false",
@@ -149,6 +160,34 @@ class ShellTest {
     assertThatThrownBy(() -> run(null)).isInstanceOfAny(IOException.class, CommandException.class);
     assertThat(options.output).hasContent("old");
     assertThat(directory.toFile().list()).containsExactly("export.csv");
+  }
+
+  @Test
+  void exportThroughALinkReplacesItsTargetOnlyOnSuccess() throws Exception {
+    Path target = Files.writeString(directory.resolve("march.jsonl"), "old");
+    Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));
+    options.output = Files.createSymbolicLink(directory.resolve("latest"), target.getFileName());
+    response = "{\"rows\":[{\"a\":1}],\"error\":{\"code\":\"TIMEOUT\"}}";
+
+    assertThatThrownBy(() -> run(null)).isInstanceOf(CommandException.class);
+    assertThat(target).hasContent("old");
+
+    response = createResponse("{\"a\":2}");
+    run(null);
+    assertThat(options.output).isSymbolicLink();
+    assertThat(target).hasContent("{\"a\":2}");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+        .isEqualTo("rw-r-----");
+  }
+
+  @Test
+  void csvOfNoRowsHasItsHeader() throws Exception {
+    response =
+        """
+        {"rows":[],"complete":true,"columns":[{"name":"id","type":"BIGINT"},{"name":"a","type":null}]}""";
+
+    assertThat(run(OutputFormat.CSV)).isEqualTo("\"id\",\"a\"\r\n");
+    assertThat(requests.getFirst().path("describe_columns").asBoolean()).isTrue();
   }
 
   @Test

@@ -158,7 +158,9 @@ final class RequestParser {
 
   /** Ids are stored as UTF-8, which cannot distinguish unpaired surrogates. */
   static String checkAmendmentId(String text) {
-    if (text.isEmpty() || text.length() > MAX_ID_LENGTH || !UTF_8.newEncoder().canEncode(text)) {
+    if (text.isEmpty()
+        || countCharacters(text) > MAX_ID_LENGTH
+        || !UTF_8.newEncoder().canEncode(text)) {
       throw Refusals.createInvalid(
           "amendment_id must be 1 to " + MAX_ID_LENGTH + " Unicode characters");
     }
@@ -174,10 +176,18 @@ final class RequestParser {
 
   private static String readText(JsonParser parser, String name, int maxLength) throws IOException {
     DocumentParser.checkToken(parser, JsonToken.VALUE_STRING, name);
-    if (parser.getTextLength() > maxLength) {
+    if (parser.getTextLength() > 2 * maxLength || countCharacters(parser.getText()) > maxLength) {
       throw Refusals.createInvalid(name + " is longer than " + maxLength + " characters");
     }
-    return parser.getText();
+    String text = parser.getText();
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw Refusals.createInvalid(name + " contains an unpaired surrogate");
+    }
+    return text;
+  }
+
+  private static int countCharacters(String text) {
+    return text.codePointCount(0, text.length());
   }
 
   private static long readVersion(JsonParser parser) throws IOException {

@@ -16,11 +16,16 @@ public enum CsvDialect {
   /** Text is unchanged, and {@code ""} is the empty string. */
   RAW_CSV,
   /** Text is unchanged, and {@code ""} in a nullable column is NULL. */
-  PLAIN;
+  PLAIN,
+  /** Text is unchanged, and a quote is an ordinary character. */
+  UNQUOTED;
+
+  /** Any number but a short integer without leading zeros, in the notation of any locale. */
+  private static final String ALTERED_NUMBER =
+      "(?!(0|[1-9]\\d{0,10}+)\\s*+$)\\(?+\\p{Sc}?+(\\d{1,3}([.,]\\d{3}){1,6}([.,]\\d*+)?|\\d++([.,]\\d*+)?+|[.,]\\d++)([eE][+-]?\\d++)?+\\h?+[%\\p{Sc}]?+\\)?+";
 
   private static final Pattern NEEDS_ESCAPE =
-      Pattern.compile(
-          "'*+([\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]|\\s*+(0\\d++|\\d{12,}+|\\d++[eE][+-]?\\d++)\\s*+$)");
+      Pattern.compile("'*+([\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]|\\s*+" + ALTERED_NUMBER + "\\s*+$)");
 
   /**
    * Returns whether a spreadsheet would run text as a formula, or turn it into a number with other
@@ -30,13 +35,18 @@ public enum CsvDialect {
     return NEEDS_ESCAPE.matcher(text).lookingAt();
   }
 
+  /** Returns whether docfed sql wrote the file. */
+  boolean isExport() {
+    return this == CSV || this == RAW_CSV;
+  }
+
   String unescapeText(String fieldName, String cell) {
     if (!cell.startsWith("'") || !needsEscape(cell)) {
       return cell;
     }
     return switch (this) {
       case CSV -> cell.substring(1);
-      case RAW_CSV, PLAIN -> cell;
+      case RAW_CSV, PLAIN, UNQUOTED -> cell;
       case AUTO ->
           throw new DocfedException(
               ErrorCode.INVALID_REQUEST,

@@ -1,5 +1,8 @@
 package io.docfed.mediator.load;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -15,6 +18,7 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -22,15 +26,16 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.format.DateTimeFormatter;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -41,12 +46,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The CSV file of one fragment. Its header row is the first line that names the identity, and
- * decides the delimiter and the fragment. Lines above it, empty rows and empty unnamed columns are
- * skipped.
+ * decides the delimiter and the fragment. Title lines above it, empty rows and empty unnamed
+ * columns are skipped.
  */
 final class CsvFile {
   private static final int MAX_PREAMBLE_CHARACTERS = 1 << 16;
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final List<String> OFTEN_UNQUOTED_DELIMITERS = List.of("\t", "|");
+  private static final Pattern NEEDLESS_QUOTES = Pattern.compile("(?<!\")\"[\\w.-]++\"(?!\")");
+  private static final Pattern NUMERIC_ID = Pattern.compile("[\\s\"]*+\\d[\\d.,'E+\\h\"]*+");
   private static final Pattern QUOTED_ROW =
       Pattern.compile("(?:\"[^\"]*+\"(?:,(?=\"))?+)++(?:\\n|\\z)");
 
@@ -61,6 +69,7 @@ final class CsvFile {
   private final CSVFormat format;
   private final Location headerLocation;
   private final List<String> columnNames;
+  private final int identityIndex;
   private final Fragment fragment;
   private final CsvValues values;
 
@@ -77,49 +86,43 @@ final class CsvFile {
     this.format = format;
     this.headerLocation = headerLocation;
     this.columnNames = columnNames;
+    identityIndex = columnNames.indexOf(schema.identityName());
     this.fragment = fragment;
     this.values = values;
     checkColumns();
   }
 
-  static CsvFile inspect(
-      Path file, Schema schema, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
+  static CsvFile inspect(Path file, Schema schema, CsvOptions options, CsvNumbers numbers)
       throws IOException {
-    char[] preamble = new char[MAX_PREAMBLE_CHARACTERS];
-    List<String> lines;
-    try (Reader reader = openReader(file)) {
-      lines = new String(preamble, 0, IOUtils.read(reader, preamble)).lines().toList();
-    }
+    List<String> lines = readFirstLines(file);
     for (int i = 0; i < lines.size(); i++) {
       for (String delimiter : DELIMITERS) {
         List<String> names =
-            Pattern.compile(Pattern.quote(delimiter))
-                .splitAsStream(lines.get(i))
-                .map(
-                    name ->
-                        name.replace('"', ' ')
-                            .strip()
-                            .toLowerCase(Locale.ROOT)
-                            .replaceAll("[ -]", "_"))
-                .toList();
+            Splitter.on(delimiter).splitToStream(lines.get(i)).map(CsvFile::toColumnName).toList();
         if (names.size() > 1 && names.contains(schema.identityName())) {
-          CSVFormat format =
+          CSVFormat.Builder format =
               CSVFormat.RFC4180
                   .builder()
                   .setDelimiter(delimiter)
                   .setIgnoreSurroundingSpaces(true)
                   .setNullString("")
-                  .setQuoteMode(QuoteMode.ALL_NON_NULL)
-                  .get();
-          Fragment fragment = findFragment(file, schema, names);
+                  .setQuoteMode(QuoteMode.ALL_NON_NULL);
+          if (options.dialect() == CsvDialect.UNQUOTED) {
+            format.setQuote(null);
+          }
+          Location headerLocation = new Location(file.toString(), i + 1);
+          Fragment fragment = CsvFragments.findFragment(file, headerLocation, schema, names);
           CsvValues values =
               new CsvValues(
                   delimiter.equals(";"),
-                  dateFormat,
-                  dialect,
+                  numbers,
+                  options.dates(),
+                  options.dialect(),
                   mayBeExport(schema, fragment, names, lines.subList(i, lines.size())));
-          return new CsvFile(
-              file, schema, format, new Location(file.toString(), i + 1), names, fragment, values);
+          CsvFile csv =
+              new CsvFile(file, schema, format.get(), headerLocation, names, fragment, values);
+          csv.checkTitleLines(lines.subList(0, i));
+          return csv;
         }
       }
     }
@@ -130,21 +133,119 @@ final class CsvFile {
                 + ", separated by commas, semicolons, tabs or bars");
   }
 
-  private static Fragment findFragment(Path file, Schema schema, List<String> columnNames) {
-    return Collections.max(
-        schema.fragments(),
-        Comparator.<Fragment>comparingLong(
-                candidate ->
-                    columnNames.stream().filter(name -> candidate.findField(name) != null).count())
-            .thenComparing(
-                candidate ->
-                    file.getFileName()
-                        .toString()
-                        .toLowerCase(Locale.ROOT)
-                        .contains(candidate.name())));
+  private static List<String> readFirstLines(Path file) throws IOException {
+    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          file + " is not a regular file; CSV is read twice, so save a pipe's output first");
+    }
+    char[] preamble = new char[MAX_PREAMBLE_CHARACTERS];
+    try (InputStream raw = Files.newInputStream(file)) {
+      try (Reader reader = openReader(raw)) {
+        return new String(preamble, 0, IOUtils.read(reader, preamble)).lines().toList();
+      } catch (IOException e) {
+        throw createReadError(new Location(file.toString(), 1), e);
+      }
+    }
   }
 
-  /** docfed sql quotes every column name, and no number. The lines start with the header row. */
+  private static String toColumnName(String cell) {
+    return cell.replace('"', ' ')
+        .replace('\uFEFF', ' ')
+        .strip()
+        .toLowerCase(Locale.ROOT)
+        .replace(' ', '_')
+        .replace('-', '_');
+  }
+
+  private void checkTitleLines(List<String> lines) {
+    for (int i = 0; i < lines.size(); i++) {
+      if (isDataRow(splitLine(lines.get(i)))) {
+        throw new Location(file.toString(), i + 1)
+            .createError(
+                "this line looks like a data row, but the header row is on line %d; move the header row to the top"
+                    .formatted(headerLocation.line()));
+      }
+    }
+  }
+
+  /** Splits one line by itself, and ignores quotes if they are not balanced. */
+  private List<@Nullable String> splitLine(String line) {
+    try (CSVParser parser = CSVParser.parse(line, format)) {
+      Iterator<CSVRecord> records = parser.iterator();
+      return Arrays.asList(records.hasNext() ? records.next().values() : new String[0]);
+    } catch (IOException | UncheckedIOException _) {
+      return Arrays.asList(line.split(Pattern.quote(format.getDelimiterString()), -1));
+    }
+  }
+
+  /** Returns whether the cells have the shape of a row, even if some value is invalid. */
+  private boolean isDataRow(List<@Nullable String> cells) {
+    if (!hasColumnCount(cells)) {
+      return false;
+    }
+    String id = cells.get(identityIndex);
+    if (id == null || id.isBlank()) {
+      return false;
+    }
+    List<Field> requiredFields =
+        fragment.getDeclaredFields().stream().filter(field -> !field.nullable()).toList();
+    // A spreadsheet pads a title with delimiters.
+    boolean hasOtherValue = cells.stream().filter(CsvFile::hasValue).count() > 1;
+    return schema.identityType().isText()
+        ? hasOtherValue
+            && requiredFields.stream()
+                .allMatch(field -> hasValue(cells.get(columnNames.indexOf(field.name()))))
+        : NUMERIC_ID.matcher(id).matches() && (hasOtherValue || requiredFields.isEmpty());
+  }
+
+  /** A row may omit only the header row's trailing unnamed columns. */
+  private boolean hasColumnCount(List<@Nullable String> cells) {
+    return cells.size() <= columnNames.size()
+        && columnNames.subList(cells.size(), columnNames.size()).stream().allMatch(String::isEmpty);
+  }
+
+  private static boolean hasValue(@Nullable String cell) {
+    return cell != null && !cell.isBlank();
+  }
+
+  /** Only a quoted cell can be white space, so such a row is not an empty line of a spreadsheet. */
+  private boolean hasBlankTextId(List<@Nullable String> cells) {
+    return schema.identityType().isText()
+        && identityIndex < cells.size()
+        && !Strings.isNullOrEmpty(cells.get(identityIndex));
+  }
+
+  /** Concatenated files repeat the header row, possibly with a byte order mark. */
+  private void checkNotHeaderRow(List<@Nullable String> cells) {
+    if (hasColumnCount(cells)
+        && IntStream.range(0, cells.size())
+            .allMatch(
+                i -> toColumnName(Strings.nullToEmpty(cells.get(i))).equals(columnNames.get(i)))) {
+      throw new DocfedException(ErrorCode.INVALID_REQUEST, "the header row is repeated");
+    }
+  }
+
+  /** In a file without quoting, two stray quotes would make one value of all rows between them. */
+  private void checkMultilineRow(List<@Nullable String> cells) {
+    if (values.dialect().isExport()
+        || !OFTEN_UNQUOTED_DELIMITERS.contains(format.getDelimiterString())
+        || cells.stream()
+            .noneMatch(cell -> cell != null && (cell.contains("\n") || cell.contains("\r")))) {
+      return;
+    }
+    String text = Joiner.on(format.getDelimiterString()).useForNull("").join(cells);
+    if (text.lines().map(this::splitLine).filter(this::isDataRow).limit(2).count() == 2) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "a quoted value spans lines that look like rows; run docfed import with --dialect unquoted if quotes are ordinary characters in this file, or with --dialect raw-csv if it is one value");
+    }
+  }
+
+  /**
+   * docfed sql quotes every column name, and no number. COPY quotes only where it must, so also an
+   * empty string. The lines start with the header row.
+   */
   private static boolean mayBeExport(
       Schema schema, Fragment fragment, List<String> names, List<String> lines) {
     boolean hasNumberColumn =
@@ -153,7 +254,8 @@ final class CsvFile {
                 .anyMatch(field -> field.type().isNumeric() && names.contains(field.name()));
     String rows = String.join("\n", lines.subList(1, lines.size())).strip();
     return QUOTED_ROW.matcher(lines.getFirst()).matches()
-        && !(hasNumberColumn && QUOTED_ROW.matcher(rows).lookingAt());
+        ? !(hasNumberColumn && QUOTED_ROW.matcher(rows).lookingAt())
+        : !NEEDLESS_QUOTES.matcher(rows).find();
   }
 
   Fragment getFragment() {
@@ -163,7 +265,8 @@ final class CsvFile {
   /** Passes each row to {@code sink}, with its value in the encoding of {@link Row#write}. */
   void readRows(Consumer<IdSorter.Entry> sink) {
     Location location = headerLocation;
-    try (BufferedReader reader = openReader(file)) {
+    try (InputStream raw = Files.newInputStream(file);
+        BufferedReader reader = openReader(raw)) {
       for (long i = 0; i < headerLocation.line(); i++) {
         reader.readLine();
       }
@@ -176,7 +279,9 @@ final class CsvFile {
           return;
         }
         List<@Nullable String> cells = Arrays.asList(records.next().values());
-        if (cells.stream().anyMatch(cell -> cell != null && !cell.isBlank())) {
+        if (cells.stream().anyMatch(CsvFile::hasValue) || hasBlankTextId(cells)) {
+          checkNotHeaderRow(cells);
+          checkMultilineRow(cells);
           sink.accept(parseRow(cells, location.line()));
         }
       }
@@ -187,10 +292,15 @@ final class CsvFile {
         throw location.createError(
             "a quote is not closed, or a quote inside a quoted value is not doubled");
       }
-      throw e;
+      throw createReadError(location, Objects.requireNonNull(e.getCause()));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw createReadError(location, e);
     }
+  }
+
+  private static DocfedException createReadError(Location location, IOException cause) {
+    return location.createError(
+        "the input is truncated or unreadable after this line: " + cause.getMessage());
   }
 
   private IdSorter.Entry parseRow(List<@Nullable String> cells, long line) {
@@ -215,13 +325,24 @@ final class CsvFile {
                     schema.identityType().isText()
                         ? values.dialect().unescapeText(name, cell)
                         : values.normalizeNumber(name, DataType.BIGINT, cell));
-      } else if (cell != null && !cell.isBlank()) {
+      } else if (hasValue(cell)) {
         throw new DocfedException(
             ErrorCode.INVALID_REQUEST,
             "column "
                 + (i + 1)
                 + " has a value but no name; quote any value that contains the delimiter");
       }
+    }
+    if (!hasColumnCount(cells)) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "the row has %d cells, but the header row has %d; %s"
+              .formatted(
+                  cells.size(),
+                  columnNames.size(),
+                  cells.size() > columnNames.size()
+                      ? "quote any value that contains the delimiter"
+                      : "check that the file is whole, and write a delimiter for each empty cell"));
     }
     if (id == null) {
       throw new DocfedException(
@@ -257,10 +378,10 @@ final class CsvFile {
     }
   }
 
-  private static BufferedReader openReader(Path file) throws IOException {
+  private static BufferedReader openReader(InputStream raw) throws IOException {
     return new BufferedReader(
         new InputStreamReader(
-            TextStreams.openUtf8(Files.newInputStream(file)),
+            TextStreams.openUtf8(raw),
             StandardCharsets.UTF_8
                 .newDecoder()
                 .onMalformedInput(CodingErrorAction.REPLACE)

@@ -15,7 +15,6 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -49,15 +48,12 @@ final class CsvInput implements DocumentInput {
     sorter = new IdSorter(schema, temporaryDirectory);
   }
 
-  void readFiles(
-      List<Path> files,
-      @Nullable DateTimeFormatter dateFormat,
-      CsvDialect dialect,
-      Consumer<String> progress)
+  void readFiles(List<Path> files, CsvOptions options, Consumer<String> progress)
       throws IOException {
+    CsvNumbers numbers = new CsvNumbers(options.decimalMark());
     List<CsvFile> csvFiles = new ArrayList<>();
     for (Path file : files) {
-      CsvFile csv = CsvFile.inspect(file, schema, dateFormat, dialect);
+      CsvFile csv = CsvFile.inspect(file, schema, options, numbers);
       String other = fileNames.put(csv.getFragment().index(), file.toString());
       if (other != null) {
         throw new DocfedException(

@@ -25,7 +25,6 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -45,7 +44,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,16 +106,10 @@ public final class Importer {
     }
   }
 
-  /**
-   * Imports one CSV file for the header and one for each collection that has items.
-   *
-   * @param dateFormat reads dates that do not start with the year, or null to reject ambiguous ones
-   */
-  public Result importCsv(
-      List<Path> files, @Nullable DateTimeFormatter dateFormat, CsvDialect dialect)
-      throws IOException {
+  /** Imports one CSV file for the header and one for each collection that has items. */
+  public Result importCsv(List<Path> files, CsvOptions options) throws IOException {
     try (CsvInput input = new CsvInput(federation, temporaryDirectory)) {
-      input.readFiles(files, dateFormat, dialect, progress);
+      input.readFiles(files, options, progress);
       return importDocuments(input);
     }
   }

@@ -7,6 +7,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
@@ -27,7 +28,7 @@ public final class TextStreams {
     buffered.reset();
     BOMInputStream text =
         BOMInputStream.builder()
-            .setInputStream(isGzipped ? new GZIPInputStream(buffered, BUFFER_BYTES) : buffered)
+            .setInputStream(isGzipped ? openGzip(buffered) : buffered)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     if (!text.hasBOM() || text.hasBOM(ByteOrderMark.UTF_8)) {
@@ -37,6 +38,14 @@ public final class TextStreams {
         .setReader(
             new InputStreamReader(text, Charset.forName(text.getBOMCharsetName()).newDecoder()))
         .setCharset(StandardCharsets.UTF_8)
+        .get();
+  }
+
+  /** Unlike {@link GZIPInputStream}, this fails at a damaged member header or trailing bytes. */
+  private static InputStream openGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(input)
+        .setDecompressConcatenated(true)
         .get();
   }
 }

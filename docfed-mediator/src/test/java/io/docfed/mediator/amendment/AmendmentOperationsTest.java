@@ -32,6 +32,16 @@ class AmendmentOperationsTest extends AmendmentFixture {
   }
 
   @Test
+  void reasonIsLimitedInCharactersInsteadOfUtf16Units() {
+    String reason = Character.toString(0x1F600).repeat(RequestParser.MAX_REASON_LENGTH);
+    String body = createBody("id", "'set': {'total': 2}, 'reason': '" + reason + "'");
+
+    assertThat(
+            send(createCoordinator(AmendmentCoordinator.Peers.NONE), body, Principal.ADMINISTRATOR))
+        .isEqualTo(new AmendmentOutcome.Committed(2));
+  }
+
+  @Test
   void upsertMergesFieldsAndMovesAnItemBetweenPartitions() {
     commit(
         "'upsert': {'items': [{'number': 1, 'shipped': '2020-01-01'},"
@@ -79,6 +89,7 @@ class AmendmentOperationsTest extends AmendmentFixture {
           'set': {'region': 'W'} | INVALID_REQUEST | no source holds
           'set': {'total': null} | INVALID_REQUEST | total is required
           'set': {'total': 1.001} | INVALID_REQUEST | total
+          'set': {'total': 1}, 'reason': 'cut \\ud83d' | INVALID_REQUEST | reason contains an unpaired surrogate
           'set': {'totl': 1} | INVALID_REQUEST | did you mean
           'set': {'_version': 1} | INVALID_REQUEST | belong to the engine
           'set': {'order_id': 2} | INVALID_REQUEST | identity

@@ -20,7 +20,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -173,7 +172,7 @@ class ImporterTest {
         BYTE_ORDER_MARK
             + "Orders of March;;;\r\n\r\nTotal;Order ID;REGION;Note;\r\n1.234,50;300;S;\"caf\u00e9, \"\"x\"\"\";\r\n;;;;\r\n\"3\"; 7 ;N;\"\";\r\n",
         "order_id\tnumber\tshipped\n300\t2\t1/3/2026\n300\t1\t01.02.2026 00:00",
-        DateTimeFormatter.ofPattern("d/M/uuuu"));
+        "d/M/uuuu");
     assertThat(shards.listCommitted()).isEqualTo(EXPECTED);
   }
 
@@ -243,7 +242,10 @@ class ImporterTest {
     Path file =
         Files.writeString(
             directory.resolve("a.csv"), QUOTED_HEADER + "7,\"N\",3,\"" + cell + "\"\r\n");
-    createImporter().importCsv(List.of(file), null, dialect);
+    createImporter()
+        .importCsv(
+            List.of(file),
+            new CsvOptions(CsvDates.UNAMBIGUOUS, dialect, CsvOptions.DecimalMark.AUTO));
     assertThat(shards.listCommitted().get("north"))
         .containsExactly(
             new Document(
@@ -254,7 +256,7 @@ class ImporterTest {
   void namesLineThatIsNotUtf8() throws IOException {
     Path file =
         Files.writeString(directory.resolve("a.csv"), ORDERS_CSV, StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(() -> createImporter().importCsv(List.of(file), null, CsvDialect.AUTO))
+    assertThatThrownBy(() -> createImporter().importCsv(List.of(file), CsvOptions.DEFAULT))
         .hasMessageContaining("line 2: note is not UTF-8 text");
   }
 
@@ -297,7 +299,7 @@ class ImporterTest {
           pool.submit(
               () -> {
                 importingThread.complete(Thread.currentThread());
-                return importer.importCsv(files, null, CsvDialect.AUTO);
+                return importer.importCsv(files, CsvOptions.DEFAULT);
               });
       try {
         otherBlocked.get(1, TimeUnit.MINUTES);
@@ -321,15 +323,16 @@ class ImporterTest {
     return createImporter().importJsonLines("in", new ByteArrayInputStream(text.getBytes(UTF_8)));
   }
 
-  private void importCsv(String orders, String items, DateTimeFormatter dateFormat)
-      throws IOException {
+  private void importCsv(String orders, String items, String dateFormat) throws IOException {
     createImporter()
         .importCsv(
             List.of(
                 Files.writeString(directory.resolve("b.csv"), items),
                 Files.writeString(directory.resolve("a.csv"), orders)),
-            dateFormat,
-            CsvDialect.AUTO);
+            new CsvOptions(
+                dateFormat == null ? CsvDates.UNAMBIGUOUS : CsvDates.fromPattern(dateFormat),
+                CsvDialect.AUTO,
+                CsvOptions.DecimalMark.AUTO));
   }
 
   private static String createOrders(LongStream ids) {

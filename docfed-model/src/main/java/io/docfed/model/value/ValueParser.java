@@ -9,6 +9,7 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.LocalDateTime;
 
 /**
  * Converts text to stored values without rounding. A value that does not fit its type throws
@@ -130,7 +131,11 @@ public final class ValueParser {
                     : "2026-03-01T08:30:00Z, with at most 6 fractional digits"));
       }
       if (!isDate) {
-        return type.toStoredScale(parsed.toUtc()).longValueExact();
+        LocalDateTime time = parsed.toUtc();
+        if (time.getYear() < 1 || time.getYear() > 9999) {
+          throw createError(name, text, "is outside the years 1 to 9999 in UTC");
+        }
+        return type.toStoredScale(time).longValueExact();
       }
       if (parsed.localTime().toLocalTime().toSecondOfDay() != 0
           || parsed.fraction().signum() != 0) {
