@@ -11,3 +11,5 @@
 **Test.** `RowSizeTest`.
 
 **Cost.** A new limit. A stored or adopted header above 8 MiB still accepts only an amendment that shrinks it, or a `drop`.
+
+The script's control, which amends a header of 7 MB, got 202 `pending` in 2 of 3 runs on a heavily loaded machine, and in 1 of 2 runs before the fix. That was not investigated.

@@ -225,18 +225,29 @@ class OwnerRowsTest {
               "orders", 5, Json.parse("{\"set\": {\"region\": \"N\", \"reference\": \"moved\"}}"))
           .requireError(400, "INVALID_REQUEST");
       // north handles prepares in order, so it has then saved the intent of the move.
-      setReference(client, 3, "later").requireSuccess();
+      long version = setReference(client, 3, "later").requireSuccess().get("version").asLong();
       federation.stopSource("north");
       federation.startStoppedSources();
-      assertThat(setReference(client, 4, "moved").requireError(400, "INVALID_REQUEST"))
-          .contains("reserved", "orders_reference_key");
+      // The reservation survives the restart, and ends only with a fence, which takes a number.
+      assertThat(setReference(client, 4, "moved").requireSuccess().get("version").asLong())
+          .isGreaterThan(version + 1);
+
+      client
+          .sendAmendment(
+              "orders",
+              5,
+              Json.parse("{\"set\": {\"region\": \"N\", \"reference\": \"imported\"}}"))
+          .requireError(400, "INVALID_REQUEST");
+      version = setReference(client, 3, "latest").requireSuccess().get("version").asLong();
       assertThat(
               client
                   .sendPost(
-                      "/v1/imports", "{\"id\": 6, \"region\": \"N\", \"reference\": \"moved\"}")
-                  .requireError(400, "INVALID_REQUEST"))
-          .contains("a prepared amendment", "orders_reference_key");
-      assertThat(client.sendQuery(SEARCH).getColumn("id")).hasSize(5);
+                      "/v1/imports", "{\"id\": 6, \"region\": \"N\", \"reference\": \"imported\"}")
+                  .requireSuccess()
+                  .get("snapshot")
+                  .asLong())
+          .isGreaterThan(version + 1);
+      assertThat(client.sendQuery(SEARCH).getColumn("id")).hasSize(6);
     }
   }
 

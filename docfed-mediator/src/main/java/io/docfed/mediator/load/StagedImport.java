@@ -22,11 +22,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 
 /** The shards' parts of one import, from the first document to the log entry. Thread-safe. */
-final class StagedImport {
+final class StagedImport implements AutoCloseable {
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(2);
 
   private final Federation federation;
@@ -36,6 +39,9 @@ final class StagedImport {
   private final Map<Shard, ShardImport> parts = new ConcurrentHashMap<>();
   private final Map<Shard, Load> loads = new ConcurrentHashMap<>();
   private final Map<String, byte[]> manifests = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService renewer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("import-lease").factory());
   private volatile boolean mayHaveCommitted;
 
   private record Load(BulkLoad target, ReentrantLock lock) {}
@@ -45,6 +51,19 @@ final class StagedImport {
     this.writer = writer;
     this.importId = importId;
     this.deadline = deadline;
+    long intervalMillis = ShardImport.RENEWAL_INTERVAL.toMillis();
+    var _ =
+        renewer.scheduleWithFixedDelay(
+            () -> parts.values().forEach(ShardImport::renewLease),
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Stops renewing the lease. */
+  @Override
+  public void close() {
+    renewer.shutdownNow();
   }
 
   /** Begins the shard's part again, on all replicas, including those that failed before. */
@@ -153,6 +172,7 @@ final class StagedImport {
 
   /** Deletes the staged data, unless the import may have committed. */
   void discardUnlessCommitted() {
+    close();
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
       parts.values().forEach(ShardImport::discard);

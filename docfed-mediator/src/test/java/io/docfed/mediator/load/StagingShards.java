@@ -104,6 +104,9 @@ final class StagingShards implements ShardWriter, SourceClient {
       }
 
       @Override
+      public void renewLease() {}
+
+      @Override
       public void discard() {
         parts.remove(shard);
       }

@@ -6,6 +6,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Document;
 import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseStream;
@@ -117,6 +118,17 @@ final class RemoteImport implements ShardImport {
     request.writeVarLong(documentCount.get());
     awaitWrite(startWrite(SourceMethods.FINISH_IMPORT, request.toByteArray()));
     return manifest;
+  }
+
+  @Override
+  public void renewLease() {
+    new QuorumWrite(replicaSet)
+        .send(
+            replicaSet.replicas,
+            Lane.INTERACTIVE,
+            SourceMethods.RENEW_IMPORT,
+            Codecs.encode(output -> output.writeString(importId)),
+            Deadline.after(DISCARD_TIMEOUT));
   }
 
   @Override

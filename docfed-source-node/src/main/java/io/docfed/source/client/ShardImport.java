@@ -2,6 +2,7 @@ package io.docfed.source.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.source.store.BulkLoad;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -10,6 +11,9 @@ import java.util.function.LongConsumer;
  * entry that names the import. Thread-safe, and all methods block.
  */
 public interface ShardImport {
+  /** How often an importer calls {@link #renewLease}. */
+  Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   /**
    * Begins a load for one thread, which streams documents to the replicas. Add only the non-empty
    * result of {@link Source#select} for ids of this shard, with {@code _version} null or 0.
@@ -30,6 +34,12 @@ public interface ShardImport {
    */
   @CanIgnoreReturnValue
   byte[] finish();
+
+  /**
+   * Tells the replicas, without blocking, that the importer still runs. They abandon an import
+   * otherwise.
+   */
+  void renewLease();
 
   /** Deletes the staged data where it can. Only for an import that can never commit. */
   void discard();

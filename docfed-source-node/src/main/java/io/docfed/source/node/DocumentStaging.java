@@ -47,9 +47,12 @@ final class DocumentStaging {
 
   private static final String IMAGE_PREFIX = "image/";
 
+  /** Each takes the disk space of a large document. */
+  private static final int MAX_STALE_COUNT = 16;
+
   /** The images are empty for an insert, whose import id is the staging id. */
   private record StagedDocument(
-      String stagingId, DocumentId id, long snapshot, List<StagedImage> images) {}
+      String stagingId, DocumentId id, long snapshot, List<StagedImage> images, long startNanos) {}
 
   private final Schema schema;
   private final Source source;
@@ -135,6 +138,19 @@ final class DocumentStaging {
                 .ifPresent(staged -> discard(staged.stagingId())));
   }
 
+  /** Like {@link Intents#needsFence}. */
+  boolean needsFence() {
+    long nowNanos = System.nanoTime();
+    List<Long> agesNanos =
+        stagings.values().stream()
+            .flatMap(result -> result.getNow(Optional.empty()).stream())
+            .map(staged -> nowNanos - staged.startNanos())
+            .filter(ageNanos -> ageNanos > Intents.STALE_NANOS)
+            .toList();
+    return agesNanos.size() > MAX_STALE_COUNT
+        || agesNanos.stream().anyMatch(ageNanos -> ageNanos > Intents.MAX_AGE_NANOS);
+  }
+
   private Optional<StagedDocument> stage(
       DocumentId id, long snapshot, Iterable<DocumentChange> changes) {
     if (!store.hasWholeDocumentWrites()) {
@@ -142,7 +158,8 @@ final class DocumentStaging {
     }
     long storedRowCount = countRows(id, snapshot);
     StagedDocument staged =
-        new StagedDocument(UUID.randomUUID().toString(), id, snapshot, new ArrayList<>());
+        new StagedDocument(
+            UUID.randomUUID().toString(), id, snapshot, new ArrayList<>(), System.nanoTime());
     versions.writeJournal(
         new JournalUpdate(Map.of(MARKER_PREFIX + staged.stagingId(), new byte[0]), List.of()));
     boolean isComplete = false;

@@ -2,6 +2,8 @@ package io.docfed.source.node;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -12,6 +14,8 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.client.RangeRegistry;
+import io.docfed.source.client.ResumableImports;
+import io.docfed.source.client.ShardImport;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
@@ -22,6 +26,7 @@ import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoadChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * The imports that a shard has begun to stage and not yet attached. Thread-safe.
  *
  * <p>An unfinished import can never commit with this node's copy, so it is deleted after a restart
- * or an hour without a message. A finished one stays until it commits or is discarded.
+ * or an hour without a message. A finished one stays until it commits, or the log has abandoned it.
+ * The node asks for that when the importer no longer renews its lease.
  */
 final class ImportStaging {
   private static final String PREFIX = "import/";
@@ -52,6 +59,13 @@ final class ImportStaging {
 
   private static final Pattern IMPORT_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final long MAX_IDLE_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** A generated import can be resumed. */
+  private static final long MAX_GENERATED_IDLE_NANOS = TimeUnit.DAYS.toNanos(7);
+
+  /** For an import that may block another write, or that another import has overtaken. */
+  private static final long MAX_CONTESTED_IDLE_NANOS = 4 * ShardImport.RENEWAL_INTERVAL.toNanos();
+
   private static final long MIN_IDS_PER_THREAD = 50_000;
 
   /** A generating thread's buffers in the store take up to about this much of the heap. */
@@ -87,6 +101,11 @@ final class ImportStaging {
   private final Map<String, UnfinishedImport> unfinished = new ConcurrentHashMap<>();
   private final Map<String, ImportDigest> finished = new ConcurrentHashMap<>();
 
+  /** The nanoTime of the last message of each finished import. */
+  private final Map<String, Long> finishedActivityNanos = new ConcurrentHashMap<>();
+
+  private volatile long attachmentNanos = System.nanoTime();
+
   /** Held while an import is generated or discarded, so that a retry waits for the last attempt. */
   private final Object generationLock = new Object();
 
@@ -107,6 +126,7 @@ final class ImportStaging {
             abandoned.add(importId);
           } else {
             finished.put(importId, ImportDigest.decode(value));
+            finishedActivityNanos.put(importId, System.nanoTime());
           }
         });
     abandoned.forEach(this::deleteStaged);
@@ -262,6 +282,7 @@ final class ImportStaging {
     ImportDigest digest = new ImportDigest(expectedDocumentCount, staged.checksum.sum());
     versions.writeJournal(new JournalUpdate(Map.of(PREFIX + importId, digest.encode()), List.of()));
     store.sync();
+    finishedActivityNanos.put(importId, System.nanoTime());
     finished.put(importId, digest);
     unfinished.remove(importId);
   }
@@ -281,6 +302,8 @@ final class ImportStaging {
     if (finished.remove(importId) == null) {
       return false;
     }
+    finishedActivityNanos.remove(importId);
+    attachmentNanos = System.nanoTime();
     versions.attachImport(
         position.number(), importId, ShardData.advanceTo(position, List.of(PREFIX + importId)));
     return true;
@@ -294,6 +317,7 @@ final class ImportStaging {
   }
 
   private synchronized void discardStaged(String importId) {
+    finishedActivityNanos.remove(importId);
     UnfinishedImport staged = unfinished.remove(importId);
     if (staged != null) {
       closeLoads(staged);
@@ -313,7 +337,65 @@ final class ImportStaging {
     versions.writeJournal(new JournalUpdate(Map.of(), List.of(PREFIX + importId)));
   }
 
-  void discardAbandoned() {
+  void renewLease(String importId) {
+    finishedActivityNanos.replace(importId, System.nanoTime());
+    UnfinishedImport staged = unfinished.get(importId);
+    if (staged != null) {
+      staged.activityNanos = System.nanoTime();
+    }
+  }
+
+  /**
+   * Runs a check of the store. If that refuses, and an import whose lease has expired may hold the
+   * conflicting value, abandons the import and checks again.
+   *
+   * @param ownImportId the import that is checked, or an empty string
+   */
+  <T> T callWithoutAbandonedImports(CommitLog log, String ownImportId, Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.INVALID_REQUEST || !shard.source().hasOwnerRows()) {
+        throw e;
+      }
+      Map<String, Long> activityNanos = new HashMap<>(finishedActivityNanos);
+      unfinished.forEach((importId, staged) -> activityNanos.put(importId, staged.activityNanos));
+      activityNanos.remove(ownImportId);
+      boolean hasDiscarded = false;
+      for (Map.Entry<String, Long> entry : activityNanos.entrySet()) {
+        if (System.nanoTime() - entry.getValue() > MAX_CONTESTED_IDLE_NANOS) {
+          hasDiscarded |= tryAbandon(log, entry.getKey());
+        }
+      }
+      if (!hasDiscarded) {
+        throw e;
+      }
+      return check.get();
+    }
+  }
+
+  /** Returns false, and keeps the import, if it has committed and is not attached yet. */
+  @CanIgnoreReturnValue
+  private boolean tryAbandon(CommitLog log, String importId) {
+    if (ResumableImports.abandonImport(log, importId) > versions.getPosition()) {
+      return false;
+    }
+    discardStaged(importId);
+    return true;
+  }
+
+  void discardAbandoned(CommitLog log) {
+    finishedActivityNanos.forEach(
+        (importId, activityNanos) -> {
+          ImportDigest digest = finished.get(importId);
+          long maxIdleNanos =
+              digest != null && digest.checksum() != 0 ? MAX_GENERATED_IDLE_NANOS : MAX_IDLE_NANOS;
+          boolean isOvertaken = attachmentNanos - activityNanos > 0;
+          if (System.nanoTime() - activityNanos
+              > (isOvertaken ? MAX_CONTESTED_IDLE_NANOS : maxIdleNanos)) {
+            tryAbandon(log, importId);
+          }
+        });
     unfinished.forEach(
         (importId, staged) -> {
           if (System.nanoTime() - staged.activityNanos > MAX_IDLE_NANOS) {

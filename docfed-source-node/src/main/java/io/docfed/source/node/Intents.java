@@ -2,6 +2,7 @@ package io.docfed.source.node;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -34,7 +35,10 @@ final class Intents {
   private static final int MAX_IDLE_UNDECIDED_COUNT = 16;
 
   /** An intent that is still undecided after this time has most likely been abandoned. */
-  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The horizon has passed an older prepare, unless nothing has committed since. */
+  static final long MAX_AGE_NANOS = 2 * CommitLog.SNAPSHOT_RETENTION.toNanos();
 
   /** A journal key, the snapshot that its change was computed from, and the values it reserves. */
   record Intent(
@@ -85,11 +89,11 @@ final class Intents {
           for (int i = input.readVarInt(); i > 0; i--) {
             values.add(ConstraintValue.read(input));
           }
-          reservations.reserve(values);
           DocumentChange change =
               tracksChanges
                   ? DocumentChange.read(input)
                   : new DocumentChange(DocumentId.read(input), List.of());
+          reservations.reserve(change.id(), values);
           if (tracksChanges) {
             trials.addUndecided(change.id(), snapshot, List.of(change));
           }
@@ -145,15 +149,15 @@ final class Intents {
         throw e;
       }
       try {
-        reservations.checkAvailable(values, checkedPosition);
+        reservations.checkAvailable(id, values, checkedPosition);
         if (hasTriggers) {
           trials.checkAfterUndecided(id, changes, checkedPosition);
         }
       } catch (DocfedException e) {
-        conflictNanos = System.nanoTime();
+        recordConflict();
         throw e;
       }
-      reservations.reserve(values);
+      reservations.reserve(id, values);
       if (hasTriggers && !isLarge) {
         trials.addUndecided(id, snapshot, changes);
         // A slow replica may get the prepare after its commit.
@@ -161,6 +165,11 @@ final class Intents {
       }
       return new Trial(values, hasTriggers || !values.isEmpty());
     }
+  }
+
+  /** Notes that an intent has kept a write from being accepted, for {@link #needsFence}. */
+  void recordConflict() {
+    conflictNanos = System.nanoTime();
   }
 
   /** Returns the recent commit that has last changed the document, or is about to, or else 0. */
@@ -177,9 +186,10 @@ final class Intents {
       return true;
     }
     Long conflict = conflictNanos;
-    if (conflict == null && trials.getUndecidedCount() <= MAX_IDLE_UNDECIDED_COUNT) {
-      return false;
-    }
+    long maxAgeNanos =
+        conflict == null && trials.getUndecidedCount() <= MAX_IDLE_UNDECIDED_COUNT
+            ? MAX_AGE_NANOS
+            : STALE_NANOS;
     long nowNanos = System.nanoTime();
     if (conflict != null && nowNanos - conflict > 2 * STALE_NANOS) {
       conflictNanos = null;
@@ -187,7 +197,7 @@ final class Intents {
     synchronized (this) {
       return intentsById.values().stream()
           .flatMap(List::stream)
-          .anyMatch(intent -> nowNanos - intent.startNanos() > STALE_NANOS);
+          .anyMatch(intent -> nowNanos - intent.startNanos() > maxAgeNanos);
     }
   }
 
@@ -255,7 +265,7 @@ final class Intents {
       Intent intent = iterator.next();
       if (intent.snapshot() < snapshot) {
         removedKeys.add(intent.key());
-        reservations.markDecided(intent.constraintValues());
+        reservations.markDecided(intent.id(), intent.constraintValues());
         iterator.remove();
         intentCount -= 1;
       }

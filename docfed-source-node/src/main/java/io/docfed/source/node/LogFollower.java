@@ -56,6 +56,10 @@ final class LogFollower implements Runnable, AutoCloseable {
   private @Nullable Snapshot readySnapshot;
 
   private long expiryNanos = System.nanoTime();
+
+  /** The last fence that this node has committed. No older prepare can commit. */
+  private long fenceNumber;
+
   private boolean needsReopen;
 
   LogFollower(
@@ -329,12 +333,24 @@ final class LogFollower implements Runnable, AutoCloseable {
     storage.run(
         data -> {
           data.versions.expire(page.horizon());
-          data.imports.discardAbandoned();
-          if (page.position().number() >= page.headNumber()) {
-            data.intents.expire(page.horizon());
-            data.documents.expire(page.horizon());
+          if (page.position().number() >= Math.max(page.headNumber(), fenceNumber)) {
+            expireUncommittedWrites(data, Math.max(page.horizon(), fenceNumber));
           }
         });
+  }
+
+  /**
+   * The horizon is slow, and stops while nothing commits. So if abandoned writes are in the way, a
+   * fence makes the log reject them, and the next call deletes them.
+   */
+  private void expireUncommittedWrites(ShardData data, long oldestSnapshot) {
+    data.intents.expire(oldestSnapshot);
+    data.documents.expire(oldestSnapshot);
+    data.imports.discardAbandoned(log);
+    if (state.isReady() && (data.intents.needsFence() || data.documents.needsFence())) {
+      fenceNumber = log.commitFence(lifetime);
+      expiryNanos -= EXPIRY_INTERVAL_NANOS;
+    }
   }
 
   private void pause(int millis) {

@@ -18,16 +18,19 @@ import io.docfed.rpc.ServerCall;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.wire.WriteAcknowledgement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Checks prepared changes and saves them as intents. One thread takes all waiting requests in one
@@ -41,11 +44,19 @@ final class PrepareService implements Runnable, AutoCloseable {
   private static final int UPLOAD_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
 
+  /** Longer than an abandoned intent blocks a value, and shorter than the timeout of a prepare. */
+  static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(7);
+
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A call, and the nanoTime at which it was first queued. */
+  private record Request(ServerCall call, long startNanos) {}
+
   private final Shard shard;
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
-  private final BlockingQueue<ServerCall> queue = new LinkedBlockingQueue<>(MAX_QUEUE_SIZE);
+  private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>(MAX_QUEUE_SIZE);
   private final ExecutorService uploadExecutor =
       Executors.newFixedThreadPool(
           UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
@@ -60,13 +71,12 @@ final class PrepareService implements Runnable, AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
-    runWhenCurrent(call, () -> enqueue(call));
+    runWhenCurrent(call, () -> enqueue(new Request(call, System.nanoTime())));
   }
 
   /** Runs on the event loop. */
   void submitUploaded(ServerCall call) {
-    runWhenCurrent(
-        call, () -> uploadExecutor.execute(() -> call.runHandler(this::prepareUploaded)));
+    runWhenCurrent(call, () -> enqueueUploaded(new Request(call, System.nanoTime())));
   }
 
   /** A node that lags must not acknowledge, as its disk may be an old one. */
@@ -79,8 +89,42 @@ final class PrepareService implements Runnable, AutoCloseable {
     state.runAfterCommit(lastCommit, call.getDeadline(), action, call::fail);
   }
 
-  private void enqueue(ServerCall call) {
-    if (!queue.offer(call)) {
+  private void enqueueUploaded(Request request) {
+    uploadExecutor.execute(
+        () -> runOrDefer(request, () -> prepareUploaded(request.call()), this::enqueueUploaded));
+  }
+
+  /**
+   * Runs the trial of a request. One that another write keeps out is queued again, until that write
+   * has committed or is abandoned.
+   */
+  private void runOrDefer(Request request, Runnable trial, Consumer<Request> enqueuer) {
+    request
+        .call()
+        .runHandler(
+            _ -> {
+              try {
+                trial.run();
+              } catch (Reservations.ReservedValueException e) {
+                long waitedNanos = System.nanoTime() - request.startNanos();
+                if (waitedNanos > RESERVATION_TIMEOUT.toNanos()) {
+                  throw e;
+                }
+                CompletableFuture.delayedExecutor(
+                        Math.max(MIN_RETRY_NANOS, waitedNanos / 8), TimeUnit.NANOSECONDS)
+                    .execute(() -> request.call().runHandler(_ -> enqueuer.accept(request)));
+              }
+            });
+  }
+
+  private Intents.Trial runTrial(
+      ShardData data, long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
+    return data.imports.callWithoutAbandonedImports(
+        log, "", () -> data.intents.checkAndReserve(snapshot, id, changes, isLarge));
+  }
+
+  private void enqueue(Request request) {
+    if (!queue.offer(request)) {
       throw new DocfedException(
           ErrorCode.OVERLOADED, "too many amendments wait for the disk of " + shard);
     }
@@ -89,9 +133,9 @@ final class PrepareService implements Runnable, AutoCloseable {
   @Override
   public void run() {
     while (!closed) {
-      List<ServerCall> batch = new ArrayList<>();
+      List<Request> batch = new ArrayList<>();
       try {
-        ServerCall first = queue.poll(10, TimeUnit.SECONDS);
+        Request first = queue.poll(10, TimeUnit.SECONDS);
         if (first == null) {
           continue;
         }
@@ -104,7 +148,7 @@ final class PrepareService implements Runnable, AutoCloseable {
         return;
       } catch (RuntimeException e) {
         DocfedException failure = state.classifyStoreFailure(e);
-        batch.forEach(call -> call.fail(failure));
+        batch.forEach(request -> request.call().fail(failure));
       }
     }
   }
@@ -116,13 +160,15 @@ final class PrepareService implements Runnable, AutoCloseable {
     uploadExecutor.shutdown();
   }
 
-  private void saveBatch(ShardData data, List<ServerCall> batch) {
+  private void saveBatch(ShardData data, List<Request> batch) {
     List<Intents.Intent> intents = new ArrayList<>();
     Map<String, byte[]> puts = new HashMap<>();
     Map<ServerCall, WriteAcknowledgement> accepted = new LinkedHashMap<>();
-    for (ServerCall call : batch) {
-      call.runHandler(
-          _ -> {
+    for (Request request : batch) {
+      ServerCall call = request.call();
+      runOrDefer(
+          request,
+          () -> {
             call.getDeadline().check();
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
@@ -135,7 +181,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             for (Map.Entry<DocumentId, List<DocumentChange>> entry :
                 Multimaps.asMap(Multimaps.index(changes, DocumentChange::id)).entrySet()) {
               Intents.Trial trial =
-                  data.intents.checkAndReserve(snapshot, entry.getKey(), entry.getValue(), false);
+                  runTrial(data, snapshot, entry.getKey(), entry.getValue(), false);
               List<ConstraintValue> values = trial.reservedValues();
               for (DocumentChange change : entry.getValue()) {
                 intents.add(data.intents.encodeIntent(snapshot, change, values, puts));
@@ -144,7 +190,8 @@ final class PrepareService implements Runnable, AutoCloseable {
               needsMajority |= trial.needsMajority();
             }
             accepted.put(call, WriteAcknowledgement.of(needsMajority));
-          });
+          },
+          this::enqueue);
     }
     if (!intents.isEmpty()) {
       data.intents.save(intents, puts);
@@ -183,7 +230,7 @@ final class PrepareService implements Runnable, AutoCloseable {
    * Returns whether the changes need a majority. Each access to the list reads a chunk from the
    * log. A trial of all chunks delays the shard's commits, so independent ones are tried singly.
    */
-  private static boolean saveIntents(
+  private boolean saveIntents(
       ShardData data, long snapshot, DocumentId id, List<DocumentChange> changes) {
     boolean areIndependent = data.store.getChangeDependence() == ChangeDependence.VALUES;
     boolean needsMajority =
@@ -202,9 +249,9 @@ final class PrepareService implements Runnable, AutoCloseable {
    * Tries the changes, saves their values in the intent of savedChange, and returns whether they
    * need a majority.
    */
-  private static boolean saveTried(
+  private boolean saveTried(
       ShardData data, long snapshot, List<DocumentChange> changes, DocumentChange savedChange) {
-    Intents.Trial trial = data.intents.checkAndReserve(snapshot, savedChange.id(), changes, true);
+    Intents.Trial trial = runTrial(data, snapshot, savedChange.id(), changes, true);
     saveIntent(data, snapshot, savedChange, trial.reservedValues());
     return trial.needsMajority();
   }

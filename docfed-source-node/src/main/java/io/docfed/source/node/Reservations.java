@@ -4,7 +4,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
 import io.docfed.source.store.ConstraintValue;
+import java.io.Serial;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,27 +27,43 @@ final class Reservations {
   }
 
   /** Values that the store's own constraints protect from a position on. */
-  private record Release(long position, List<ConstraintValue> values) {}
+  private record Release(long position, List<HeldValues> values) {}
 
-  private final Map<Key, Multiset<String>> holdersByKey = new HashMap<>();
+  private record HeldValues(DocumentId id, List<ConstraintValue> values) {}
+
+  /** A refusal that holds only until another amendment has committed or expired. */
+  static final class ReservedValueException extends DocfedException {
+    @Serial private static final long serialVersionUID = 1;
+
+    ReservedValueException(String constraintName) {
+      super(
+          ErrorCode.OVERLOADED,
+          "another amendment has reserved a conflicting value of the constraint " + constraintName);
+    }
+  }
+
+  private final Map<Key, Map<DocumentId, Multiset<String>>> holdersByKey = new HashMap<>();
   private final Queue<Release> releases = new ArrayDeque<>();
-  private final List<ConstraintValue> decidedValues = new ArrayList<>();
+  private final List<HeldValues> decidedValues = new ArrayList<>();
 
   /**
-   * Throws INVALID_REQUEST if one of the values is reserved for another holder.
+   * Throws {@link ReservedValueException} if another document has reserved one of the values for
+   * another holder. Two attempts on one document never both commit from one state.
    *
    * @param checkedPosition the store's position before it checked the change that has the values
    */
-  synchronized void checkAvailable(List<ConstraintValue> values, long checkedPosition) {
+  synchronized void checkAvailable(
+      DocumentId id, List<ConstraintValue> values, long checkedPosition) {
     removeReleased(checkedPosition);
     for (ConstraintValue value : values) {
-      Multiset<String> holders = holdersByKey.get(new Key(value));
-      if (holders != null && !holders.contains(value.holder())) {
-        throw new DocfedException(
-            ErrorCode.INVALID_REQUEST,
-            "another amendment has reserved a conflicting value of the constraint "
-                + value.constraintName());
-      }
+      holdersByKey
+          .getOrDefault(new Key(value), Map.of())
+          .forEach(
+              (otherId, holders) -> {
+                if (!otherId.equals(id) && holders.count(value.holder()) < holders.size()) {
+                  throw new ReservedValueException(value.constraintName());
+                }
+              });
     }
   }
 
@@ -55,23 +73,29 @@ final class Reservations {
     List<ConstraintValue> values = new ArrayList<>();
     holdersByKey.forEach(
         (key, holders) ->
-            holders
-                .elementSet()
+            holders.values().stream()
+                .flatMap(own -> own.elementSet().stream())
+                .distinct()
                 .forEach(
                     holder ->
                         values.add(new ConstraintValue(key.constraintName(), key.hash(), holder))));
     return values;
   }
 
-  synchronized void reserve(List<ConstraintValue> values) {
+  synchronized void reserve(DocumentId id, List<ConstraintValue> values) {
     for (ConstraintValue value : values) {
-      holdersByKey.computeIfAbsent(new Key(value), _ -> HashMultiset.create(1)).add(value.holder());
+      holdersByKey
+          .computeIfAbsent(new Key(value), _ -> HashMap.newHashMap(1))
+          .computeIfAbsent(id, _ -> HashMultiset.create(1))
+          .add(value.holder());
     }
   }
 
   /** Marks the values of an intent that has committed, or never will. */
-  synchronized void markDecided(List<ConstraintValue> values) {
-    decidedValues.addAll(values);
+  synchronized void markDecided(DocumentId id, List<ConstraintValue> values) {
+    if (!values.isEmpty()) {
+      decidedValues.add(new HeldValues(id, values));
+    }
   }
 
   /**
@@ -87,15 +111,23 @@ final class Reservations {
 
   private void removeReleased(long checkedPosition) {
     while (!releases.isEmpty() && releases.element().position() <= checkedPosition) {
-      releases.remove().values().forEach(this::removeValue);
+      releases
+          .remove()
+          .values()
+          .forEach(held -> held.values().forEach(value -> removeValue(held.id(), value)));
     }
   }
 
-  private void removeValue(ConstraintValue value) {
+  private void removeValue(DocumentId id, ConstraintValue value) {
     holdersByKey.computeIfPresent(
         new Key(value),
         (_, holders) -> {
-          holders.remove(value.holder());
+          holders.computeIfPresent(
+              id,
+              (_, own) -> {
+                own.remove(value.holder());
+                return own.isEmpty() ? null : own;
+              });
           return holders.isEmpty() ? null : holders;
         });
   }

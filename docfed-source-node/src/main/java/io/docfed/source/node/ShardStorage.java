@@ -232,7 +232,7 @@ public final class ShardStorage implements AutoCloseable {
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {
-      DocumentDecoder decoder = new DocumentDecoder(schema, shard.source(), load);
+      DocumentDecoder decoder = DocumentDecoder.createForCopy(schema, shard.source(), load);
       chunks.forEachRemaining(decoder::readChunk);
       decoder.finish();
     }

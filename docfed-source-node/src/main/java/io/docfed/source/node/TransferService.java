@@ -1,7 +1,9 @@
 package io.docfed.source.node;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
@@ -21,6 +23,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.source.wire.DocumentEncoder;
@@ -31,8 +34,11 @@ import io.docfed.source.wire.WriteAcknowledgement;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
@@ -42,6 +48,7 @@ import java.util.function.LongConsumer;
  * They run on platform threads of their own, because they spend long in native code.
  */
 final class TransferService implements AutoCloseable {
+  private static final Duration RESERVATION_POLL_INTERVAL = Duration.ofMillis(100);
   private static final int EXPORT_PAGE_SIZE = 2048;
   private static final int EXPORT_FETCH_BYTES = 4 << 20;
 
@@ -63,6 +70,7 @@ final class TransferService implements AutoCloseable {
     addRoute(routes, SourceMethods.LOAD_CHUNK, this::addChunk);
     addRoute(routes, SourceMethods.GENERATE_IMPORT, this::generateImport);
     addRespondingRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
+    routes.addInline(SourceMethods.RENEW_IMPORT, this::renewImport);
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
     addRoute(routes, SourceMethods.COPY_FILES, this::sendFiles);
@@ -126,11 +134,41 @@ final class TransferService implements AutoCloseable {
         storage.call(
             data -> {
               boolean holdsValues =
-                  data.store.checkImport(importId, data.intents.listReservedValues());
+                  data.imports.callWithoutAbandonedImports(
+                      log, importId, () -> checkImport(data, importId));
               data.imports.finish(importId, documentCount);
               return WriteAcknowledgement.of(holdsValues);
             });
     call.respond(acknowledgement.encode());
+  }
+
+  /** A refusal counts only once the amendments that reserved values before it are decided. */
+  private static boolean checkImport(ShardData data, String importId) {
+    List<ConstraintValue> reservedValues = data.intents.listReservedValues();
+    try {
+      return data.store.checkImport(importId, reservedValues);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.INVALID_REQUEST || reservedValues.isEmpty()) {
+        throw e;
+      }
+      Set<ConstraintValue> undecidedValues = Set.copyOf(reservedValues);
+      Deadline timeout = Deadline.after(PrepareService.RESERVATION_TIMEOUT);
+      while (!timeout.isExpired()
+          && !Collections.disjoint(undecidedValues, data.intents.listReservedValues())) {
+        data.intents.recordConflict();
+        Uninterruptibles.sleepUninterruptibly(RESERVATION_POLL_INTERVAL);
+      }
+      return data.store.checkImport(importId, data.intents.listReservedValues());
+    }
+  }
+
+  /** Runs on the event loop. */
+  private void renewImport(ServerCall call) {
+    ShardData data = storage.peekData();
+    if (data != null) {
+      data.imports.renewLease(new ByteReader(call.getPayload()).readString());
+    }
+    call.respond(new byte[0]);
   }
 
   private void discardImport(ServerCall call) {

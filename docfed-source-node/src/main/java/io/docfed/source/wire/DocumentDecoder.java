@@ -12,6 +12,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.store.BulkLoad;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -24,11 +25,22 @@ public final class DocumentDecoder {
   private final Schema schema;
   private final Source source;
   private final BulkLoad load;
+  private final boolean isCopy;
   private @Nullable DocumentId id;
   private List<List<Row>> rowsByFragment = List.of();
   private long documentCount;
 
   public DocumentDecoder(Schema schema, Source source, BulkLoad load) {
+    this(schema, source, load, false);
+  }
+
+  /** Returns a decoder of an export, whose documents keep their versions. */
+  public static DocumentDecoder createForCopy(Schema schema, Source source, BulkLoad load) {
+    return new DocumentDecoder(schema, source, load, true);
+  }
+
+  private DocumentDecoder(Schema schema, Source source, BulkLoad load, boolean isCopy) {
+    this.isCopy = isCopy;
     this.schema = schema;
     this.source = source;
     this.load = load;
@@ -44,6 +56,12 @@ public final class DocumentDecoder {
         rowsByFragment = new ArrayList<>(Collections.nCopies(schema.fragments().size(), List.of()));
       } else {
         Row row = readRow(schema, source, input, tag - 1);
+        // Backups of earlier releases give an adopted MongoDB document version 0.
+        if (isCopy
+            && tag - 1 == Schema.HEADER_INDEX
+            && Long.valueOf(0).equals(row.get(Schema.VERSION_FIELD))) {
+          row = row.with(Schema.VERSION_FIELD, FragmentMapping.ADOPTED_VERSION);
+        }
         if (rowsByFragment.get(tag - 1).isEmpty()) {
           rowsByFragment.set(tag - 1, new CompactRows());
         }

@@ -61,5 +61,8 @@ public final class SourceMethods {
   /** Has the node read all files of its store, and stop if one is damaged. */
   public static final int VERIFY_FILES = 129;
 
+  /** Request: the id of an import whose importer still runs. */
+  public static final int RENEW_IMPORT = 136;
+
   private SourceMethods() {}
 }

@@ -55,6 +55,18 @@ class LargeAmendmentTest {
   }
 
   @Test
+  void manyUncommittedCreatesExpireAlthoughNothingCommits() throws Exception {
+    for (int i = 0; i < 17; i++) {
+      var _ = prepare(createChange(true));
+    }
+
+    ShardCluster.waitUntil(() -> cluster.getStore(0).getStagedImports().isEmpty());
+
+    prepare(createChange(true)).run();
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
   void preparedCreateAndDropEachCommitInOneWrite() {
     for (boolean isInsert : List.of(true, false, true)) {
       Snapshot before = cluster.readSnapshot();

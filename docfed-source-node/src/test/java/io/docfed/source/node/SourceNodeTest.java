@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -37,6 +43,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -117,6 +124,60 @@ class SourceNodeTest {
   private void restartAndAwait(int index) throws Exception {
     cluster.startNode(index);
     waitUntil(cluster.nodes[index]::isReady);
+  }
+
+  @Test
+  void intentsOfRefusedAmendmentsExpireAlthoughNothingCommits() throws Exception {
+    startCluster(1);
+    LogHead head = cluster.log.readHead(Deadline.createUnlimited());
+    DocumentChange change = cluster.prepareChange(head.snapshot());
+    cluster
+        .sources
+        .prepare(
+            cluster.shard,
+            Collections.nCopies(200_000, new DocumentChange(change.id(), List.of())),
+            head.snapshot(),
+            Deadline.createUnlimited())
+        .get();
+
+    waitUntil(() -> cluster.nodes[0].getStatus().intentCount() == 0);
+
+    AmendmentInfo info =
+        new AmendmentInfo("late", HashCode.fromInt(0), AmendmentInfo.Kind.UPDATE, "test", null);
+    List<ChangePart> parts =
+        List.of(ChangePart.encode(new ShardChange(cluster.shard.getName(), change)));
+    AmendmentBatch late =
+        new AmendmentBatch(
+            change.id(),
+            head.snapshot().number(),
+            List.of(new AmendmentBatch.Member(info, head.epoch(), parts)));
+    assertThat(cluster.log.commitAmendments(late, Deadline.createUnlimited()))
+        .isEqualTo(new Decision.Conflict());
+    cluster.amend(1);
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void finishedImportWithoutAnImporterIsAbandonedAfterAnother() throws Exception {
+    startCluster(1);
+    Map<String, byte[]> manifests =
+        Map.of(cluster.shard.getName(), stageLoadedImport("interrupted").finish());
+    importDocuments("repeated", 100, 1);
+    waitUntil(
+        () -> cluster.nodes[0].getStatus().appliedCommit() == cluster.readSnapshot().number());
+
+    waitUntil(() -> cluster.getStore(0).getStagedImports().isEmpty());
+
+    assertThatThrownBy(
+            () ->
+                cluster.log.commitImport(
+                    "interrupted",
+                    cluster.readSnapshot().number(),
+                    manifests,
+                    _ -> false,
+                    Deadline.createUnlimited()))
+        .hasMessageContaining("abandoned");
+    cluster.assertServesExpectedData();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.docfed.store.jdbc.table;
 
 import com.google.common.collect.Lists;
+import io.docfed.source.mapping.FragmentMapping;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -54,7 +55,7 @@ final class ComputedField {
           .formatted(
               documentTable,
               identity.toSideTableId(identity.getValue(alias)),
-              MappedTable.ADOPTED_VERSION);
+              FragmentMapping.ADOPTED_VERSION);
     }
 
     @Override

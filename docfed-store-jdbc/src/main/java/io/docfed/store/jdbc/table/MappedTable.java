@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The table of one fragment, with a {@link SqlField} for each field of the view. Immutable. */
 public final class MappedTable {
-  /** The {@code _version} of a document that the engine has never written. */
-  public static final long ADOPTED_VERSION = 1;
 
   private final FragmentMapping mapping;
   private final CatalogTable catalog;
