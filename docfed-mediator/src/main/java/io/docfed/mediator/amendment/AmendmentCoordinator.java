@@ -202,7 +202,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       AmendmentOutcome forwarded =
           owner == null
               ? null
-              : Forwarder.forward(
+              : forwarder.forward(
                   owner,
                   new Forwarder.ForwardedRequest(
                       requireNonNull(smallBody), principal, knownHead.epoch()));

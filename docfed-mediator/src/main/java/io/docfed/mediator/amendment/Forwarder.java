@@ -31,6 +31,7 @@ final class Forwarder implements AutoCloseable {
   static final int METHOD = 200;
 
   private static final Duration CONTENTION_MEMORY = Duration.ofSeconds(10);
+  private static final Duration CUT_OFF_MEMORY = Duration.ofSeconds(60);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_CONTENDED_DOCUMENTS = 10_000;
 
@@ -71,6 +72,10 @@ final class Forwarder implements AutoCloseable {
           .expireAfterAccess(CONTENTION_MEMORY)
           .build();
 
+  /** The mediators that have recently failed to reach a source. */
+  private final Cache<Peer, Boolean> cutOffOwners =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(CUT_OFF_MEMORY).build();
+
   Forwarder(String ownName, List<Peer> otherMediators) {
     this.ownName = ownName;
     this.otherMediators = otherMediators;
@@ -84,16 +89,21 @@ final class Forwarder implements AutoCloseable {
    * Returns the owner's outcome, or null if this mediator is to run the request itself. It does so
    * too if an abort has fenced the owner's copy, since that abort may precede the request.
    */
-  static @Nullable AmendmentOutcome forward(Peer owner, ForwardedRequest request) {
+  @Nullable AmendmentOutcome forward(Peer owner, ForwardedRequest request) {
     try {
       AmendmentOutcome outcome =
           decodeOutcome(
               owner.call(
                   Lane.INTERACTIVE, METHOD, request.encode(), Deadline.after(FORWARD_TIMEOUT)));
-      boolean isFenced =
+      ErrorCode refusal =
           outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
-              && requireNonNull(error).getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
-      return isFenced ? null : outcome;
+              ? requireNonNull(error).getCode()
+              : null;
+      // The fault may be the owner's own link, so the client's resend must not go there.
+      if (refusal == ErrorCode.SOURCE_UNREACHABLE) {
+        cutOffOwners.put(owner, true);
+      }
+      return refusal == ErrorCode.COMMIT_LOG_UNAVAILABLE ? null : outcome;
     } catch (DocfedException _) {
       // The owner's copy commits at most once with this one, and a refusal here aborts both.
       return null;
@@ -112,7 +122,7 @@ final class Forwarder implements AutoCloseable {
     long bestScore = computeScore(ownName, id);
     for (Peer peer : otherMediators) {
       long score = computeScore(peer.getNode().name(), id);
-      if (score > bestScore && peer.isAvailable()) {
+      if (score > bestScore && peer.isAvailable() && cutOffOwners.getIfPresent(peer) == null) {
         owner = peer;
         bestScore = score;
       }

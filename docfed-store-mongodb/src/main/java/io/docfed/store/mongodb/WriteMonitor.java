@@ -1,6 +1,7 @@
 package io.docfed.store.mongodb;
 
 import com.mongodb.MongoException;
+import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
@@ -8,8 +9,10 @@ import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.Updates;
 import io.docfed.model.Deadline;
 import io.docfed.store.mongodb.WriteClassifier.Checkpoint;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,9 @@ final class WriteMonitor implements AutoCloseable {
 
   /** A cluster time may lack an oplog entry, or its entry a flush. A write ends both waits. */
   private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** How long the change stream may stand still after the primary has flushed a later write. */
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(4);
 
   private final Database database;
   private final MongoCollection<BsonDocument> checkpoints;
@@ -100,13 +106,25 @@ final class WriteMonitor implements AutoCloseable {
   void verifyWrites(ClientSession session, Deadline deadline) {
     BsonTimestamp time = getClusterTime(session);
     long startNanos = System.nanoTime();
+    Deadline progressDeadline = null;
     while (verified.time().compareTo(time) < 0) {
       deadline.check();
-      if (!verifyNextBatch(time, deadline)
+      BsonTimestamp previous = verified.time();
+      boolean hasEvents = verifyNextBatch(time, deadline);
+      if (!verified.time().equals(previous)) {
+        progressDeadline = null;
+      } else if (progressDeadline != null && progressDeadline.isExpired()) {
+        throw database.createUnreachableException(
+            "its MongoDB writes do not reach a majority of the replica set");
+      }
+      long waitedNanos = System.nanoTime() - startNanos;
+      if (!hasEvents
           && verified.time().compareTo(time) < 0
-          && System.nanoTime() - startNanos > MAX_IDLE_NANOS
-          && System.nanoTime() - saveNanos > MAX_IDLE_NANOS) {
+          && waitedNanos > MAX_IDLE_NANOS
+          && System.nanoTime() - saveNanos > Math.max(MAX_IDLE_NANOS, waitedNanos / 2)) {
         saveCheckpoint();
+        progressDeadline =
+            Objects.requireNonNullElseGet(progressDeadline, () -> Deadline.after(MAJORITY_TIMEOUT));
       }
     }
   }
@@ -115,7 +133,9 @@ final class WriteMonitor implements AutoCloseable {
   synchronized void saveCheckpoint() {
     saveNanos = System.nanoTime();
     // An upsert, or a match of a restored record, would disturb a restore that is under way.
+    // It awaits no majority: a checkpoint that is rolled back only repeats a verification.
     if (checkpoints
+            .withWriteConcern(WriteConcern.W1.withJournal(true))
             .replaceOne(Filters.eq(COLLECTION_IDS, collectionIds), formatCheckpoint(verified))
             .getMatchedCount()
         == 0) {
