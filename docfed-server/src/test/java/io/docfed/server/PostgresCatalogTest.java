@@ -91,6 +91,8 @@ class PostgresCatalogTest extends JdbcTestBase {
           """
           SELECT E'a\\tb' = 'a\tb' AND 0x10 = 1_6 /* /* */ */ FROM pg_database => t
           SELECT 10::float8 > 9::float8 => t
+          SELECT 'v' IN ('r'::"char", 'view') AND NOT 'view' NOT IN ('r'::"char", 'value') FROM pg_database => t
+          SELECT count(*) FROM pg_class WHERE relname NOT IN ((SELECT datname FROM pg_database WHERE false)) => 3
           SELECT quote_ident('a b') || quote_literal(true) || 1 => "a b"'true'1
           SELECT 'lines'::regclass::oid::regclass => lines
           SELECT oid::regtype FROM pg_type WHERE typname = '_int8' => bigint[]

@@ -12,10 +12,7 @@ final class RegexPattern implements CompiledPattern {
 
   RegexPattern(String expression, boolean ignoreCase) {
     try {
-      pattern =
-          Pattern.compile(
-              RegexTranslator.translate(expression),
-              Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+      pattern = Pattern.compile(RegexTranslator.translate(expression, ignoreCase), Pattern.DOTALL);
     } catch (PatternSyntaxException e) {
       throw RegexTranslator.createSyntaxError(expression, e.getDescription());
     }

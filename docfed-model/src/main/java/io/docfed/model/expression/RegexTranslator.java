@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +21,7 @@ final class RegexTranslator {
   private static final String SPACES =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
   private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,3})(?:,(\\d{0,3}))?}");
+  private static final Pattern QUOTED = Pattern.compile("\\\\x\\{(\\p{XDigit}+)}");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:([a-z]+):]");
   private static final Pattern CODE_POINT =
       Pattern.compile("u\\p{XDigit}{4}|x\\p{XDigit}{1,6}(?!\\p{XDigit})");
@@ -32,6 +34,7 @@ final class RegexTranslator {
   private final StringBuilder output = new StringBuilder();
   private final Deque<Long> groupStartSizes = new ArrayDeque<>();
   private int index;
+  private boolean ignoresCase;
 
   /** The number of atoms and operators with all repetitions expanded. */
   private long expandedSize;
@@ -42,11 +45,9 @@ final class RegexTranslator {
     this.source = source;
   }
 
-  static String translate(String expression) {
+  static String translate(String expression, boolean ignoreCase) {
     RegexTranslator translator = new RegexTranslator(expression);
-    if (translator.skip("(?i)")) {
-      translator.output.append("(?i)");
-    }
+    translator.ignoresCase = translator.skip("(?i)") || ignoreCase;
     while (translator.index < expression.length()) {
       translator.translateNext();
       if (translator.expandedSize > MAX_SIZE || translator.groupStartSizes.size() > MAX_NESTING) {
@@ -106,9 +107,34 @@ final class RegexTranslator {
       case '{' -> translateBound();
       case '[' -> translateBracket();
       case '.' -> appendAtom(".");
-      case '\\' -> appendAtom(translateEscape(false));
-      default -> appendAtom(quote(symbol));
+      case '\\' -> appendElement(translateEscape(false));
+      default -> appendElement(quote(symbol));
     }
+  }
+
+  private void appendElement(String element) {
+    int symbol = findCodePoint(element);
+    BitSet otherCases = new BitSet();
+    if (ignoresCase && symbol >= 0) {
+      CaseFolding.addOtherCases(symbol, symbol, otherCases);
+    }
+    appendAtom(otherCases.isEmpty() ? element : "[" + element + formatRanges(otherCases) + "]");
+  }
+
+  /** Returns the code point of a translated element, or -1 if it is a class or an anchor. */
+  private static int findCodePoint(String element) {
+    Matcher quoted = QUOTED.matcher(element);
+    return quoted.matches() ? Integer.parseInt(quoted.group(1), 16) : -1;
+  }
+
+  private static String formatRanges(BitSet symbols) {
+    StringBuilder ranges = new StringBuilder();
+    for (int first = symbols.nextSetBit(0); first >= 0; ) {
+      int end = symbols.nextClearBit(first);
+      ranges.append(quote(first)).append('-').append(quote(end - 1));
+      first = symbols.nextSetBit(end);
+    }
+    return ranges.toString();
   }
 
   private void appendAtom(String atom) {
@@ -139,23 +165,42 @@ final class RegexTranslator {
 
   private void translateBracket() {
     StringBuilder set = new StringBuilder(skip("^") ? "[^" : "[");
+    BitSet otherCases = new BitSet();
     int start = index;
     while (index == start || !skip("]")) {
-      Matcher named = NAMED_CLASS.matcher(source).region(index, source.length());
-      if (named.lookingAt()) {
-        set.append(translateClass(named.group(1)));
-        index = named.end();
-      } else if (skip("[.") || skip("[=") || skip("[:")) {
-        throw createUnsupportedError("a collating element, equivalence class or word boundary");
-      } else {
-        int symbol = readSymbol();
-        set.append(symbol == '\\' ? translateEscape(true) : symbol == '-' ? "-" : quote(symbol));
+      String element = readBracketElement();
+      int first = findCodePoint(element);
+      int last = first;
+      if (!source.startsWith("-]", index) && skip("-")) {
+        last = findCodePoint(readBracketElement());
+        if (first < 0 || last < first) {
+          throw createSyntaxError(source, "invalid character range");
+        }
+        element += "-" + quote(last);
+        expandedSize += 2;
+      }
+      set.append(element);
+      if (ignoresCase && first >= 0) {
+        CaseFolding.addOtherCases(first, last, otherCases);
       }
       if (++expandedSize > MAX_SIZE) {
         return;
       }
     }
-    appendAtom(set + "]");
+    appendAtom(set + formatRanges(otherCases) + "]");
+  }
+
+  private String readBracketElement() {
+    Matcher named = NAMED_CLASS.matcher(source).region(index, source.length());
+    if (named.lookingAt()) {
+      index = named.end();
+      return translateClass(named.group(1));
+    }
+    if (skip("[.") || skip("[=") || skip("[:")) {
+      throw createUnsupportedError("a collating element, equivalence class or word boundary");
+    }
+    int symbol = readSymbol();
+    return symbol == '\\' ? translateEscape(true) : quote(symbol);
   }
 
   private String translateClass(String name) {
@@ -163,8 +208,8 @@ final class RegexTranslator {
       case "alpha" -> LETTERS;
       case "alnum" -> ALPHANUMERICS;
       case "word" -> ALPHANUMERICS + "_";
-      case "upper" -> "\\p{Lu}";
-      case "lower" -> "\\p{Ll}";
+      case "upper" -> ignoresCase ? LETTERS : "\\p{Lu}";
+      case "lower" -> ignoresCase ? LETTERS : "\\p{Ll}";
       case "space" -> SPACES;
       case "punct" -> "\\p{P}\\p{S}";
       case "digit", "xdigit", "ascii" -> "[:" + name + ":]";
@@ -190,7 +235,8 @@ final class RegexTranslator {
       return isInBracket ? set : (isNegated ? "[^" : "[") + set + "]";
     }
     return switch (symbol) {
-      case 'd', 'D', 'f', 'n', 'r', 't', 'v', 'A' -> "\\" + (char) symbol;
+      case 't', 'n', 'v', 'f', 'r' -> quote('\t' + "tnvfr".indexOf(symbol));
+      case 'd', 'D', 'A' -> "\\" + (char) symbol;
       case 'Z' -> "\\z";
       default -> {
         if (Character.isLetterOrDigit(symbol)) {

@@ -64,5 +64,10 @@ public enum ScalarFunction {
    * A test against a set that each request supplies, which is replaced by plain comparisons before
    * evaluation. Arguments are the set's parameter, the name of the test, and the operands.
    */
-  ANY
+  ANY,
+  /**
+   * Returns a TIMESTAMP that compares with each DATE as a TIMESTAMPTZ does with that date's local
+   * midnight. Arguments are the TIMESTAMPTZ and a zone.
+   */
+  TO_DATE_ORDER
 }

@@ -33,6 +33,7 @@ final class StrictFunctions {
       case POWER -> MathFunctions.computePower(first, last, context.getMeter());
       case CAST -> SqlValues.cast(first, type);
       case CAST_IN_ZONE -> TimeZones.cast(first, type, toZone(last));
+      case TO_DATE_ORDER -> TimeZones.toDateOrder((LocalDateTime) first, toZone(last));
       case RESOLVE_ZONE -> TimeZones.resolveId((String) first);
       case LOWER -> TextFunctions.toLowerCase((String) first);
       case UPPER -> TextFunctions.toUpperCase((String) first);

@@ -7,14 +7,18 @@ import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDateTime;
 import java.time.Month;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads a time by a template, as to_timestamp does: separators and white space are lenient. */
 final class TimeTemplateParser {
   private static final int MAX_DIGIT_COUNT = 9;
 
   private final String text;
+  private final Map<String, Integer> valuesByField = new HashMap<>();
   private int index;
   private int year;
   private int month = 1;
@@ -22,6 +26,7 @@ final class TimeTemplateParser {
   private int hour;
   private int minute;
   private int second;
+  private int millisecond;
   private int microsecond;
   private boolean isTwelveHourClock;
   private boolean isAfternoon;
@@ -56,44 +61,64 @@ final class TimeTemplateParser {
     }
     int hourOfDay = isTwelveHourClock ? hour % 12 + (isAfternoon ? 12 : 0) : hour;
     return TimeFunctions.checkYear(
-        LocalDateTime.of(year, month, day, hourOfDay, minute, second, microsecond * 1000));
+        LocalDateTime.of(year, month, day, hourOfDay, minute, second)
+            .plus(millisecond * 1000L + microsecond, ChronoUnit.MICROS));
   }
 
   private void readField(Token token, boolean precedesNumber) {
     switch (token.keyword()) {
-      case "YYYY" -> year = readNumber(token, precedesNumber);
+      case "YYYY" -> year = recordField("year", readNumber(token, precedesNumber));
       case "YY" -> {
         int start = index;
         int value = readNumber(token, precedesNumber);
         // A short year is the one nearest to 2020.
-        year = index - start >= 4 ? value : value + (value < 70 ? 2000 : value < 100 ? 1900 : 0);
+        int century = value < 70 ? 2000 : value < 100 ? 1900 : value < 520 ? 2000 : 1000;
+        year = recordField("year", index - start >= 4 ? value : value + century);
       }
-      case "MM" -> month = readNumber(token, precedesNumber);
-      case "MON", "MONTH" -> month = 1 + readName(Month.values(), token.keyword().equals("MON"));
+      case "MM" -> month = recordField("month", readNumber(token, precedesNumber));
+      case "MON", "MONTH" ->
+          month = recordField("month", 1 + readName(Month.values(), token.keyword().equals("MON")));
       case "DY", "DAY" -> {
         int _ = readName(DayOfWeek.values(), token.keyword().equals("DY"));
       }
-      case "DD" -> day = readNumber(token, precedesNumber);
+      case "DD" -> day = recordField("day", readNumber(token, precedesNumber));
       case "HH24", "HH12", "HH" -> {
-        hour = readNumber(token, precedesNumber);
+        hour = recordField("hour", readNumber(token, precedesNumber));
         isTwelveHourClock |= !token.keyword().equals("HH24");
       }
       case "AM", "PM" -> {
-        isAfternoon = readWord(List.of("AM", "PM")) == 1;
+        isAfternoon = recordField("AM", readWord(List.of("AM", "PM"))) == 1;
         isTwelveHourClock = true;
       }
-      case "MI" -> minute = readNumber(token, precedesNumber);
-      case "SS" -> second = readNumber(token, precedesNumber);
+      case "MI" -> minute = recordField("minute", readNumber(token, precedesNumber));
+      case "SS" -> second = recordField("second", readNumber(token, precedesNumber));
       case "MS", "US" -> {
         String digits = readDigits(token, precedesNumber);
         if (digits.length() > token.getWidth()) {
           throw new DateTimeException(token.keyword() + " has too many digits");
         }
-        microsecond = Integer.parseInt(Strings.padEnd(digits, 6, '0'));
+        int value =
+            recordField(
+                token.keyword(), Integer.parseInt(Strings.padEnd(digits, token.getWidth(), '0')));
+        if (token.keyword().equals("MS")) {
+          millisecond = value;
+        } else {
+          microsecond = value;
+        }
       }
       default -> throw TimeTemplate.createUnsupportedError(token.keyword());
     }
     index = Math.min(text.length(), index + token.suffix().length());
+  }
+
+  /** Returns the value. As in PostgreSQL, a field that is zero may be read again. */
+  private int recordField(String name, int value) {
+    Integer previous = valuesByField.put(name, value);
+    if (previous != null && previous != 0 && previous != value) {
+      throw new DateTimeException(
+          "the template reads the %s twice, as %d and %d".formatted(name, previous, value));
+    }
+    return value;
   }
 
   private int readNumber(Token token, boolean precedesNumber) {

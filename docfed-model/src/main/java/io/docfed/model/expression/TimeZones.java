@@ -106,6 +106,26 @@ public final class TimeZones {
     return (hours == null ? parse(name) : ZoneOffset.ofHours(hours)).getId();
   }
 
+  /**
+   * Returns midnight of the date that starts at the instant, or else noon of the last date that
+   * starts before it. The local time would not do where midnight is skipped or repeated.
+   */
+  static LocalDateTime toDateOrder(LocalDateTime instant, ZoneId zone) {
+    for (LocalDate date = toLocal(instant, zone).toLocalDate().plusDays(1);
+        ;
+        date = date.minusDays(1)) {
+      int order =
+          date.atStartOfDay()
+              .atZone(zone)
+              .withLaterOffsetAtOverlap()
+              .toInstant()
+              .compareTo(instant.toInstant(ZoneOffset.UTC));
+      if (order <= 0) {
+        return date.atTime(order == 0 ? 0 : 12, 0);
+      }
+    }
+  }
+
   /** Months and days are added in local time, and the rest as elapsed time. */
   static LocalDateTime addInterval(LocalDateTime instant, Interval interval, ZoneId zone) {
     LocalDateTime result = instant;

@@ -52,7 +52,6 @@ public final class DocumentGrouping {
           .anyMatch(join -> Expressions.readsVariable(key.expression(), join.variable()))) {
         return null;
       }
-      definitions.put(key.slot(), key.expression());
     }
     for (Grouping.Aggregate aggregate : grouping.aggregates()) {
       // A padded row contributes nothing only if the argument is NULL in it.
@@ -70,6 +69,10 @@ public final class DocumentGrouping {
               aggregate.argument(),
               Expressions.and(join.condition(), join.postFilter()),
               aggregate.slot().type()));
+    }
+    // A key that follows from the identity may contain aggregates.
+    for (Grouping.Key key : grouping.keys()) {
+      definitions.put(key.slot(), Expressions.replace(key.expression(), definitions));
     }
     return replaceGrouping(block, normalizer.buildFilter(), definitions, !mustBeCheaper);
   }

@@ -55,13 +55,18 @@ final class ImpliedFilters {
       // The value of one item satisfies the predicate only if that of some item does.
       Expression value =
           item.argument().children().isEmpty() ? null : item.argument().children().getLast();
-      return value instanceof Expression.ItemField
-          ? JoinNormalizer.quantify(
+      if (!(value instanceof Expression.ItemField)) {
+        return Expression.TRUE;
+      }
+      Expression someItem =
+          JoinNormalizer.quantify(
               item.variable(),
               addTo(
                   Expressions.and(
-                      item.condition(), Expressions.replace(predicate, Map.of(operand, value)))))
-          : Expression.TRUE;
+                      item.condition(), Expressions.replace(predicate, Map.of(operand, value)))));
+      return item.function() == AggregateFunction.FIRST_VALUE || fixesKey(item)
+          ? someItem
+          : Expressions.or(someItem, testSeveralItems(item));
     }
     if (predicate instanceof Call call && call.function() == ScalarFunction.MATCH_REGEX) {
       return call.children().getLast().equals(Expressions.FALSE)
@@ -75,6 +80,31 @@ final class ImpliedFilters {
         ? matchPrefix(
             operand.children().getFirst(), ScalarFunction.PREFIX_PATTERN, comparison.right())
         : TimeBounds.derive(comparison);
+  }
+
+  /** Returns whether the aggregate's condition admits at most one item. */
+  private static boolean fixesKey(ItemAggregate item) {
+    return Expressions.getConjuncts(item.condition()).stream()
+        .anyMatch(
+            conjunct ->
+                conjunct instanceof Comparison comparison
+                    && comparison.operator() == ComparisonOperator.EQUAL
+                    && comparison.children().contains(Expressions.getKey(item.variable()))
+                    && comparison.children().stream().anyMatch(Expressions::isConstant));
+  }
+
+  /** A document with several such items fails the query, so no implied filter may exclude it. */
+  private static Expression testSeveralItems(ItemAggregate item) {
+    return new Comparison(
+        ComparisonOperator.GREATER,
+        new ItemAggregate(
+            AggregateFunction.COUNT,
+            false,
+            item.variable(),
+            Expression.TRUE,
+            item.condition(),
+            DataType.BIGINT),
+        new Literal(1L, DataType.BIGINT));
   }
 
   /** Returns the operand that a predicate tests against constants, which is NULL if that is. */

@@ -138,7 +138,8 @@ final class AggregateAnalyzer {
     List<Expression> values =
         List.of(arguments.convert(0, DataType.VARCHAR), arguments.convert(1, DataType.VARCHAR));
     if (!distinct) {
-      return createOrderedRow(order, values, call);
+      return createOrderedRow(
+          order.isEmpty() ? enclosing.getScope().getInputOrder() : order, values, call);
     }
     if (!order.stream().allMatch(key -> values.contains(key.expression()))) {
       throw SqlException.createInvalid(

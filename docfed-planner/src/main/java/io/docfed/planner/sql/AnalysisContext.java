@@ -18,13 +18,13 @@ import io.docfed.planner.sql.AnalyzedStatement.Slot;
 import io.docfed.planner.sql.grammar.SqlParser.ParameterContext;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +51,15 @@ final class AnalysisContext {
   private final List<Slot> slots = new ArrayList<>();
   private final Map<Slot, Parameter> parametersBySlot = new HashMap<>();
   private final Map<Integer, DataType> firstUsedTypes = new HashMap<>();
+  private final List<ParameterUse> parameterUses = new ArrayList<>();
   private int parameterCount;
   private int relationCount;
   private int variableCount;
   private int outerJoinCount;
   private long copiedNodeCount;
+
+  /** One occurrence of a parameter, and the type that its position needs. */
+  record ParameterUse(int parameterIndex, DataType type) {}
 
   /** With isPolicy, the text is a row filter, which is always read in UTC. */
   AnalysisContext(DocumentAccess access, List<@Nullable DataType> declaredTypes, boolean isPolicy) {
@@ -82,13 +86,49 @@ final class AnalysisContext {
   }
 
   Parameter bindParameter(int parameterIndex, DataType type) {
-    firstUsedTypes.putIfAbsent(parameterIndex, type);
-    return parametersBySlot.computeIfAbsent(
-        new Slot(Origin.PARAMETER, parameterIndex, type), this::addSlot);
+    return bindSlot(new Slot(Origin.PARAMETER, parameterIndex, type), type);
   }
 
-  Parameter bindArray(ParameterContext node, DataType elementType) {
-    return bindParameter(countParameter(node), DataType.arrayOf(elementType));
+  /** Returns the element type that the client has declared for an array parameter. */
+  @Nullable DataType findDeclaredElementType(ParameterContext node) {
+    int index = countParameter(node);
+    DataType declared = index < declaredTypes.size() ? declaredTypes.get(index) : null;
+    return declared != null && declared.kind() == DataType.Kind.ARRAY
+        ? declared.elementType()
+        : null;
+  }
+
+  /** Each element is read as the first of elementTypes, and then cast to each of the others. */
+  Parameter bindArray(ParameterContext node, List<DataType> elementTypes) {
+    return bindSlot(
+        new Slot(
+            Origin.PARAMETER,
+            countParameter(node),
+            DataType.arrayOf(elementTypes.getLast()),
+            elementTypes),
+        DataType.arrayOf(elementTypes.getFirst()));
+  }
+
+  private Parameter bindSlot(Slot slot, DataType inputType) {
+    firstUsedTypes.putIfAbsent(slot.parameterIndex(), inputType);
+    parameterUses.add(new ParameterUse(slot.parameterIndex(), inputType));
+    return parametersBySlot.computeIfAbsent(slot, this::addSlot);
+  }
+
+  int getParameterUseCount() {
+    return parameterUses.size();
+  }
+
+  /** Removes the uses from startIndex on, so that they can be added in PostgreSQL's order. */
+  List<ParameterUse> removeParameterUses(int startIndex) {
+    List<ParameterUse> tail = parameterUses.subList(startIndex, parameterUses.size());
+    List<ParameterUse> removed = List.copyOf(tail);
+    tail.clear();
+    return removed;
+  }
+
+  void addParameterUses(List<ParameterUse> uses) {
+    parameterUses.addAll(uses);
   }
 
   Expression getCurrentTime() {
@@ -174,11 +214,19 @@ final class AnalysisContext {
     return List.copyOf(slots);
   }
 
-  /** A parameter that is never used is reported as VARCHAR. */
+  /**
+   * A parameter that is never used, or first as text, is reported as VARCHAR, which converts to
+   * each of its uses. Any other has the type of its first use in PostgreSQL's order.
+   */
   List<DataType> getParameterTypes() {
-    return IntStream.range(0, parameterCount)
-        .mapToObj(index -> firstUsedTypes.getOrDefault(index, DataType.VARCHAR))
-        .toList();
+    DataType[] types = new DataType[parameterCount];
+    Arrays.setAll(types, index -> firstUsedTypes.getOrDefault(index, DataType.VARCHAR));
+    for (ParameterUse use : parameterUses.reversed()) {
+      if (!types[use.parameterIndex()].isText() && !use.type().isText()) {
+        types[use.parameterIndex()] = use.type();
+      }
+    }
+    return List.of(types);
   }
 
   private static List<Expression> listSlots(SelectPlan plan) {

@@ -59,13 +59,19 @@ public record AnalyzedStatement(
    * that it is used as.
    *
    * @param parameterIndex -1 unless the origin is a parameter
+   * @param elementTypes of an array parameter: the type of its elements, then those of their casts
    */
-  public record Slot(Origin origin, int parameterIndex, DataType type) {}
+  public record Slot(
+      Origin origin, int parameterIndex, DataType type, List<DataType> elementTypes) {
+    Slot(Origin origin, int parameterIndex, DataType type) {
+      this(origin, parameterIndex, type, List.of());
+    }
+  }
 
   /**
    * Parses and analyzes a statement under an access policy.
    *
-   * @param declaredTypes by parameter index. A null, VARCHAR, ARRAY or absent entry is inferred
+   * @param declaredTypes by parameter index. A null, VARCHAR or absent entry is inferred
    */
   public static AnalyzedStatement analyze(
       String sql, List<@Nullable DataType> declaredTypes, DocumentAccess access) {
@@ -118,7 +124,7 @@ public record AnalyzedStatement(
       try {
         values[i] =
             switch (slot.origin()) {
-              case PARAMETER -> convert(parameters.get(slot.parameterIndex()), slot.type(), zone);
+              case PARAMETER -> convertParameter(parameters.get(slot.parameterIndex()), slot, zone);
               case CURRENT_TIME ->
                   LocalDateTime.ofInstant(now.truncatedTo(ChronoUnit.MICROS), ZoneOffset.UTC);
               case TIME_ZONE -> zone.getId();
@@ -134,12 +140,29 @@ public record AnalyzedStatement(
     return values;
   }
 
+  private static @Nullable Object convertParameter(@Nullable Object value, Slot slot, ZoneId zone) {
+    List<DataType> types = slot.elementTypes();
+    if (value == null || types.isEmpty()) {
+      return convert(value, slot.type(), zone);
+    }
+    List<@Nullable Object> elements = convertArray(value, types.getFirst(), zone);
+    for (int i = 1; i < types.size(); i++) {
+      DataType type = types.get(i);
+      boolean needsZone = TypeRules.needsZone(types.get(i - 1), type);
+      elements.replaceAll(
+          element ->
+              element == null
+                  ? null
+                  : needsZone
+                      ? TimeZones.cast(element, type, zone)
+                      : SqlValues.cast(element, type));
+    }
+    return elements;
+  }
+
   private static @Nullable Object convert(@Nullable Object value, DataType type, ZoneId zone) {
     if (value == null) {
       return null;
-    }
-    if (type.kind() == DataType.Kind.ARRAY) {
-      return convertArray(value, type.elementType(), zone);
     }
     if (value instanceof List) {
       throw createValueError("an array is allowed only in ANY (...) and ALL (...)");

@@ -3,8 +3,10 @@ package io.docfed.planner.sql;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Variable;
+import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.ItemJoin;
+import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.Simplifier;
 import io.docfed.planner.logical.SortKey;
@@ -40,6 +42,7 @@ final class FromClause {
   private final List<Expression> outerConditions = new ArrayList<>();
   private @Nullable QueryBlock pipeline;
   private List<SortKey> order = List.of();
+  private List<AnalysisContext.ParameterUse> whereParameterUses = List.of();
 
   /** With isProjection, the SELECT returns one row for each row of its only table, in order. */
   FromClause(Scope scope, SelectContext select, boolean isProjection) {
@@ -54,14 +57,20 @@ final class FromClause {
     }
     for (JoinContext join : select.join()) {
       order = List.of();
+      if (join.JOIN() == null) {
+        scope.startJoinTree();
+      }
       addTable(resolver.resolve(join.table()), join);
     }
     if (select.where != null) {
+      int useCount = context.getParameterUseCount();
       conditions.add(new ExpressionAnalyzer(scope, null).analyzeCondition(select.where));
+      whereParameterUses = context.removeParameterUses(useCount);
       findEqualities(select.where).forEach(pair -> links.link(pair.getFirst(), pair.getLast()));
     }
     valuesTables.forEach(this::resolveValues);
     countOuterJoinCopies();
+    scope.setInputOrder(pipeline != null ? pipeline.output().sortKeys() : order);
   }
 
   /** Reads the rows of an analyzed query. */
@@ -76,6 +85,11 @@ final class FromClause {
     this.context = scope.getContext();
     this.node = node;
     this.links = new TableLinks(context.getSchema());
+  }
+
+  /** Returns the uses in WHERE, which PostgreSQL analyzes after the select list. */
+  List<AnalysisContext.ParameterUse> getWhereParameterUses() {
+    return whereParameterUses;
   }
 
   TableLinks getLinks() {
@@ -122,13 +136,15 @@ final class FromClause {
     Relation parent = table.pathParent();
     if (parent != null) {
       linked.add(parent);
-      joinConditions.add(parent.getPresence());
-      context.countCopies(parent.getPresence(), 1, table.node());
+      Expression presence = scope.substitute(parent.getPresence());
+      joinConditions.add(presence);
+      context.countCopies(presence, 1, table.node());
     }
     List<IdentifierContext> usingNames =
         join == null || join.columnNames() == null ? List.of() : join.columnNames().identifier();
     List<Scope.Reference> usingColumns =
-        usingNames.stream().map(name -> scope.resolveLocal(null, name)).toList();
+        scope.analyzeJoinCondition(
+            () -> usingNames.stream().map(name -> scope.resolveLocal(null, name)).toList());
     scope.add(relation, table.node());
     switch (table.kind()) {
       case PER_DOCUMENT -> links.add(relation, table.node());
@@ -136,12 +152,25 @@ final class FromClause {
       case PIPELINE -> pipeline = block;
       case CONSTANT -> {}
     }
+    List<Scope.Reference> sides = new ArrayList<>(usingColumns);
+    List<Scope.Reference> merged = new ArrayList<>();
     for (int i = 0; i < usingNames.size(); i++) {
-      joinConditions.add(analyzeUsing(usingColumns.get(i), relation, usingNames.get(i), linked));
+      IdentifierContext name = usingNames.get(i);
+      Scope.Reference right = scope.resolveLocal(relation, name);
+      if (sides.contains(right)) {
+        throw SqlException.createInvalid(name, "USING names " + name.getText() + " twice");
+      }
+      joinConditions.add(analyzeUsing(usingColumns.get(i), right, name, linked));
+      sides.add(right);
+      merged.add(mergeColumn(usingColumns.get(i), right, isOuter, name));
     }
+    scope.mergeColumns(sides, merged);
     if (join != null && join.expression() != null) {
-      joinConditions.add(new ExpressionAnalyzer(scope, null).analyzeCondition(join.expression()));
-      for (List<Relation> pair : findEqualities(join.expression())) {
+      joinConditions.add(
+          scope.analyzeJoinCondition(
+              () -> new ExpressionAnalyzer(scope, null).analyzeCondition(join.expression())));
+      for (List<Relation> pair :
+          scope.analyzeJoinCondition(() -> findEqualities(join.expression()))) {
         if (!isOuter) {
           links.link(pair.getFirst(), pair.getLast());
         } else if (pair.contains(relation)) {
@@ -168,14 +197,29 @@ final class FromClause {
   }
 
   private Expression analyzeUsing(
-      Scope.Reference left, Relation relation, IdentifierContext name, List<Relation> linked) {
-    Scope.Reference right = scope.resolveLocal(relation, name);
-    relation.markMerged(Syntax.getName(name));
+      Scope.Reference left, Scope.Reference right, IdentifierContext name, List<Relation> linked) {
     if (left.isIdentity() && right.isIdentity()) {
       linked.add(left.relation());
     }
     return new PredicateAnalyzer(new ExpressionAnalyzer(scope, null))
         .compare("=", scope.toExpression(left, name), scope.toExpression(right, name), name);
+  }
+
+  /** Returns a side that has the common type of both, or else the converted left side. */
+  private Scope.Reference mergeColumn(
+      Scope.Reference left, Scope.Reference right, boolean isOuter, IdentifierContext name) {
+    Expression leftValue = ((OutputColumn.Scalar) left.column()).value();
+    Expression rightValue = ((OutputColumn.Scalar) right.column()).value();
+    DataType type = TypeRules.getCommonType(List.of(leftValue, rightValue), "USING", name);
+    if (TypeRules.unconstrain(leftValue.type()).equals(type)) {
+      return left;
+    }
+    return !isOuter
+        ? right
+        : new Scope.Reference(
+            left.relation(),
+            new OutputColumn.Scalar(
+                left.column().name(), new TypeRules(context).cast(leftValue, type, name)));
   }
 
   private void addOuterJoin(FromTable table, List<ItemJoin> tableJoins, Expression condition) {

@@ -41,6 +41,11 @@ final class GroupingBuilder {
     return node instanceof Parameter && aggregates.containsValue(node);
   }
 
+  /** Returns whether {@link #rewrite} has made a key of a subquery that contains an aggregate. */
+  boolean hasKeyThatReadsAggregate() {
+    return keys.keySet().stream().anyMatch(key -> Expressions.contains(key, this::isAggregateSlot));
+  }
+
   @Nullable Parameter findKey(Expression key) {
     return keys.get(key);
   }

@@ -5,7 +5,6 @@ import io.docfed.model.expression.ArrayText;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.InList;
 import io.docfed.model.expression.Expression.Literal;
-import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Predicates;
@@ -21,12 +20,15 @@ import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.ParameterContext;
 import io.docfed.planner.sql.grammar.SqlParser.PostfixCastContext;
 import io.docfed.planner.sql.grammar.SqlParser.QuantifiedContext;
+import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.SubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
 import io.docfed.planner.sql.grammar.SqlParser.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,10 @@ final class PredicateAnalyzer {
         switch (node) {
           case InSubqueryContext in ->
               analyzeSubquery("=", operandNode, in.subquery(), in.getParent());
+          case InListContext in
+              when in.expression().size() == 1
+                  && Syntax.unwrap(in.expression(0)) instanceof ScalarSubqueryContext scalar ->
+              analyzeSubquery("=", operandNode, scalar.subquery(), in.getParent());
           case InListContext in ->
               testList(
                   "=",
@@ -113,6 +119,8 @@ final class PredicateAnalyzer {
         node.subquery() != null ? node.subquery() : Syntax.unwrap(node.expression());
     if (set instanceof ArrayContext array && array.subquery() != null) {
       set = array.subquery();
+    } else if (set instanceof ScalarSubqueryContext scalar) {
+      set = scalar.subquery();
     }
     Expression any =
         set instanceof SubqueryContext subquery
@@ -186,15 +194,27 @@ final class PredicateAnalyzer {
   }
 
   private Expression testParameter(
-      String operator, Expression operand, ParameterContext node, @Nullable DataType elementType) {
+      String operator, Expression operand, ParameterContext node, @Nullable DataType castType) {
+    List<DataType> elementTypes = new ArrayList<>();
+    Stream.of(context.findDeclaredElementType(node), castType)
+        .filter(Objects::nonNull)
+        .forEach(elementTypes::add);
     Expression element =
-        elementType == null
+        elementTypes.isEmpty()
             ? ExpressionAnalyzer.createLiteral(null)
-            : Expressions.createNull(elementType);
-    List<Expression> pair = unify(operator, List.of(operand, element), node);
-    Parameter set =
-        context.bindArray(node, elementType == null ? pair.getLast().type() : elementType);
-    return Predicates.createPlaceholder(operator, List.of(pair.getFirst()), set);
+            : Expressions.createNull(elementTypes.getLast());
+    // Only the operand's conversion remains in the plan, so a DATE on either side is converted.
+    boolean isZoned = element.type().equals(DataType.TIMESTAMPTZ);
+    Expression left =
+        isZoned && operand.type().equals(DataType.DATE)
+            ? types.cast(operand, DataType.TIMESTAMPTZ, node)
+            : operand;
+    List<Expression> pair = unify(operator, List.of(left, element), node);
+    if (elementTypes.isEmpty() || pair.getLast().type().equals(DataType.TIMESTAMPTZ)) {
+      elementTypes.add(pair.getLast().type());
+    }
+    return Predicates.createPlaceholder(
+        operator, List.of(pair.getFirst()), context.bindArray(node, List.copyOf(elementTypes)));
   }
 
   private Expression testList(

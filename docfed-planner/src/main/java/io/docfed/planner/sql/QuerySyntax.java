@@ -29,6 +29,15 @@ record QuerySyntax(@Nullable WithContext with, ParserRuleContext first, QueryTai
     return term.getRuleContext(ParserRuleContext.class, 0);
   }
 
+  /** Returns whether the only term is a query in parentheses that ends in LIMIT or OFFSET. */
+  boolean enclosesLimit() {
+    if (!(first instanceof QueryContext parenthesized) || !tail.union().isEmpty()) {
+      return false;
+    }
+    QuerySyntax inner = of(parenthesized);
+    return inner.tail().limit() != null || inner.tail().offset() != null || inner.enclosesLimit();
+  }
+
   /** Returns the SELECT if the query is no more than that and its ORDER BY and LIMIT. */
   @Nullable SelectContext findOnlySelect() {
     return first instanceof SelectContext select && tail.union().isEmpty() ? select : null;

@@ -24,9 +24,6 @@ final class Relation {
   private final Set<String> hiddenNames;
   private final boolean isDocument;
 
-  /** Columns that USING has merged into those of an earlier relation. */
-  private final Set<String> mergedNames = new HashSet<>();
-
   private Expression presence = Expression.TRUE;
   private @Nullable Variable paddedVariable;
 
@@ -86,14 +83,6 @@ final class Relation {
 
   boolean isHidden(String name) {
     return hiddenNames.contains(name);
-  }
-
-  void markMerged(String name) {
-    mergedNames.add(name);
-  }
-
-  boolean isMerged(String name) {
-    return mergedNames.contains(name);
   }
 
   /** Returns the condition that an outer join has not padded this relation. */

@@ -8,6 +8,7 @@ import io.docfed.model.expression.SqlValues;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
@@ -29,6 +30,14 @@ final class Scope {
   private final Map<String, Supplier<QueryBlock>> commonTables = new HashMap<>();
   private final Map<String, Expression> subqueriesByText = new HashMap<>();
   private final Map<Expression, Expression> replacements = new HashMap<>();
+
+  /** The tables and unqualified columns before the last comma of FROM, and the columns after it. */
+  private final List<Relation> earlierRelations = new ArrayList<>();
+
+  private final List<Reference> earlierColumns = new ArrayList<>();
+  private final List<Reference> joinColumns = new ArrayList<>();
+  private boolean isInJoinCondition;
+  private List<SortKey> inputOrder = List.of();
   private int localReferenceCount;
   private int outerReferenceCount;
 
@@ -89,7 +98,51 @@ final class Scope {
               + " is specified more than once");
     }
     relations.add(relation);
+    joinColumns.addAll(listColumns(relation));
     subqueriesByText.clear();
+  }
+
+  /** Records a comma of FROM, which binds weaker than JOIN. */
+  void startJoinTree() {
+    earlierRelations.clear();
+    earlierRelations.addAll(relations);
+    earlierColumns.addAll(joinColumns);
+    joinColumns.clear();
+  }
+
+  /** Replaces the two sides of each USING column by one column at the start of the join. */
+  void mergeColumns(List<Reference> sides, List<Reference> merged) {
+    earlierColumns.removeAll(sides);
+    joinColumns.removeAll(sides);
+    joinColumns.addAll(0, merged);
+  }
+
+  /** In ON and USING, a table before a comma has only the names that nothing else has. */
+  <T> T analyzeJoinCondition(Supplier<T> analysis) {
+    isInJoinCondition = true;
+    subqueriesByText.clear();
+    T result = analysis.get();
+    isInJoinCondition = false;
+    subqueriesByText.clear();
+    return result;
+  }
+
+  /** Returns the columns that {@code *} represents. */
+  List<Reference> listColumns() {
+    return Stream.concat(earlierColumns.stream(), joinColumns.stream()).toList();
+  }
+
+  static List<Reference> listColumns(Relation relation) {
+    return relation.getColumns().stream().map(column -> new Reference(relation, column)).toList();
+  }
+
+  /** Returns the order in which a sorted derived table gives this scope its rows. */
+  List<SortKey> getInputOrder() {
+    return inputOrder;
+  }
+
+  void setInputOrder(List<SortKey> inputOrder) {
+    this.inputOrder = inputOrder;
   }
 
   /** Replaces subexpressions in the values of this scope's columns from now on. */
@@ -165,14 +218,21 @@ final class Scope {
   /** Returns null if no table has the column. */
   @Nullable Reference findColumn(ColumnContext node) {
     Relation qualifier = node.qualifier() == null ? null : getRelation(node.qualifier());
-    for (Scope scope = this; scope != null; scope = scope.parent) {
-      Reference reference = scope.findLocalColumn(qualifier, Syntax.getName(node.name), node);
-      if (reference != null) {
-        countReference(reference.relation());
-        return reference;
-      }
+    Reference reference = findInScopes(qualifier, node, false);
+    reference = reference != null ? reference : findInScopes(qualifier, node, true);
+    if (reference != null) {
+      countReference(reference.relation());
     }
-    return null;
+    return reference;
+  }
+
+  private @Nullable Reference findInScopes(
+      @Nullable Relation qualifier, ColumnContext node, boolean seesPastComma) {
+    Reference reference =
+        findLocalColumn(qualifier, Syntax.getName(node.name), node, seesPastComma);
+    return reference != null || parent == null
+        ? reference
+        : parent.findInScopes(qualifier, node, seesPastComma);
   }
 
   SqlException createColumnError(ColumnContext node) {
@@ -190,7 +250,9 @@ final class Scope {
 
   /** Resolves a column of the given relation or, if that is null, of any in this scope. */
   Reference resolveLocal(@Nullable Relation relation, IdentifierContext node) {
-    Reference reference = findLocalColumn(relation, Syntax.getName(node), node);
+    Reference reference = findLocalColumn(relation, Syntax.getName(node), node, false);
+    reference =
+        reference != null ? reference : findLocalColumn(relation, Syntax.getName(node), node, true);
     if (reference == null) {
       throw createColumnError(
           node, Syntax.getName(node), relation == null ? relations.stream() : Stream.of(relation));
@@ -252,37 +314,47 @@ final class Scope {
   }
 
   private @Nullable Reference findLocalColumn(
-      @Nullable Relation qualifier, String name, ParserRuleContext node) {
-    Reference result = null;
+      @Nullable Relation qualifier, String name, ParserRuleContext node, boolean seesPastComma) {
+    boolean seesAll = qualifier != null || seesPastComma || !isInJoinCondition;
+    List<Reference> candidates =
+        qualifier == null && seesAll ? listColumns() : qualifier == null ? joinColumns : List.of();
     for (Relation relation : relations) {
-      if (qualifier == null ? relation.isMerged(name) : !qualifier.equals(relation)) {
+      if (qualifier == null ? !seesAll && isPastComma(relation) : !qualifier.equals(relation)) {
         continue;
       }
       if (relation.isHidden(name)) {
         throw createForbiddenError(node, name);
       }
-      for (OutputColumn column : relation.getColumns()) {
-        if (!column.name().equals(name)) {
-          continue;
-        }
-        if (result != null) {
-          throw SqlException.createInvalid(
-              node,
-              "the column %s is ambiguous: both %s and %s have it"
-                  .formatted(
-                      SqlValues.quote(name), result.relation().getAlias(), relation.getAlias()));
-        }
-        result = new Reference(relation, column);
+      if (qualifier != null) {
+        candidates = listColumns(relation);
       }
     }
-    return result;
+    List<Reference> matches =
+        candidates.stream().filter(reference -> reference.column().name().equals(name)).toList();
+    if (matches.size() > 1) {
+      throw SqlException.createInvalid(
+          node,
+          "the column %s is ambiguous: both %s and %s have it"
+              .formatted(
+                  SqlValues.quote(name),
+                  matches.get(0).relation().getAlias(),
+                  matches.get(1).relation().getAlias()));
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  private boolean isPastComma(Relation relation) {
+    return isInJoinCondition && earlierRelations.contains(relation);
   }
 
   private Stream<Relation> getVisibleRelations() {
     List<Relation> visible = new ArrayList<>();
+    List<Relation> pastComma = new ArrayList<>();
     for (Scope scope = this; scope != null; scope = scope.parent) {
-      visible.addAll(scope.relations);
+      for (Relation relation : scope.relations) {
+        (scope.isPastComma(relation) ? pastComma : visible).add(relation);
+      }
     }
-    return visible.stream();
+    return Stream.concat(visible.stream(), pastComma.stream());
   }
 }

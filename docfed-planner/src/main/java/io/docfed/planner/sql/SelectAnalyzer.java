@@ -7,6 +7,7 @@ import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
+import io.docfed.planner.logical.DocumentGrouping;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.OutputColumn;
@@ -16,7 +17,6 @@ import io.docfed.planner.sql.grammar.SqlParser.AllColumnsContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
 import io.docfed.planner.sql.grammar.SqlParser.LimitContext;
-import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.QueryTailContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
@@ -147,23 +147,37 @@ final class SelectAnalyzer {
     }
     QueryBlock.Output inner = input.output();
     boolean keepsInnerOrder = sortKeys.isEmpty() && !isGrouped() && !isDistinct;
-    return new QueryBlock(
-        input.source(),
-        List.copyOf(groupings),
-        identity,
-        new QueryBlock.Output(
-            keepsColumns
-                ? Relation.createStored("", null, context.getAccess()).getColumns()
-                : List.copyOf(columns),
-            isDocument,
-            keepsInnerOrder ? inner.sortKeys() : List.copyOf(sortKeys),
-            input.hasLimit()
-                ? new Call(ScalarFunction.LEAST, List.of(inner.limit(), limit), DataType.BIGINT)
-                : limit,
-            input.hasLimit() ? inner.offset() : offset));
+    QueryBlock block =
+        new QueryBlock(
+            input.source(),
+            List.copyOf(groupings),
+            identity,
+            new QueryBlock.Output(
+                keepsColumns
+                    ? Relation.createStored("", null, context.getAccess()).getColumns()
+                    : List.copyOf(columns),
+                isDocument,
+                keepsInnerOrder ? inner.sortKeys() : List.copyOf(sortKeys),
+                input.hasLimit()
+                    ? new Call(ScalarFunction.LEAST, List.of(inner.limit(), limit), DataType.BIGINT)
+                    : limit,
+                input.hasLimit() ? inner.offset() : offset));
+    return groupBy.hasKeyThatReadsAggregate() ? inlineGrouping(block) : block;
   }
 
-  private static boolean keepsOrder(@Nullable QueryTailContext tail) {
+  /** An aggregate within a correlated subquery must be computed from the document's items. */
+  private QueryBlock inlineGrouping(QueryBlock block) {
+    QueryBlock inlined = DocumentGrouping.inline(block);
+    if (inlined.groupings().size() == block.groupings().size()) {
+      throw SqlException.createUnsupported(
+          node,
+          "an aggregate compared with a correlated subquery, except over one collection grouped by "
+              + context.getSchema().identityName());
+    }
+    return inlined;
+  }
+
+  static boolean keepsOrder(@Nullable QueryTailContext tail) {
     return tail == null || (tail.sortItem().isEmpty() && tail.offset() == null);
   }
 
@@ -181,9 +195,10 @@ final class SelectAnalyzer {
             ((AllColumnsContext) item).qualifier(), select.selectItem().size() == 1, item);
       }
     }
-    analyzeTail(tail);
+    context.addParameterUses(from.getWhereParameterUses());
     havingNode = select.having;
     having = select.having == null ? Expression.TRUE : analyzer.analyzeCondition(select.having);
+    analyzeTail(tail);
     AnalysisContext.checkKeyCount(select.groupBy.size(), select);
     for (ExpressionContext keyNode : select.groupBy) {
       Expression key = findOutputReference(keyNode, false);
@@ -216,7 +231,7 @@ final class SelectAnalyzer {
   }
 
   private void addSingleColumn(SingleColumnContext item) {
-    String name = Syntax.getColumnName(item);
+    String name = ColumnNames.getColumnName(item);
     Scope.Reference reference =
         Syntax.unwrap(item.expression()) instanceof ColumnContext column
             ? scope.findColumn(column)
@@ -240,12 +255,9 @@ final class SelectAnalyzer {
             && relations.size() == 1
             && relations.getFirst().isDocument()
             && !relations.getFirst().isPadded();
-    for (Relation relation : relations) {
-      for (OutputColumn column : relation.getColumns()) {
-        if (qualifier != null || !relation.isMerged(column.name())) {
-          addColumn(createColumn(column.name(), new Scope.Reference(relation, column), item), item);
-        }
-      }
+    for (Scope.Reference reference :
+        qualifier == null ? scope.listColumns() : Scope.listColumns(relations.getFirst())) {
+      addColumn(createColumn(reference.column().name(), reference, item), item);
     }
   }
 
@@ -272,8 +284,9 @@ final class SelectAnalyzer {
   private @Nullable Expression findOutputReference(ExpressionContext key, boolean prefersOutput) {
     List<OutputColumn> matches = List.of();
     ParserRuleContext inner = Syntax.unwrap(key);
-    if (inner instanceof LiteralContext literal) {
-      Integer position = Ints.tryParse(literal.getText());
+    String constant = Syntax.findConstantText(key);
+    if (constant != null) {
+      Integer position = Ints.tryParse(constant);
       if (position == null || position < 1 || position > columns.size()) {
         throw SqlException.createInvalid(
             key, "a constant key must be a column position in 1.." + columns.size());

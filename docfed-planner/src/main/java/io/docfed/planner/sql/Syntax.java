@@ -6,26 +6,18 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.SortKey;
-import io.docfed.planner.sql.grammar.SqlParser.AtTimeZoneContext;
+import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
-import io.docfed.planner.sql.grammar.SqlParser.CaseContext;
-import io.docfed.planner.sql.grammar.SqlParser.CastContext;
-import io.docfed.planner.sql.grammar.SqlParser.CollateContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExistsContext;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.LikeContext;
+import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.ParenthesizedContext;
-import io.docfed.planner.sql.grammar.SqlParser.PositionContext;
-import io.docfed.planner.sql.grammar.SqlParser.PostfixCastContext;
 import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.QuantifiedContext;
-import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
-import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
-import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
+import io.docfed.planner.sql.grammar.SqlParser.SignContext;
 import io.docfed.planner.sql.grammar.SqlParser.SortItemContext;
-import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
-import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.misc.Interval;
@@ -128,34 +120,15 @@ final class Syntax {
         .getText(Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex()));
   }
 
-  /** Returns the name that PostgreSQL gives a column without an alias. */
-  static String deriveColumnName(ParserRuleContext expression) {
-    return switch (unwrap(expression)) {
-      case ColumnContext column -> getName(column.name);
-      case CallContext call -> getName(call.functionName());
-      case CastContext cast -> deriveCastName(cast.expression(), cast.type());
-      case PostfixCastContext cast -> deriveCastName(cast.value(), cast.type());
-      case TypedLiteralContext literal -> getName(literal.type().name);
-      case CollateContext collate -> deriveColumnName(collate.value());
-      case CaseContext _ -> "case";
-      case ExistsContext _ -> "exists";
-      case AtTimeZoneContext _ -> "timezone";
-      case PositionContext _ -> "position";
-      case ScalarSubqueryContext scalar
-          when QuerySyntax.of(scalar.subquery()).first() instanceof SelectContext select
-              && select.selectItem(0) instanceof SingleColumnContext column ->
-          getColumnName(column);
-      default -> "?column?";
-    };
-  }
-
-  static String getColumnName(SingleColumnContext column) {
-    ParserRuleContext alias = column.label() != null ? column.label() : column.alias;
-    return alias != null ? getName(alias) : deriveColumnName(column.expression());
-  }
-
-  private static String deriveCastName(ParserRuleContext operand, TypeContext type) {
-    String name = deriveColumnName(operand);
-    return name.equals("?column?") || name.equals("case") ? getName(type.name) : name;
+  /** Returns the text of a literal, with the minus signs that PostgreSQL folds into a number. */
+  static @Nullable String findConstantText(ParserRuleContext expression) {
+    ParserRuleContext inner = unwrap(expression);
+    if (inner instanceof SignContext sign && sign.operator.getText().equals("-")) {
+      String text = findConstantText(sign.value());
+      return text == null || sign.getStop().getType() == SqlParser.STRING
+          ? null
+          : text.startsWith("-") ? text.substring(1) : "-" + text;
+    }
+    return inner instanceof LiteralContext ? inner.getText() : null;
   }
 }

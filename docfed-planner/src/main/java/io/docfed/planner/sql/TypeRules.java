@@ -82,8 +82,10 @@ final class TypeRules {
    */
   List<Expression> resolveAll(List<Expression> operands, String construct, ParserRuleContext node) {
     DataType type = getCommonType(operands, construct, node);
+    // The first operand is compared with each of the others.
     boolean hasVariableDate =
         operands.stream()
+            .limit(operands.size() == 2 ? 2 : 1)
             .anyMatch(
                 operand ->
                     operand.type().equals(DataType.DATE) && !Expressions.isConstant(operand));
@@ -120,7 +122,10 @@ final class TypeRules {
       Expression operand, boolean hasVariableDate, ParserRuleContext node) {
     if (hasVariableDate) {
       return operand.type().equals(DataType.TIMESTAMPTZ)
-          ? cast(operand, DataType.TIMESTAMP, node)
+          ? new Call(
+              ScalarFunction.TO_DATE_ORDER,
+              List.of(operand, context.getTimeZone()),
+              DataType.TIMESTAMP)
           : operand;
     }
     return operand.type().equals(DataType.DATE)
@@ -176,14 +181,19 @@ final class TypeRules {
     if (actual.equals(type)) {
       return resolved;
     }
-    // A TIMESTAMP is in UTC, whatever the session's zone.
-    if (actual.equals(DataType.TIMESTAMPTZ)
-        || (type.equals(DataType.TIMESTAMPTZ) && !actual.isTimestamp())) {
+    if (needsZone(actual, type)) {
       return castInZone(resolved, type);
     }
     return resolved instanceof Literal literal
         ? castLiteral(literal, type, node)
         : new Call(ScalarFunction.CAST, List.of(resolved), type);
+  }
+
+  /** Returns whether a cast reads the session's zone. A TIMESTAMP is in UTC, whatever that is. */
+  static boolean needsZone(DataType source, DataType target) {
+    return source.equals(DataType.TIMESTAMPTZ)
+        ? !target.equals(DataType.TIMESTAMPTZ)
+        : target.equals(DataType.TIMESTAMPTZ) && !source.isTimestamp();
   }
 
   private static boolean isComparable(DataType left, DataType right) {
@@ -218,7 +228,7 @@ final class TypeRules {
     return parseType(node);
   }
 
-  private static DataType parseType(TypeContext node) {
+  static DataType parseType(TypeContext node) {
     Syntax.checkCatalogSchema(node.qualifier());
     String name =
         Syntax.getName(node.name)

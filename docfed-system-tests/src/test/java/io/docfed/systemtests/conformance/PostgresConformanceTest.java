@@ -2,6 +2,7 @@ package io.docfed.systemtests.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -29,10 +30,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The properties conformance.seed and conformance.count choose other or more statements. */
@@ -201,12 +206,72 @@ class PostgresConformanceTest {
         "SELECT now() AT TIME ZONE 'Nowhere'",
         "SELECT to_date('2025-02-30', 'YYYY-MM-DD')",
         "SELECT split_part('a', 'a', 0)",
-        "SELECT 1 FROM other.public.dossiers"
+        "SELECT 1 FROM other.public.dossiers",
+        "SELECT port FROM dossiers ORDER BY -1",
+        "SELECT to_timestamp('2026-01-02 10:05:06', 'yyyy-MM-dd HH:mm:ss')",
+        "SELECT 1 FROM dossiers JOIN parties USING (dossier_id, dossier_id)",
+        "SELECT count(*) FROM dossiers d WHERE (SELECT amount FROM payments p WHERE p.dossier_id = d.dossier_id) = 99"
       })
   void bothRefuseInvalidStatements(String sql) {
     assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION))
         .isInstanceOf(SQLException.class);
     federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
+  }
+
+  static Stream<Arguments> listCombinations() {
+    return Stream.of(
+        argumentSet("aggregates", "UTC", CombinationGenerator.combineAggregatesWithSubqueries()),
+        argumentSet("parentheses", "UTC", CombinationGenerator.combineParenthesizedSubqueries()),
+        argumentSet("joins", "UTC", CombinationGenerator.combineJoins()),
+        argumentSet("orders", "UTC", CombinationGenerator.combineOrders()),
+        argumentSet("text", "UTC", CombinationGenerator.combineTextFunctions()),
+        argumentSet(
+            "skipped midnight", "Atlantic/Azores", CombinationGenerator.combineDatesWithInstants()),
+        argumentSet(
+            "repeated midnight",
+            "America/Havana",
+            CombinationGenerator.combineDatesWithInstants()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCombinations")
+  void combinationsGiveTheSameRows(String zone, Stream<String> statements) throws SQLException {
+    SoftAssertions assertions = new SoftAssertions();
+    for (String sql : statements.toList()) {
+      for (Session session :
+          List.of(new Session(zone, true, false), new Session(zone, false, true))) {
+        assertions
+            .assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 1000, session))
+            .as(sql)
+            .isEqualTo(queryPostgres(sql, session));
+      }
+    }
+    assertions.assertAll();
+  }
+
+  @Test
+  void pathFromADocumentThatIsOuterJoinedOnAValuesColumnHasItsItems() throws SQLException {
+    String template =
+        "SELECT sum((SELECT count(*) FROM %s)) FROM dossiers d"
+            + " JOIN (VALUES ('C1', 3), ('C2', 5)) limits (carrier, amount) USING (carrier)"
+            + " LEFT JOIN dossiers large ON large.dossier_id = d.dossier_id AND large.declared_value > limits.amount";
+    String sql = template.formatted("large.payments");
+    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
+        .isEqualTo(
+            queryPostgres(
+                template.formatted("payments p WHERE p.dossier_id = large.dossier_id"),
+                EDGE_CASE_SESSION));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT dossier_id FROM dossiers ORDER BY 1 LIMIT 5) OFFSET 2",
+        "(SELECT dossier_id FROM dossiers LIMIT 5) ORDER BY 1",
+        "SELECT dossier_id FROM payments p GROUP BY 1, status HAVING sum(amount) IN (SELECT duty FROM line_items l WHERE l.dossier_id = p.dossier_id)"
+      })
+  void refusesWhatItWouldAnswerDifferently(String sql) {
+    federation.getClient(0).sendQuery(sql).requireError(400, "UNSUPPORTED_QUERY");
   }
 
   /** A failure becomes the last row, so that it is reported with its statement. */

@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles an expression of a catalog query to a typed {@link Operand}, in three-valued logic. */
@@ -303,15 +304,34 @@ final class ExpressionCompiler {
                   false);
           case InContext in when in.query() != null ->
               compareWithQuery("=", left, in.query(), true);
-          case InContext in ->
-              combineConditions(
-                  compileAll(in.expressions()).stream()
-                      .map(element -> operators.compileBinary("=", left, element))
-                      .toList(),
-                  true);
+          case InContext in -> compileList(left, in.expressions());
           default -> throw new IllegalArgumentException("not a condition: " + node.getText());
         };
     return isNegated ? negate(test) : test;
+  }
+
+  /** As in PostgreSQL, several elements without columns take one type with the left operand. */
+  private Operand compileList(Operand left, ExpressionsContext list) {
+    List<ExpressionContext> nodes = list.expression();
+    if (nodes.size() == 1
+        && Identifiers.unwrap(nodes.getFirst()) instanceof SubqueryContext subquery
+        && subquery.kind == null) {
+      return compareWithQuery("=", left, subquery.query(), true);
+    }
+    List<Operand> constants = new ArrayList<>(List.of(left));
+    List<Operand> tests = new ArrayList<>();
+    for (ExpressionContext node : nodes) {
+      if (Trees.getDescendants(node).stream().anyMatch(ColumnContext.class::isInstance)) {
+        tests.add(operators.compileBinary("=", left, compile(node)));
+      } else {
+        constants.add(compile(node));
+      }
+    }
+    List<Operand> operands = constants.size() > 2 ? casts.unify(constants) : constants;
+    for (Operand element : operands.subList(1, operands.size())) {
+      tests.add(operators.compileBinary("=", operands.getFirst(), element));
+    }
+    return combineConditions(tests, true);
   }
 
   private Operand compileLike(String symbol, Operand text, LikeContext node) {

@@ -1,0 +1,108 @@
+package io.docfed.systemtests.conformance;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Lists every combination of some rare forms. Each statement is a valid one in PostgreSQL. */
+final class CombinationGenerator {
+  private static final String WATCH =
+      "WITH watch (reason, trader_id) AS (VALUES ('fraud', 'T1'), ('sanctions', 'T2')) ";
+
+  private CombinationGenerator() {}
+
+  static Stream<String> combineAggregatesWithSubqueries() {
+    return combine(
+            "%s %s (SELECT %s FROM line_items l WHERE l.dossier_id = p.dossier_id)",
+            List.of("sum(amount)", "max(amount)", "count(*)", "min(payment_number) + 1"),
+            List.of("> ALL", "< ANY", "IN", "NOT IN"),
+            List.of("duty", "line_number"))
+        .flatMap(
+            test ->
+                Stream.of(
+                        "SELECT dossier_id FROM payments p GROUP BY 1 HAVING %s ORDER BY 1",
+                        "SELECT dossier_id, %s FROM payments p WHERE status <> 'PAID' GROUP BY 1 ORDER BY 2, 1",
+                        "SELECT DISTINCT count(*), %s FROM payments p GROUP BY dossier_id ORDER BY 1, 2")
+                    .map(template -> template.formatted(test)));
+  }
+
+  static Stream<String> combineParenthesizedSubqueries() {
+    return combine(
+        "SELECT count(*) FROM dossiers d WHERE dossier_id %s ((SELECT dossier_id FROM payments p WHERE %s))",
+        List.of("IN", "NOT IN", "= ANY", "<> ALL"),
+        List.of("false", "status = 'PAID'", "p.dossier_id = d.dossier_id AND status = 'PAID'"));
+  }
+
+  static Stream<String> combineJoins() {
+    return Streams.concat(
+        combine(
+            WATCH + "SELECT * FROM parties %s watch USING (trader_id)%s ORDER BY 1, 2, 3, 4, 5",
+            List.of("JOIN", "LEFT JOIN"),
+            List.of("", " JOIN (SELECT port, dossier_id FROM dossiers) d USING (dossier_id)")),
+        combine(
+            "SELECT DISTINCT quantity / 2 FROM line_items %s (VALUES (1.0), (7.0)) v (quantity) USING (quantity) ORDER BY 1",
+            List.of("JOIN", "LEFT JOIN")),
+        Stream.of(
+            "SELECT * FROM (SELECT 1 AS one) c, (SELECT port, dossier_id FROM dossiers) d JOIN payments USING (dossier_id) ORDER BY 2, 4",
+            "SELECT count(*) FROM dossiers d WHERE EXISTS (SELECT 1 FROM payments p, parties x JOIN inspections i"
+                + " ON i.dossier_id = x.dossier_id AND status = 'HELD' WHERE p.dossier_id = d.dossier_id AND x.dossier_id = d.dossier_id)",
+            "SELECT count(*) FROM payments p, parties x JOIN inspections i USING (dossier_id) WHERE p.dossier_id = x.dossier_id"));
+  }
+
+  static Stream<String> combineOrders() {
+    return Stream.concat(
+        combine(
+            "SELECT string_agg(id, ',') FROM (SELECT port, dossier_id::text AS id FROM dossiers ORDER BY %s%s) t%s",
+            List.of("port, dossier_id", "port, mrn DESC, dossier_id"),
+            List.of("", " LIMIT 9"),
+            List.of("", " WHERE id <> '9'", " GROUP BY port ORDER BY port")),
+        Stream.of(
+            "SELECT CASE WHEN port = 'P01' THEN 'Z' ELSE port END, dossier_id FROM dossiers ORDER BY port, 2",
+            "SELECT btrim, rtrim, int4, \"case\" FROM (SELECT trim(' a'), trim(TRAILING FROM 'b '), '1'::int, CASE WHEN true THEN 1 ELSE 2::int END) t",
+            "SELECT port FROM dossiers ORDER BY - -1"));
+  }
+
+  static Stream<String> combineTextFunctions() {
+    return Stream.concat(
+        combine(
+            "SELECT count(*) FROM parties WHERE name %s%s'",
+            List.of("~* '", "~ '(?i)", "~ '"),
+            List.of(
+                "^[[:lower:]]+$",
+                "[^[:lower:] ]",
+                "^[[:upper:]]+$",
+                "[\\u0080-\\uffff]",
+                "\\u1c80",
+                "^[a-e]+m",
+                "^[^a-z]",
+                "éclair|MÜL",
+                "[+--_]",
+                "^[\\t-B-]")),
+        Stream.of(
+            "SELECT to_timestamp('2026-01-02 10:05:01.020.001230', 'YYYY-MM-DD HH24:MI:SS.MS.US')::text",
+            "SELECT to_date('126', 'YY'), to_date('600', 'YY'), to_date('2026 March 03', 'YYYY Month MM')"));
+  }
+
+  /** The days are 2026-03-29 and 2026-11-01, when some zones skip or repeat midnight. */
+  static Stream<String> combineDatesWithInstants() {
+    return Streams.concat(
+            combine(
+                "due_date + 28 %s timestamptz '2026-03-29 %s+00'",
+                List.of("=", "<", ">="), List.of("00:30", "01:00", "01:30")),
+            combine(
+                "due_date + 245 %s timestamptz '2026-11-01 %s+00'",
+                List.of("=", "<=", ">"), List.of("04:00", "04:30", "05:00")),
+            Stream.of(
+                "due_date + 28 IN (date '2026-03-29'::timestamptz, now())",
+                "date '2026-03-29'::timestamptz IN (due_date + 28, now())"))
+        .map("SELECT count(*) FROM payments WHERE "::concat);
+  }
+
+  @SafeVarargs
+  private static Stream<String> combine(String template, List<String>... choices) {
+    return Lists.cartesianProduct(Arrays.asList(choices)).stream()
+        .map(values -> template.formatted(values.toArray()));
+  }
+}
