@@ -29,8 +29,7 @@ final class QueryAnalyzer {
       analyzer = SelectAnalyzer.create(scope, select, query.tail());
     } else {
       QueryBlock terms = analyzeTerms(scope, query);
-      if (query.enclosesLimit()
-          && !SelectAnalyzer.keepsOrder(query.tail())) {
+      if (query.enclosesLimit() && !SelectAnalyzer.keepsOrder(query.tail())) {
         // PostgreSQL would apply the clause before the limit.
         throw SqlException.createUnsupported(
             query.tail(), "ORDER BY or OFFSET after parentheses that contain LIMIT or OFFSET");
