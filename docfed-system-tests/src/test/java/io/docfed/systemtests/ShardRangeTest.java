@@ -34,8 +34,10 @@ import io.docfed.systemtests.fixture.Polling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,7 @@ class ShardRangeTest {
   private static final String EXPENSIVE =
       "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.items i WHERE i.price > 0)";
 
+  private final Set<Object> generatedImportIds = new HashSet<>();
   @AutoClose private LocalFederation federation;
   private ApiClient current;
   private ApiClient outdated;
@@ -211,6 +214,23 @@ class ShardRangeTest {
   }
 
   @Test
+  void interruptedGenerationResumesAfterAnotherCommit() throws Exception {
+    ObjectNode customs = new CustomsConfig(0).removeViews().toTree();
+    customs.withObject("/sources/port").put("view", "SELECT dossier_id, *, parties FROM dossiers");
+    federation = LocalFederation.start(customs, List.of(), 1);
+    assertThatThrownBy(() -> importGenerated("cluster.yaml", true))
+        .hasMessageContaining("interrupted");
+    runClient("cluster.yaml", (_, _, log) -> log.commitFence(Deadline.createUnlimited()));
+
+    importGenerated("cluster.yaml", false);
+
+    assertThat(generatedImportIds).hasSize(1);
+    assertThat(
+            federation.getClient(0).sendQuery("SELECT count(*) AS n FROM dossiers").getColumn("n"))
+        .containsExactly("200");
+  }
+
+  @Test
   void refusesAnImportThatLacksTheRange() throws Exception {
     startBeforeAddingRange();
     activateRange();
@@ -264,6 +284,9 @@ class ShardRangeTest {
               Reflection.newProxy(
                   CommitLog.class,
                   (_, method, arguments) -> {
+                    if (method.getName().equals("commitImport")) {
+                      generatedImportIds.add(arguments[0]);
+                    }
                     if (failsAtCommit && method.getName().equals("commitImport")) {
                       throw new IllegalStateException("interrupted");
                     }

@@ -2,7 +2,6 @@ package io.docfed.mediator.load;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -18,11 +17,11 @@ import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
+import io.docfed.source.client.ResumableImports;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -132,14 +131,35 @@ public final class Importer {
           ErrorCode.ALREADY_EXISTS, describeId(stored.id()) + " " + describeMatch(stored));
     }
     // A part that was staged under another layout has other rows.
-    String generatedImport =
-        generatorName + new TreeMap<>(parameters) + checkedSnapshot + describeLayout();
     String importId =
-        "generated-"
-            + Hashing.farmHashFingerprint64().hashString(generatedImport, StandardCharsets.UTF_8);
-    StagedImport staged = new StagedImport(federation, writer, importId, deadline);
+        ResumableImports.resolveId(
+            log, generatorName + new TreeMap<>(parameters) + describeLayout(), deadline);
     List<Shard> shards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
+    long number;
+    try (StagedImport staged = new StagedImport(federation, writer, importId, deadline)) {
+      generateShards(staged, shards, generatorName, parameters);
+      number = staged.commit(log, checkedSnapshot, range, range::contains);
+    }
+    try {
+      ResumableImports.removeId(log, importId);
+    } catch (DocfedException e) {
+      LOG.warn(
+          "import {} has committed, but stays listed as resumable: {}", importId, e.getMessage());
+    }
+    if (number <= checkedSnapshot) {
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT,
+          "the import had committed earlier, as snapshot " + number + ": run it again");
+    }
+    return new Result(documentCount, number, shards);
+  }
+
+  private void generateShards(
+      StagedImport staged,
+      List<Shard> shards,
+      String generatorName,
+      Map<String, String> parameters) {
     Map<Shard, Long> stagedCounts = new ConcurrentHashMap<>();
     AtomicInteger finishedCount = new AtomicInteger();
     runForEach(
@@ -177,8 +197,6 @@ public final class Importer {
             }
           }
         });
-    return new Result(
-        documentCount, staged.commit(log, checkedSnapshot, range, range::contains), shards);
   }
 
   private List<String> describeLayout() {
@@ -190,7 +208,8 @@ public final class Importer {
   private Result importDocuments(DocumentInput input) throws IOException {
     StagedImport staged =
         new StagedImport(federation, writer, UUID.randomUUID().toString(), deadline);
-    try (IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
+    try (staged;
+        IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
       long checkedSnapshot = log.readSnapshot(deadline).number();
       if (documentCount == 0) {

@@ -172,7 +172,6 @@ final class StagedImport implements AutoCloseable {
 
   /** Deletes the staged data, unless the import may have committed. */
   void discardUnlessCommitted() {
-    close();
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
       parts.values().forEach(ShardImport::discard);

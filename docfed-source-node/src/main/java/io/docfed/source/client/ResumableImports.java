@@ -47,10 +47,14 @@ public final class ResumableImports {
   /** Like {@link CommitLog#abandonImport}. In either case, no command resumes the import. */
   @CanIgnoreReturnValue
   public static long abandonImport(CommitLog log, String importId) {
+    removeId(log, importId);
+    return log.abandonImport(importId, Deadline.after(TIMEOUT));
+  }
+
+  public static void removeId(CommitLog log, String importId) {
     Deadline deadline = Deadline.after(TIMEOUT);
     if (log.readMetadata(deadline).containsKey(KEY_PREFIX + importId)) {
       log.putMetadata(KEY_PREFIX + importId, null, deadline);
     }
-    return log.abandonImport(importId, deadline);
   }
 }
