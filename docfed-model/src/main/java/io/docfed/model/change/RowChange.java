@@ -36,6 +36,12 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
     return Objects.requireNonNull(after != null ? after : before).getKey();
   }
 
+  /** Returns an upper estimate of the heap size. */
+  public long estimateBytes() {
+    return (before == null ? 0 : before.estimateBytes())
+        + (after == null ? 0 : after.estimateBytes());
+  }
+
   public void write(ByteWriter output) {
     output.writeVarLong(fragmentIndex);
     output.writeBoolean(before != null);

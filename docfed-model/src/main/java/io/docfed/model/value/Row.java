@@ -1,5 +1,6 @@
 package io.docfed.model.value;
 
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
@@ -66,6 +67,24 @@ public final class Row {
     for (Field field : fields) {
       if (field.index() < copy.length) {
         copy[field.index()] = values[field.index()];
+      }
+    }
+    return new Row(copy);
+  }
+
+  /** Returns an upper estimate of the heap size. */
+  public long estimateBytes() {
+    return SqlValues.estimateTupleBytes(values);
+  }
+
+  /** Returns a row whose texts have at most {@code maxLength} characters and whole code points. */
+  public Row truncateTexts(int maxLength) {
+    @Nullable Object[] copy = values.clone();
+    for (int i = 0; i < copy.length; i++) {
+      if (copy[i] instanceof String text && text.length() > maxLength) {
+        copy[i] =
+            text.substring(
+                0, maxLength - (Character.isLowSurrogate(text.charAt(maxLength)) ? 1 : 0));
       }
     }
     return new Row(copy);

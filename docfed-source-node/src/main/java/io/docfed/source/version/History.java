@@ -7,6 +7,7 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.source.store.HeapBudget;
 import io.docfed.source.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ final class History {
   private static final String STATE_KEY = "history";
 
   /** Decoded rows take about six times their encoded size, and get a tenth of the heap. */
-  private static final long MAX_RESIDENT_BYTES = Runtime.getRuntime().maxMemory() / 60;
+  private static final HeapBudget RESIDENT_BUDGET =
+      new HeapBudget(Runtime.getRuntime().maxMemory() / 60);
 
   private static final int MAX_EXPIRED_PER_WRITE = 4096;
 
@@ -38,6 +40,7 @@ final class History {
   private final Deque<Revision> revisions = new ArrayDeque<>();
   private final Deque<Revision> residentRevisions = new ArrayDeque<>();
   private final TreeSet<Long> importPositions = new TreeSet<>();
+  private final HeapBudget.Account residentAccount = RESIDENT_BUDGET.openAccount();
   private long residentBytes;
   private volatile @Nullable Revision newest;
   private volatile long oldestSnapshot;
@@ -163,6 +166,7 @@ final class History {
     } else {
       revisions.getFirst().previous = null;
     }
+    residentAccount.setByteCount(residentBytes);
     revisionCount = revisions.size();
     writeState(journalPuts);
     return true;
@@ -198,9 +202,11 @@ final class History {
   }
 
   private void evictRows() {
-    while (residentBytes > MAX_RESIDENT_BYTES) {
+    residentAccount.setByteCount(residentBytes);
+    while (residentAccount.exceedsLimit()) {
       Revision revision = residentRevisions.removeFirst();
       residentBytes -= revision.encodedSize;
+      residentAccount.setByteCount(residentBytes);
       revision.change = null;
     }
   }

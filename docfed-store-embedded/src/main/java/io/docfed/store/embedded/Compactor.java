@@ -7,11 +7,13 @@ import io.docfed.store.embedded.segment.SegmentReindexer;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DeltaDocument;
 import io.docfed.store.embedded.state.SegmentView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,26 @@ final class Compactor implements AutoCloseable {
     this.manifest = manifest;
     this.holder = holder;
     settings = directory.settings();
+  }
+
+  /** Replays the manifest's log, and flushes whenever the rest of it might not fit the heap. */
+  void replayLog() throws IOException {
+    for (Iterator<Manifest.LoggedChanges> entries = manifest.iterateChanges();
+        entries.hasNext(); ) {
+      flushIf(holder::exceedsHeapBudget);
+      holder.restoreChanges(entries);
+    }
+    enforceHeapBudget();
+  }
+
+  /**
+   * Flushes on the caller's thread, which may write to many stores faster than their own threads
+   * flush. A failure is only logged, and refuses the next write if it repeats.
+   */
+  void enforceHeapBudget() {
+    if (holder.exceedsHeapBudget()) {
+      runLogged(this::applyBackpressure);
+    }
   }
 
   /** Bounds the delta if the background flush is too slow or fails. */
@@ -223,11 +244,7 @@ final class Compactor implements AutoCloseable {
 
   private void flush(StateHolder.Lease lease) throws IOException {
     Delta delta = lease.state().delta();
-    int[] retainedOrdinals =
-        IntStream.range(0, delta.getDocumentCount())
-            .filter(ordinal -> shouldRetainInDelta(delta.getDocument(ordinal)))
-            .limit(MAX_RETAINED_DOCUMENTS)
-            .toArray();
+    int[] retainedOrdinals = selectRetainedOrdinals(delta);
     List<DeltaDocument> retained =
         Arrays.stream(retainedOrdinals).mapToObj(delta::getDocument).toList();
     List<DocumentChange> patches =
@@ -254,6 +271,22 @@ final class Compactor implements AutoCloseable {
     retainedDocumentCount = retained.size();
   }
 
+  /** Retains nothing while memory is short, so that a flush always frees it. */
+  private int[] selectRetainedOrdinals(Delta delta) {
+    IntArrayList ordinals = new IntArrayList();
+    long remainingBytes = holder.exceedsHeapBudget() ? 0 : settings.getFlushBytes() / 2;
+    for (int ordinal = 0;
+        ordinal < delta.getDocumentCount() && ordinals.size() < MAX_RETAINED_DOCUMENTS;
+        ordinal++) {
+      DeltaDocument document = delta.getDocument(ordinal);
+      if (shouldRetainInDelta(document) && document.estimateHeapBytes() < remainingBytes) {
+        ordinals.add(ordinal);
+        remainingBytes -= document.estimateHeapBytes();
+      }
+    }
+    return ordinals.toIntArray();
+  }
+
   private boolean shouldRetainInDelta(DeltaDocument document) {
     int heapRowCount = document.getHeapRowCount();
     return document.getStoredRowCount() > settings.getFlushRowCount()
@@ -264,12 +297,14 @@ final class Compactor implements AutoCloseable {
 
   private boolean exceedsFlushSize() {
     return exceedsChangeCount(1)
+        || holder.peek().getHeapBytes() >= settings.getFlushBytes()
         || holder.peek().state().delta().getHeapRowCount() - retainedRowCount
             >= settings.getFlushRowCount();
   }
 
   private boolean exceedsMaxSize() {
     return exceedsChangeCount(BACKPRESSURE_FACTOR)
+        || holder.exceedsHeapBudget()
         || holder.peek().state().delta().getHeapRowCount() - retainedRowCount
             >= settings.maxHeapRowCount();
   }

@@ -56,6 +56,12 @@ final class EmbeddedStore implements Store {
     scrubber = new Scrubber(directory, manifest, holder);
     staging = new ImportStaging(directory, manifest);
     compactor = new Compactor(directory, manifest, holder, scrubber);
+    try {
+      compactor.replayLog();
+    } catch (IOException | RuntimeException e) {
+      holder.close();
+      throw e;
+    }
     scrubber.startScrubbing();
     if (!compactor.selectLongMerge(holder.peek().checkpoint().getSegments()).isEmpty()) {
       compactor.scheduleMerge();
@@ -161,6 +167,7 @@ final class EmbeddedStore implements Store {
     if (write.sync()) {
       sync();
     }
+    compactor.enforceHeapBudget();
     // A large commit comes in many writes, of which only the last advances the position. A flush
     // between them would rewrite its document, and the next flush would rewrite it again.
     if (write.position() != previousPosition) {

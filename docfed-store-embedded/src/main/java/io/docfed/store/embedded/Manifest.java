@@ -1,7 +1,9 @@
 package io.docfed.store.embedded;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.KeyValueStore;
@@ -9,6 +11,7 @@ import io.docfed.storage.MemoryKeyValueStore;
 import io.docfed.storage.RocksKeyValueStore;
 import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.segment.Utf8Key;
+import io.docfed.store.embedded.state.DeltaDocument;
 import io.docfed.store.embedded.state.PagedBitSet;
 import io.docfed.store.embedded.state.SegmentView;
 import java.io.IOException;
@@ -18,9 +21,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -71,7 +76,20 @@ final class Manifest implements AutoCloseable {
   }
 
   /** The changes of one write that no segment holds yet. */
-  record LoggedChanges(long sequenceNumber, List<DocumentChange> changes) {}
+  record LoggedChanges(long sequenceNumber, List<DocumentChange> changes, long byteCount) {
+    /** Keeps only the keys of the before-images. */
+    static LoggedChanges create(long sequenceNumber, List<DocumentChange> changes) {
+      List<DocumentChange> reduced = new ArrayList<>(changes.size());
+      long byteCount = 0;
+      for (DocumentChange change : changes) {
+        List<RowChange> rows =
+            change.rows().stream().map(DeltaDocument::removeBeforeImage).toList();
+        reduced.add(new DocumentChange(change.id(), rows));
+        byteCount += rows.stream().mapToLong(RowChange::estimateBytes).sum();
+      }
+      return new LoggedChanges(sequenceNumber, reduced, byteCount);
+    }
+  }
 
   Map<String, String> readDescription() {
     return readAll(DESCRIPTION_PREFIX, ByteReader::readString);
@@ -103,17 +121,18 @@ final class Manifest implements AutoCloseable {
     return new SegmentView(segment, PagedBitSet.of(segment.getDocumentCount(), pages));
   }
 
-  List<LoggedChanges> readChanges() {
-    return readAll(
-            CHANGE_PREFIX,
-            input ->
-                Stream.generate(() -> DocumentChange.read(input))
-                    .limit(input.readLength())
-                    .toList())
-        .entrySet()
-        .stream()
-        .map(entry -> new LoggedChanges(Long.parseLong(entry.getKey(), 16), entry.getValue()))
-        .toList();
+  /** Decodes each entry only when the iteration reaches it, so the log need not fit the heap. */
+  Iterator<LoggedChanges> iterateChanges() {
+    byte[] start = CHANGE_PREFIX.getBytes(StandardCharsets.UTF_8);
+    return Iterators.transform(
+        records.scanKeys(start, Utf8Key.getPrefixEnd(start), false, Integer.MAX_VALUE).iterator(),
+        key -> {
+          ByteReader input = new ByteReader(Objects.requireNonNull(records.get(key)));
+          return LoggedChanges.create(
+              Long.parseLong(
+                  new String(key, StandardCharsets.UTF_8).substring(CHANGE_PREFIX.length()), 16),
+              Stream.generate(() -> DocumentChange.read(input)).limit(input.readLength()).toList());
+        });
   }
 
   void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {

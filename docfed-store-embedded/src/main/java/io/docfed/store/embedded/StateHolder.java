@@ -2,11 +2,13 @@ package io.docfed.store.embedded;
 
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdList;
+import io.docfed.source.store.HeapBudget;
 import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
 import io.docfed.store.embedded.state.SegmentView;
 import io.docfed.store.embedded.state.StoreState;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,8 +28,14 @@ final class StateHolder implements AutoCloseable {
       StoreState state,
       long position,
       long lastSequenceNumber,
-      int loggedChangeCount)
+      int loggedChangeCount,
+      long loggedBytes)
       implements AutoCloseable {
+    /** The delta shares its other rows with the log. */
+    long getHeapBytes() {
+      return loggedBytes + state.copiedBytes();
+    }
+
     @Override
     public void close() {
       checkpoint.release();
@@ -36,23 +44,51 @@ final class StateHolder implements AutoCloseable {
 
   private final Manifest manifest;
   private final ReadValidator validator;
-  private final int maxCopiedRowCount;
+  private final StoreSettings settings;
+  private final HeapBudget.Account heapAccount;
   private final ReentrantLock lock = new ReentrantLock();
-  private List<Manifest.LoggedChanges> log;
+  private List<Manifest.LoggedChanges> log = new ArrayList<>();
   private volatile Lease current;
   private volatile boolean closed;
 
+  /** Starts at the checkpoint. The caller completes the state with {@link #restoreChanges}. */
   StateHolder(Manifest manifest, SegmentDirectory directory, Checkpoint checkpoint) {
     this.manifest = manifest;
     validator = directory.validator();
-    maxCopiedRowCount = directory.settings().maxCopiedRowCount();
-    log = new ArrayList<>(manifest.readChanges());
-    current =
-        replay(
-            checkpoint,
-            log,
-            manifest.readPosition(),
-            log.isEmpty() ? 0 : log.getLast().sequenceNumber());
+    settings = directory.settings();
+    heapAccount = settings.deltaBudget().openAccount();
+    current = replay(checkpoint, log, manifest.readPosition(), 0);
+  }
+
+  /**
+   * Applies the next entries of the manifest's log, about as many bytes as one flush takes. The
+   * caller may flush between calls, which leaves the later entries in the manifest.
+   */
+  void restoreChanges(Iterator<Manifest.LoggedChanges> entries) {
+    runLocked(
+        () -> {
+          List<DocumentChange> changes = new ArrayList<>();
+          long byteCount = 0;
+          do {
+            log.add(entries.next());
+            changes.addAll(log.getLast().changes());
+            byteCount += log.getLast().byteCount();
+          } while (entries.hasNext() && byteCount < settings.getFlushBytes());
+          Lease old = current;
+          publish(
+              new Lease(
+                  old.checkpoint(),
+                  applyChanges(old.state(), changes),
+                  old.position(),
+                  log.getLast().sequenceNumber(),
+                  old.loggedChangeCount() + changes.size(),
+                  old.loggedBytes() + byteCount));
+        });
+  }
+
+  /** Returns whether this store must flush, because the process's deltas are too large. */
+  boolean exceedsHeapBudget() {
+    return heapAccount.exceedsLimit();
   }
 
   Lease acquire() {
@@ -90,7 +126,7 @@ final class StateHolder implements AutoCloseable {
           Lease old = current;
           StoreState state = applyChanges(old.state(), changes);
           Manifest.LoggedChanges logged =
-              new Manifest.LoggedChanges(old.lastSequenceNumber() + 1, changes);
+              Manifest.LoggedChanges.create(old.lastSequenceNumber() + 1, changes);
           if (!changes.isEmpty()) {
             batch.putChanges(logged);
           }
@@ -99,13 +135,14 @@ final class StateHolder implements AutoCloseable {
           if (!changes.isEmpty()) {
             log.add(logged);
           }
-          current =
+          publish(
               new Lease(
                   old.checkpoint(),
                   state,
                   position,
                   logged.sequenceNumber(),
-                  old.loggedChangeCount() + changes.size());
+                  old.loggedChangeCount() + changes.size(),
+                  old.loggedBytes() + logged.byteCount()));
         });
   }
 
@@ -130,7 +167,7 @@ final class StateHolder implements AutoCloseable {
             segments.add(view.shadow(heldOrdinals));
           }
           Manifest.LoggedChanges logged =
-              new Manifest.LoggedChanges(current.lastSequenceNumber() + 1, changes);
+              Manifest.LoggedChanges.create(current.lastSequenceNumber() + 1, changes);
           batch.putChanges(logged);
           batch.putPosition(position);
           install(
@@ -163,7 +200,7 @@ final class StateHolder implements AutoCloseable {
             }
           }
           if (!retained.isEmpty()) {
-            newLog.addFirst(new Manifest.LoggedChanges(flushed.lastSequenceNumber(), retained));
+            newLog.addFirst(Manifest.LoggedChanges.create(flushed.lastSequenceNumber(), retained));
             batch.putChanges(newLog.getFirst());
           }
           IdList replacedIds =
@@ -228,6 +265,7 @@ final class StateHolder implements AutoCloseable {
     runLocked(
         () -> {
           closed = true;
+          heapAccount.setByteCount(0);
           current.close();
         });
   }
@@ -246,7 +284,7 @@ final class StateHolder implements AutoCloseable {
       batch.replaceSegments(old.checkpoint().getSegments(), segments);
       batch.commit();
       log = new ArrayList<>(newLog);
-      current = lease;
+      publish(lease);
       unused = old.checkpoint();
     } finally {
       unused.release();
@@ -265,13 +303,20 @@ final class StateHolder implements AutoCloseable {
         applyChanges(checkpoint.getState(), changes),
         position,
         lastSequenceNumber,
-        changes.size());
+        changes.size(),
+        entries.stream().mapToLong(Manifest.LoggedChanges::byteCount).sum());
+  }
+
+  private void publish(Lease lease) {
+    current = lease;
+    heapAccount.setByteCount(lease.getHeapBytes());
   }
 
   private StoreState applyChanges(StoreState state, List<DocumentChange> changes) {
     return changes.isEmpty()
         ? state
-        : validator.runRead(() -> state.apply(changes, maxCopiedRowCount));
+        : validator.runRead(
+            () -> state.apply(changes, settings.maxCopiedRowCount(), settings.getFlushBytes()));
   }
 
   private List<SegmentView> shadowIds(List<SegmentView> views, IdList ids) {

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded;
 
+import io.docfed.source.store.HeapBudget;
 import io.docfed.store.embedded.segment.SegmentWriter;
 
 /**
@@ -12,19 +13,42 @@ import io.docfed.store.embedded.segment.SegmentWriter;
  * @param maxHeapRowCount the writer flushes by itself at this many changed rows. Each flush
  *     rewrites a growing document, so a commit is applied fastest if all its rows fit
  * @param minDeferredVerificationBytes a smaller segment is always verified before the store opens
+ * @param deltaBudget the writer flushes by itself once the change log and the copied rows exceed it
  */
 record StoreSettings(
     int flushDocumentCount,
     int maxCopiedRowCount,
     long maxHeapRowCount,
     SegmentWriter.Limits segmentLimits,
-    long minDeferredVerificationBytes) {
+    long minDeferredVerificationBytes,
+    HeapBudget deltaBudget) {
   private static final int ROWS_PER_FLUSHED_DOCUMENT = 16;
   private static final int CHANGES_PER_FLUSHED_DOCUMENT = 8;
   private static final int HEAP_FRACTION = 8;
 
   /** Rows of about 300 bytes then take at most a seventh of the heap. */
   private static final int HEAP_BYTES_PER_DELTA_ROW = 2048;
+
+  private static final HeapBudget SHARED_DELTA_BUDGET =
+      new HeapBudget(Runtime.getRuntime().maxMemory() / HEAP_FRACTION);
+
+  /** The delta is flushed in the background at this fraction of its budget. */
+  private static final int FLUSH_BYTES_DIVISOR = 2;
+
+  StoreSettings(
+      int flushDocumentCount,
+      int maxCopiedRowCount,
+      long maxHeapRowCount,
+      SegmentWriter.Limits segmentLimits,
+      long minDeferredVerificationBytes) {
+    this(
+        flushDocumentCount,
+        maxCopiedRowCount,
+        maxHeapRowCount,
+        segmentLimits,
+        minDeferredVerificationBytes,
+        SHARED_DELTA_BUDGET);
+  }
 
   /** Segments are as large as the heap allows, since each one adds a fixed cost to a search. */
   static StoreSettings createDefault() {
@@ -44,5 +68,9 @@ record StoreSettings(
   /** Bounds the log that an open replays, when few documents change often. */
   int getFlushChangeCount() {
     return flushDocumentCount * CHANGES_PER_FLUSHED_DOCUMENT;
+  }
+
+  long getFlushBytes() {
+    return deltaBudget.getMaxBytes() / FLUSH_BYTES_DIVISOR;
   }
 }

@@ -4,6 +4,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.RowSample;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.value.Row;
 import io.docfed.store.jdbc.table.MappedTable;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Estimates sizes with the database's planner, and samples rows. */
 final class StatisticsQuery {
@@ -92,15 +94,27 @@ final class StatisticsQuery {
     String percent =
         String.valueOf(
             Math.min(100, 100.0 * PAGE_OVERSAMPLING * sampleSize / Math.max(1, rowCount)));
+    // The driver buffers the whole result, so the server ends it at the byte limit.
+    String rowBytes =
+        table.listColumns().stream()
+            .map(
+                column ->
+                    "coalesce(octet_length(t.%s::text), 0)::bigint".formatted(column.getSqlName()))
+            .collect(Collectors.joining(" + "));
     return Sql.of(
-            "SELECT {} FROM (SELECT {} FROM {} t {} ORDER BY random() LIMIT {}) t",
+            "SELECT {} FROM (SELECT t.*,"
+                + " sum({}) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS docfed_offset"
+                + " FROM (SELECT {} FROM {} t {} ORDER BY random() LIMIT {}) t) t"
+                + " WHERE coalesce(docfed_offset, 0) < {}",
             table.selectFields("t", fields),
+            rowBytes,
             MappedTable.joinNames(table.listColumns()),
             table.getRelation(),
             table.isPlainTable()
                 ? Sql.of("TABLESAMPLE SYSTEM ({})", Sql.bind(percent, "real"))
                 : Sql.of("WHERE 100 * random() < {}", Sql.bind(percent, "real")),
-            Sql.bindLong(sampleSize))
+            Sql.bindLong(sampleSize),
+            Sql.bindLong(RowSample.MAX_BYTES))
         .queryRows(connection, row -> tryReadRow(table, fields, row))
         .stream()
         .flatMap(Optional::stream)
@@ -110,7 +124,7 @@ final class StatisticsQuery {
   private static Optional<Row> tryReadRow(MappedTable table, List<Field> fields, ResultSet row)
       throws SQLException {
     try {
-      return Optional.of(table.readRow(fields, row, 1));
+      return Optional.of(table.readRow(fields, row, 1).truncateTexts(RowSample.MAX_TEXT_LENGTH));
     } catch (DocfedException e) {
       return Optional.empty();
     }

@@ -18,6 +18,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowSample;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.value.Row;
 import io.docfed.source.scan.RowScan;
@@ -146,9 +147,9 @@ abstract class MongoScanner implements RowScanner {
           long slot =
               rowCount < sampleSize ? rowCount : ThreadLocalRandom.current().nextLong(rowCount + 1);
           if (rowCount++ < sampleSize) {
-            rows.add(row.row());
+            rows.add(row.row().truncateTexts(RowSample.MAX_TEXT_LENGTH));
           } else if (slot < sampleSize) {
-            rows.set((int) slot, row.row());
+            rows.set((int) slot, row.row().truncateTexts(RowSample.MAX_TEXT_LENGTH));
           }
         }
       }

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param threadCount the most slices that are built at a time
  * @param maxReadTime a slice ends where its reading has got to after this time, so that its
  *     snapshot does not expire at slow sources
- * @param maxRowCount the most rows of one document that an amendment may put on the heap
+ * @param maxRowCount the most rows of one document that an amendment may put on the heap. It is
+ *     proportional to the heap, and the limits in bytes derive from it
  * @param maxByteCount no further slice is built once the views have this size
  */
 public record BuildSettings(
@@ -26,6 +27,11 @@ public record BuildSettings(
   private static final int HEAP_BYTES_PER_ROW = 1024;
   private static final int SLICES_PER_SHARD = 8;
   private static final int MAX_BATCH_SIZE = 1 << 14;
+
+  private static final int DOCUMENT_HEAP_DIVISOR = 8;
+
+  /** A thread holds four batches, each of which may exceed its limit by half. */
+  private static final int BATCH_HEAP_DIVISOR = 16;
 
   public static BuildSettings createDefault() {
     Runtime runtime = Runtime.getRuntime();
@@ -58,5 +64,15 @@ public record BuildSettings(
 
   int getBatchSize() {
     return Math.min(MAX_BATCH_SIZE, minSliceSize);
+  }
+
+  /** Returns the most bytes of decoded rows that filling or opening gaps may put on the heap. */
+  public static long getMaxDocumentBytes(int maxRowCount) {
+    return (long) maxRowCount * HEAP_BYTES_PER_ROW / DOCUMENT_HEAP_DIVISOR;
+  }
+
+  /** Returns the size of the responses at which a batch of documents ends. */
+  long getMaxBatchBytes() {
+    return (long) maxRowCount * HEAP_BYTES_PER_ROW / threadCount / BATCH_HEAP_DIVISOR;
   }
 }

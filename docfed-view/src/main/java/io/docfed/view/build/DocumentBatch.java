@@ -1,5 +1,7 @@
 package io.docfed.view.build;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import io.docfed.model.DocfedException;
@@ -35,14 +37,18 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Documents as a view stores them, in ascending id order. The rows stay encoded until iteration
  * reaches their document, and a large collection is streamed from its source whenever it is read.
- * Rows may have more fields than the view stores.
+ * Rows may have more fields than the view stores. A batch ends early, but never before its first
+ * id, once its responses reach a byte limit.
  */
 public final class DocumentBatch implements Iterable<Document> {
+  private static final int MIN_FETCH_BYTES = 64 << 10;
   private static final int MAX_FETCH_BYTES = 4 << 20;
 
   /** A response, of which the first documentCount documents are used. */
@@ -61,25 +67,35 @@ public final class DocumentBatch implements Iterable<Document> {
   private final Queue<Sums> sumResponses = new ConcurrentLinkedQueue<>();
 
   private final Set<DocumentId> invalidIds = new TreeSet<>();
+  private final int fetchBytes;
+  private final AtomicLong remainingBytes;
+
+  /** The ids that every shard has read. */
+  private final AtomicReference<IdRange> readRange = new AtomicReference<>(IdRange.ALL);
+
   private volatile boolean isPartial;
 
-  private DocumentBatch(ReadPlan plan, SourceCalls calls, IdList ids) {
+  private DocumentBatch(ReadPlan plan, SourceCalls calls, IdList ids, long maxBytes) {
     this.plan = plan;
     this.calls = calls;
     this.ids = ids;
     view = plan.view();
+    remainingBytes = new AtomicLong(maxBytes);
+    // Each shard may add one response after the limit is reached.
+    fetchBytes = Math.clamp(maxBytes / 2 / plan.reads().size(), MIN_FETCH_BYTES, MAX_FETCH_BYTES);
   }
 
   /** Reads from all shards concurrently. Ids that do not belong in the view are omitted. */
-  static DocumentBatch fetch(ReadPlan plan, SourceCalls calls, IdBatch ids) {
-    DocumentBatch batch = new DocumentBatch(plan, calls, ids.ids());
+  static DocumentBatch fetch(ReadPlan plan, SourceCalls calls, IdBatch ids, long maxBytes) {
+    DocumentBatch batch = new DocumentBatch(plan, calls, ids.ids(), maxBytes);
     calls.mapConcurrently(plan.reads(), read -> batch.readShard(read, ids));
     return batch;
   }
 
   /** Like {@link #fetch}, but a partition of the header may be unreachable. */
-  public static DocumentBatch fetchReachable(ReadPlan plan, SourceCalls calls, IdList ids) {
-    DocumentBatch batch = new DocumentBatch(plan, calls, ids);
+  public static DocumentBatch fetchReachable(
+      ReadPlan plan, SourceCalls calls, IdList ids, long maxBytes) {
+    DocumentBatch batch = new DocumentBatch(plan, calls, ids, maxBytes);
     calls.mapConcurrently(
         plan.reads(),
         read -> {
@@ -106,17 +122,18 @@ public final class DocumentBatch implements Iterable<Document> {
   /** Returns the ids that the batch answers for. Any other may lie in an unreachable partition. */
   public IdList listDecidedIds() {
     if (!isPartial) {
-      return ids;
+      return getIds();
     }
     return IdList.unionAll(
-        rowResponses.stream()
-            .filter(rows -> holdsHeader(rows.read()))
-            .map(
-                rows ->
-                    rows.result()
-                        .getIds()
-                        .select(index -> rows.result().getTotalCount(index, 0) > 0))
-            .toList());
+            rowResponses.stream()
+                .filter(rows -> holdsHeader(rows.read()))
+                .map(
+                    rows ->
+                        rows.result()
+                            .getIds()
+                            .select(index -> rows.result().getTotalCount(index, 0) > 0))
+                .toList())
+        .intersect(getIds());
   }
 
   /**
@@ -127,18 +144,25 @@ public final class DocumentBatch implements Iterable<Document> {
     return IdList.copyOf(invalidIds);
   }
 
-  IdList getIds() {
-    return ids;
+  /** Returns the requested ids that fit the byte limit. */
+  public IdList getIds() {
+    return ids.within(requireNonNull(readRange.get()));
   }
 
   private IdList readShard(ReadPlan.ShardRead read, IdBatch batch) {
     IdList shardIds = selectIds(read.shard(), batch);
+    boolean hasReadRows = false;
     for (IdList chunk : shardIds.partition(read.shard().source().capabilities().maxBoundIds())) {
       if (!read.aggregates().isEmpty()) {
         readSums(read, chunk);
       }
       for (IdList remainder = chunk; !remainder.isEmpty() && !read.projections().isEmpty(); ) {
+        if (hasReadRows && remainingBytes.get() <= 0) {
+          readRange.accumulateAndGet(IdRange.below(remainder.get(0)), IdRange::intersect);
+          return shardIds;
+        }
         remainder = readRows(read, remainder);
+        hasReadRows = true;
       }
     }
     return shardIds;
@@ -188,9 +212,10 @@ public final class DocumentBatch implements Iterable<Document> {
   private IdList readRows(ReadPlan.ShardRead read, IdList chunk) {
     List<RowProjection> projections = read.projections();
     FetchResult result =
-        calls.call(read.shard(), new Subquery.Fetch(chunk, projections, null, MAX_FETCH_BYTES));
+        calls.call(read.shard(), new Subquery.Fetch(chunk, projections, null, fetchBytes));
+    remainingBytes.addAndGet(-result.getByteCount());
     for (int index = 0;
-        result.getByteCount() >= MAX_FETCH_BYTES && index < result.getIds().size();
+        result.getByteCount() >= fetchBytes && index < result.getIds().size();
         index++) {
       for (int block = 0; block < projections.size(); block++) {
         if (result.getRowCount(index, block)
@@ -216,12 +241,13 @@ public final class DocumentBatch implements Iterable<Document> {
     }
     StoredAggregate.Value[] sums = collectSums();
     int aggregateCount = view.aggregates().size();
+    int idCount = getIds().size();
     return new AbstractIterator<>() {
       private int index = -1;
 
       @Override
       protected @Nullable Document computeNext() {
-        while (++index < ids.size()) {
+        while (++index < idCount) {
           Document document =
               decodeDocument(
                   ids.get(index),

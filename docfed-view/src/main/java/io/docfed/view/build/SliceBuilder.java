@@ -12,8 +12,8 @@ import io.docfed.view.storage.Slice;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +30,9 @@ final class SliceBuilder {
 
   /** A failure keeps what was read if that is at least this part of the smallest planned size. */
   private static final int MIN_RETAINED_DIVISOR = 8;
+
+  /** The ids of a batch, and the fetch of the first of them. */
+  private record PendingBatch(IdBatch ids, CompletableFuture<DocumentBatch> documents) {}
 
   private final ReadPlan plan;
   private final SourceCalls calls;
@@ -70,14 +73,13 @@ final class SliceBuilder {
   private IdRange loadDocuments(IdRange range, BulkLoad load) throws InterruptedException {
     Deadline readDeadline = Deadline.after(settings.maxReadTime());
     CandidateScan scan = new CandidateScan(plan, calls, range, settings.getBatchSize());
-    Queue<CompletableFuture<DocumentBatch>> pending = new ArrayDeque<>();
+    Deque<PendingBatch> pending = new ArrayDeque<>();
     DocumentId lastId = null;
     while (true) {
       DocumentBatch batch;
       try {
         while (pending.size() <= PREFETCH_COUNT && scan.hasNext()) {
-          IdBatch ids = scan.next();
-          pending.add(calls.start(() -> DocumentBatch.fetch(plan, calls, ids)));
+          pending.add(startFetch(scan.next(), settings.getBatchSize()));
         }
         if (pending.isEmpty()) {
           return range;
@@ -87,7 +89,12 @@ final class SliceBuilder {
                 || documentCount >= (long) MAX_SIZE_FACTOR * settings.maxSliceSize())) {
           return new IdRange(range.start(), lastId.getSuccessor());
         }
-        batch = calls.options().deadline().await(pending.remove());
+        PendingBatch head = pending.remove();
+        batch = calls.options().deadline().await(head.documents());
+        IdBatch unread = head.ids().selectRange(IdRange.above(batch.getIds().getLast()));
+        if (!unread.ids().isEmpty()) {
+          pending.addFirst(startFetch(unread, 2 * batch.getIds().size()));
+        }
       } catch (DocfedException e) {
         if (lastId == null
             || documentCount < settings.minSliceSize() / MIN_RETAINED_DIVISOR
@@ -101,6 +108,13 @@ final class SliceBuilder {
       throttle.runStep(() -> addDocuments(batch, load));
       lastId = batch.getIds().getLast();
     }
+  }
+
+  private PendingBatch startFetch(IdBatch batch, int maxIdCount) {
+    IdBatch first = batch.selectRange(batch.ids().limit(maxIdCount, false).getRange());
+    return new PendingBatch(
+        batch,
+        calls.start(() -> DocumentBatch.fetch(plan, calls, first, settings.getMaxBatchBytes())));
   }
 
   private void addDocuments(DocumentBatch batch, BulkLoad load) {

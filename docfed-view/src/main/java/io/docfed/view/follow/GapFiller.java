@@ -1,7 +1,6 @@
 package io.docfed.view.follow;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
@@ -11,12 +10,14 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.SourceClient;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.DocumentBatch;
 import io.docfed.view.build.ReadPlan;
 import io.docfed.view.build.SourceCalls;
 import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.storage.Slice;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,38 +101,46 @@ public final class GapFiller {
         new SourceCalls(
             environment.sources(), new SourceClient.CallOptions(snapshot, deadline, false, 0));
     Map<DocumentId, Document> documents = new HashMap<>();
-    DocumentBatch batch = DocumentBatch.fetchReachable(plan, calls, ids);
+    DocumentBatch batch =
+        DocumentBatch.fetchReachable(
+            plan, calls, ids, BuildSettings.getMaxDocumentBytes(maxRowCount) / 2);
     IdList decidedIds = batch.listDecidedIds();
     IdList fetchedIds = decidedIds;
-    long rowCount = 0;
+    RowBudget budget = new RowBudget(maxRowCount);
     for (Document document : batch) {
-      long documentRowCount = document.rowsByFragment().stream().mapToLong(List::size).sum();
-      if (documentRowCount > maxRowCount) {
-        slice.discard(
-            "document " + document.id() + " entered it with over " + maxRowCount + " rows");
+      Document copy = tryCopyRows(document, budget);
+      if (copy == null && documents.isEmpty()) {
+        slice.discard("document " + document.id() + " entered it with over " + budget);
         return true;
       }
-      rowCount += documentRowCount;
-      if (rowCount > maxRowCount) {
+      if (copy == null) {
         fetchedIds = decidedIds.within(IdRange.below(document.id()));
         break;
       }
-      documents.put(document.id(), slice.getView().source().select(copyRows(document)));
+      documents.put(document.id(), slice.getView().source().select(copy));
     }
     long lastCommit = snapshot.getLastCommit(ids.getRange());
     follower.awaitProgress(
         () -> slice.getState().position().number() < lastCommit, RETRY_DELAY.toNanos());
     IdList closedIds = fetchedIds.subtract(batch.listInvalidIds());
     slice.runOrDiscard(() -> writer.closeGaps(closedIds, documents, snapshot));
-    return decidedIds.size() == ids.size() && batch.listInvalidIds().isEmpty();
+    return decidedIds.size() == batch.getIds().size() && batch.listInvalidIds().isEmpty();
   }
 
-  /** Reads the collections that are streamed from their sources. */
-  private static Document copyRows(Document document) {
-    return new Document(
-        document.id(),
-        document.rowsByFragment().stream()
-            .<List<Row>>map(rows -> Lists.newArrayList(rows.iterator()))
-            .toList());
+  /**
+   * Reads the collections that are streamed from their sources. Returns null if they do not fit.
+   */
+  private static @Nullable Document tryCopyRows(Document document, RowBudget budget) {
+    List<List<Row>> rowsByFragment = new ArrayList<>();
+    for (List<Row> rows : document.rowsByFragment()) {
+      rowsByFragment.add(new ArrayList<>());
+      for (Row row : rows) {
+        if (!budget.tryAddRow(row)) {
+          return null;
+        }
+        rowsByFragment.getLast().add(row);
+      }
+    }
+    return new Document(document.id(), rowsByFragment);
   }
 }

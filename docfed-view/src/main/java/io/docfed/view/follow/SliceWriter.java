@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
@@ -42,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SliceWriter {
   private static final int ROWS_PER_PART = 4096;
+  private static final int BYTES_PER_PART = 4 << 20;
   private static final int FETCH_BYTES = 1 << 20;
 
   private final Slice slice;
@@ -203,6 +203,7 @@ final class SliceWriter {
 
   private List<RowChange> listDeletes(DocumentId id) {
     List<RowChange> deletes = new ArrayList<>();
+    RowBudget budget = new RowBudget(maxRowCount);
     for (FragmentView stored : view.source().views()) {
       for (List<Row> rows = readRows(id, stored, null);
           !rows.isEmpty();
@@ -210,9 +211,10 @@ final class SliceWriter {
               stored.fragment().isHeader()
                   ? List.of()
                   : readRows(id, stored, rows.getLast().getKey())) {
-        rows.forEach(row -> deletes.add(new RowChange(stored.fragment().index(), row, null)));
-        checkState(
-            deletes.size() <= maxRowCount, "document %s has over %s stored rows", id, maxRowCount);
+        for (Row row : rows) {
+          checkState(budget.tryAddRow(row), "stored document %s has over %s", id, budget);
+          deletes.add(new RowChange(stored.fragment().index(), row, null));
+        }
       }
     }
     return deletes;
@@ -230,8 +232,17 @@ final class SliceWriter {
   }
 
   private static List<DocumentChange> splitChanges(DocumentId id, List<RowChange> changes) {
-    return Lists.partition(changes, ROWS_PER_PART).stream()
-        .map(rows -> new DocumentChange(id, rows))
-        .toList();
+    List<DocumentChange> parts = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int end = 1; end <= changes.size(); end++) {
+      byteCount += changes.get(end - 1).estimateBytes();
+      if (end == changes.size() || end - start == ROWS_PER_PART || byteCount >= BYTES_PER_PART) {
+        parts.add(new DocumentChange(id, changes.subList(start, end)));
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return parts;
   }
 }

@@ -7,6 +7,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.view.ViewRead;
 import io.docfed.view.ViewReader;
 import io.docfed.view.build.BuildSettings;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewMaintenanceTest extends ViewFixture {
@@ -206,6 +208,59 @@ class ViewMaintenanceTest extends ViewFixture {
     assertThat(checkRead(host, "refunds", number).documentCount()).isEqualTo(1);
     assertThat(checkRead(host, "refunds", number - 1).uncoveredRanges())
         .containsExactly(IdRange.ALL);
+  }
+
+  /** The limits are those of a heap of 1 MB. */
+  @Test
+  void documentWithLongValuesEntersAndLeavesByARebuild() throws IOException {
+    startSources(Orders.CONFIG);
+    sources.importDocuments(List.of(Orders.createOrder(ID, "N", List.of())));
+    ViewHost host =
+        startHost(new BuildSettings(50, 50, 2, Duration.ofMinutes(1), 1000, Long.MAX_VALUE));
+    waitUntilComplete(host);
+
+    long entry = sources.amendDocument(ID, createLargeOrder(ID));
+    waitUntilComplete(host);
+    assertThat(checkRead(host, "refunds", entry).documentCount()).isEqualTo(1);
+    assertThat(checkRead(host, "refunds", entry - 1).uncoveredRanges())
+        .containsExactly(IdRange.ALL);
+
+    long drop = sources.amendDocument(ID, null);
+    waitUntilComplete(host);
+    assertThat(checkRead(host, "refunds", drop - 1).uncoveredRanges()).containsExactly(IdRange.ALL);
+  }
+
+  /** Without any time to read, each slice ends after its first batch. */
+  @ParameterizedTest
+  @CsvSource({"PT0S, 10, 40", "PT10M, 1, 1"})
+  void buildEndsEachBatchAtTheByteLimit(Duration maxReadTime, int minSliceCount, int maxSliceCount)
+      throws IOException {
+    startSources(Orders.CONFIG);
+    sources.importDocuments(
+        LongStream.range(0, 40).mapToObj(id -> createLargeOrder(DocumentId.of(id))).toList());
+
+    ViewHost host = startHost(new BuildSettings(1000, 1000, 1, maxReadTime, 1000, Long.MAX_VALUE));
+
+    waitUntilComplete(host);
+    assertThat(host.getStatus().findView("refunds").orElseThrow().sliceCount())
+        .isBetween(minSliceCount, maxSliceCount);
+  }
+
+  private ViewHost startHost(BuildSettings settings) throws IOException {
+    return startHost(
+        "views",
+        new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
+        settings);
+  }
+
+  private static Document createLargeOrder(DocumentId id) {
+    return new Document(
+        id,
+        List.of(
+            List.of(Row.of(0L, "N", "c".repeat(100_000), null)),
+            Orders.createItems(3, "REFUND"),
+            List.of(),
+            List.of(Row.of(1L, 5L))));
   }
 
   @Test

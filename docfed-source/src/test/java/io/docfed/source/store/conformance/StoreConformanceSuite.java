@@ -18,6 +18,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowSample;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
@@ -190,6 +191,21 @@ public abstract class StoreConformanceSuite {
                       ReadOptions.createLatest(cancelled)))
           .isInstanceOfSatisfying(
               DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.TIMEOUT));
+    }
+  }
+
+  @Test
+  public void truncatesLongTextsInSamples() {
+    Field note = schema.getHeader().getField("note");
+    Document document = nextDocuments(0, 10).getFirst();
+    List<List<Row>> rows = new ArrayList<>(document.rowsByFragment());
+    rows.set(Schema.HEADER_INDEX, List.of(document.getHeader().with(note, "n".repeat(2000))));
+    try (Store store = openStore(schema, source)) {
+      stage(store, "import", List.of(new Document(document.id(), rows)));
+      store.write(createAttach(1, "import"));
+      assertThat(store.getStatistics(100, LATEST).fragments().getFirst().rows())
+          .extracting(row -> row.get(note))
+          .containsExactly("n".repeat(RowSample.MAX_TEXT_LENGTH));
     }
   }
 

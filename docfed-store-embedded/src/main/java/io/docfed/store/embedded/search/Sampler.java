@@ -2,6 +2,7 @@ package io.docfed.store.embedded.search;
 
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.RowSample;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.value.Row;
 import io.docfed.store.embedded.segment.Table;
@@ -69,7 +70,7 @@ public final class Sampler {
     long totalCount = runs.stream().mapToLong(RowRun::rowCount).sum();
     long drawCount = Math.min(totalCount, sampleSize);
     SplittableRandom random = new SplittableRandom(totalCount);
-    List<Row> rows = new ArrayList<>();
+    RowSample sample = new RowSample();
     int runIndex = 0;
     long runStart = 0;
     for (long draw = 0; draw < drawCount; draw++) {
@@ -79,13 +80,11 @@ public final class Sampler {
       while (position >= runStart + runs.get(runIndex).rowCount()) {
         runStart += runs.get(runIndex++).rowCount();
       }
-      Row row = runs.get(runIndex).reader().apply((int) (position - runStart));
-      if (row != null) {
-        rows.add(row);
-      }
+      RowRun run = runs.get(runIndex);
+      int index = (int) (position - runStart);
+      sample.addDraw(() -> run.reader().apply(index));
     }
-    return new StatisticsResult.FragmentSample(
-        fragmentIndex, drawCount == 0 ? totalCount : totalCount * rows.size() / drawCount, rows);
+    return sample.build(fragmentIndex, totalCount);
   }
 
   /** Rows by index. The reader returns null for a row that is not visible. */

@@ -17,6 +17,15 @@ final class StringColumnBuilder implements ColumnBuilder {
 
   private static final double UNIQUE_FRACTION = 0.95;
   private static final int MAX_HEAD_COUNT = 1 << 16;
+
+  /**
+   * No head is longer, and longer values get only a fraction of a dictionary's heap. Otherwise a
+   * few columns of them would exhaust the heap together.
+   */
+  private static final int MAX_SHORT_LENGTH = 1024;
+
+  private static final int LONG_VALUES_HEAP_DIVISOR = 16;
+
   private static final int MAX_INLINE_TAIL_LENGTH = 64;
 
   /** About the size of the offset that an inline tail saves. */
@@ -56,6 +65,11 @@ final class StringColumnBuilder implements ColumnBuilder {
     if (values != null) {
       values.add(array, offset, length);
       if (values.estimateHeapBytes() > maxDictionaryHeapBytes
+          || (!needsOrder
+              && values.estimateHeapBytes()
+                  > Math.max(
+                      maxDictionaryHeapBytes / LONG_VALUES_HEAP_DIVISOR,
+                      (long) MAX_SHORT_LENGTH * values.size()))
           || (!needsOrder
               && values.size() >= UNIQUENESS_SAMPLE_SIZE
               && values.size() > valueCount * UNIQUE_FRACTION)) {
@@ -122,9 +136,9 @@ final class StringColumnBuilder implements ColumnBuilder {
     tailPosition += tailLength;
   }
 
-  /** A head ends after the last space. */
+  /** A head ends after the last space in the first {@link #MAX_SHORT_LENGTH} bytes. */
   private static int getHeadLength(byte[] array, int offset, int length) {
-    int headLength = length;
+    int headLength = Math.min(length, MAX_SHORT_LENGTH);
     while (headLength > 0 && array[offset + headLength - 1] != ' ') {
       headLength--;
     }

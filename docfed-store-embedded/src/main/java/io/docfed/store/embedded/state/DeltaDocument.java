@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
  * @param rows by fragment index
  */
 public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
+  private static final int MAX_COPIED_BYTES_PER_FRAGMENT = 1 << 20;
+
   static DeltaDocument createEmpty(DocumentId id, int fragmentCount) {
     RowSet[] rows = new RowSet[fragmentCount];
     Arrays.fill(rows, RowSet.EMPTY);
@@ -28,15 +30,20 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
 
   /**
    * @param maxCopiedRowCount a collection with more rows stays in the segment
+   * @param maxCopiedBytes so does a fragment of more bytes
    */
   static DeltaDocument read(
-      SegmentView segment, int ordinal, int fragmentCount, int maxCopiedRowCount) {
+      SegmentView segment,
+      int ordinal,
+      int fragmentCount,
+      int maxCopiedRowCount,
+      long maxCopiedBytes) {
     RowSet[] rows = new RowSet[fragmentCount];
     for (int i = 0; i < fragmentCount; i++) {
       RowSet stored = segment.getRows(ordinal, i);
       rows[i] =
           i == Schema.HEADER_INDEX || stored.size() <= maxCopiedRowCount
-              ? stored.materialize()
+              ? stored.materialize(Math.min(maxCopiedBytes, MAX_COPIED_BYTES_PER_FRAGMENT))
               : stored;
     }
     return new DeltaDocument(segment.getId(ordinal), segment.getImportPosition(ordinal), rows);
@@ -67,6 +74,26 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
       count += set.addedRows().length + set.removedRows().length;
     }
     return count;
+  }
+
+  public long estimateHeapBytes() {
+    long byteCount = 0;
+    for (RowSet set : rows) {
+      for (Row row : set.addedRows()) {
+        byteCount += row.estimateBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns the change without the values that the store never reads: it needs only the keys. */
+  public static RowChange removeBeforeImage(RowChange change) {
+    return change.before() == null
+        ? change
+        : new RowChange(
+            change.fragmentIndex(),
+            change.after() == null ? Row.of(change.before().get(0)) : null,
+            change.after());
   }
 
   DeltaDocument apply(DocumentChange change) {
@@ -108,7 +135,7 @@ public record DeltaDocument(DocumentId id, long importPosition, RowSet[] rows) {
         if (fragmentIndex == Schema.HEADER_INDEX
             ? current.size() == 0
             : current.findAddedRow(0, before.getKey()) < 0) {
-          changes.add(new RowChange(fragmentIndex, before, null));
+          changes.add(removeBeforeImage(new RowChange(fragmentIndex, before, null)));
         }
       }
       for (Row row : current.addedRows()) {

@@ -62,12 +62,17 @@ public record RowSet(
     return found >= 0 ? found + 1 : -found - 1;
   }
 
-  /** Returns the same rows, all on the heap. */
-  RowSet materialize() {
+  /** Returns the same rows on the heap, or this set if they would take more than maxBytes. */
+  RowSet materialize(long maxBytes) {
     Row[] rows = new Row[size()];
     RowCursor cursor = openCursor();
+    long byteCount = 0;
     for (int i = 0; cursor.advance(); i++) {
       rows[i] = cursor.readRow();
+      byteCount += rows[i].estimateBytes();
+      if (byteCount > maxBytes) {
+        return this;
+      }
     }
     return rows.length == 0 ? EMPTY : new RowSet(null, 0, 0, 0, IntArrays.EMPTY_ARRAY, rows);
   }

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Everything that a store holds after one write. Immutable.
  *
  * @param segments by first id. Their ranges may overlap
+ * @param copiedBytes the size of the rows that were copied from the segments to the delta
  */
-public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta delta) {
+public record StoreState(
+    StoreSchema schema, List<SegmentView> segments, Delta delta, long copiedBytes) {
   public static StoreState of(StoreSchema schema, List<SegmentView> segments) {
     return new StoreState(
-        schema, segments.stream().sorted(SegmentView.BY_FIRST_ID).toList(), new Delta(schema));
+        schema, segments.stream().sorted(SegmentView.BY_FIRST_ID).toList(), new Delta(schema), 0);
   }
 
   /** Returns the non-empty sources, in the order that most likely fills a page early. */
@@ -35,9 +37,11 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
 
   /**
    * Returns the state after the changes. A collection of more than maxCopiedRowCount rows is
-   * patched instead of copied.
+   * patched instead of copied, and so is any fragment once the copies reach maxCopiedBytes.
    */
-  public StoreState apply(List<DocumentChange> changes, int maxCopiedRowCount) {
+  public StoreState apply(
+      List<DocumentChange> changes, int maxCopiedRowCount, long maxCopiedBytes) {
+    long newCopiedBytes = copiedBytes;
     List<SegmentView> newSegments = new ArrayList<>(segments);
     TreeMap<DocumentId, DeltaDocument> changed = new TreeMap<>();
     for (DocumentChange change : changes) {
@@ -50,7 +54,9 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
                 segments.get(location.segmentIndex()),
                 location.ordinal(),
                 schema.getFragmentCount(),
-                maxCopiedRowCount);
+                maxCopiedRowCount,
+                maxCopiedBytes - newCopiedBytes);
+        newCopiedBytes += document.estimateHeapBytes();
         newSegments.set(
             location.segmentIndex(),
             newSegments.get(location.segmentIndex()).shadow(location.ordinal()));
@@ -60,7 +66,7 @@ public record StoreState(StoreSchema schema, List<SegmentView> segments, Delta d
       }
       changed.put(change.id(), document.apply(change));
     }
-    return new StoreState(schema, newSegments, delta.with(changed.values()));
+    return new StoreState(schema, newSegments, delta.with(changed.values()), newCopiedBytes);
   }
 
   /** Returns the change that turns a segment's live version of the document into the given one. */
