@@ -13,7 +13,6 @@ final class BlockChecksums {
 
   static final int BLOCK_BYTES = 1 << BLOCK_BITS;
 
-  private static final int MAX_TAG_COUNT = 2048;
   private static final int MIN_TOUCHED_COUNT = 4;
 
   /** A checksum is computed on a copy, because a failed read in its intrinsic would end the JVM. */
@@ -24,14 +23,10 @@ final class BlockChecksums {
   private final MemorySegment sections;
   private final MemorySegment checksums;
 
-  private final ReadValidator validator;
   private final @Nullable ResidentChunks residentChunks;
 
   /** By chunk. */
   private final boolean[] isResident;
-
-  /** A direct-mapped cache of the verified blocks, each below the epoch of its verification. */
-  private final long[] verifiedTags;
 
   /** Keeps the compiler from removing the loads of {@link #touchBlocks}. */
   @SuppressWarnings("UnusedVariable")
@@ -39,26 +34,19 @@ final class BlockChecksums {
 
   /** For a file that is written or verified in full. */
   BlockChecksums(Path path, MemorySegment file, long sectionBytes) {
-    this(path, file, sectionBytes, new ReadValidator(path), null);
+    this(path, file, sectionBytes, null);
   }
 
   BlockChecksums(
-      Path path,
-      MemorySegment file,
-      long sectionBytes,
-      ReadValidator validator,
-      @Nullable ResidentChunks residentChunks) {
+      Path path, MemorySegment file, long sectionBytes, @Nullable ResidentChunks residentChunks) {
     this.residentChunks = residentChunks;
     isResident =
         residentChunks == null
             ? new boolean[ResidentChunks.getChunk(file.byteSize()) + 1]
             : residentChunks.getResidentFlags();
     this.path = path;
-    this.validator = validator;
     sections = file.asSlice(0, sectionBytes);
     checksums = file.asSlice(sectionBytes, getTableBytes(sectionBytes));
-    verifiedTags =
-        new long[Math.min(MAX_TAG_COUNT, 2 * Integer.highestOneBit(getBlockCount(sectionBytes)))];
   }
 
   static long getTableBytes(long sectionBytes) {
@@ -100,10 +88,16 @@ final class BlockChecksums {
   }
 
   private void verifyFileRange(long offset, long length) {
-    int firstBlock = getBlock(offset);
+    SegmentRead read = SegmentRead.getCurrent();
     int lastBlock = (int) ((offset + length - 1) >> BLOCK_BITS);
-    if (firstBlock != lastBlock || !isVerified(firstBlock)) {
-      verifyBlocks(firstBlock, lastBlock);
+    for (int block = getBlock(offset); block <= lastBlock; block++) {
+      if (!read.hasBlock(this, block) && !isResident[ResidentChunks.getChunk(getOffset(block))]) {
+        verifyBlock(block, BUFFER.get());
+        read.addBlock(this, block);
+        if (residentChunks != null) {
+          residentChunks.recordVerification(getOffset(block));
+        }
+      }
     }
   }
 
@@ -115,7 +109,8 @@ final class BlockChecksums {
       residentCount++;
     }
     if (count - residentCount > MIN_TOUCHED_COUNT
-        && !isVerified(getBlock(offset + (long) indexes[residentCount] * stride))) {
+        && !SegmentRead.getCurrent()
+            .hasBlock(this, getBlock(offset + (long) indexes[residentCount] * stride))) {
       touchBlocks(offset, stride, indexes, count);
     }
     // The last element's final block is known to be intact.
@@ -165,26 +160,10 @@ final class BlockChecksums {
     }
   }
 
-  private boolean isVerified(int block) {
-    return verifiedTags[block & (verifiedTags.length - 1)] == getTag(block);
-  }
-
-  private long getTag(int block) {
-    return validator.getEpoch() << (Integer.SIZE - 1) | block;
-  }
-
-  private void verifyBlocks(int firstBlock, int lastBlock) {
-    for (int block = firstBlock; block <= lastBlock; block++) {
-      int slot = block & (verifiedTags.length - 1);
-      long tag = getTag(block);
-      if (verifiedTags[slot] != tag && !isResident[ResidentChunks.getChunk(getOffset(block))]) {
-        verifyBlock(block, BUFFER.get());
-        verifiedTags[slot] = tag;
-        if (residentChunks != null) {
-          residentChunks.recordVerification(getOffset(block));
-        }
-      }
-    }
+  /** Finds a page that was read from a damaged disk after the first verification. */
+  void verifyAgain(BlockSet blocks) {
+    byte[] buffer = BUFFER.get();
+    blocks.forEach(block -> verifyBlock(block, buffer));
   }
 
   /** Overwrites the buffer, which has {@link #BLOCK_BYTES} bytes. */

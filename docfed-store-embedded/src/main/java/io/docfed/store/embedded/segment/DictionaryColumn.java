@@ -66,7 +66,13 @@ final class DictionaryColumn implements StoredColumn {
   private List<String> getStrings() {
     List<String> decoded = strings;
     if (decoded == null) {
-      decoded = IntStream.range(0, dictionary.size()).mapToObj(dictionary::getString).toList();
+      decoded =
+          SegmentRead.getCurrent()
+              .runNested(
+                  () ->
+                      IntStream.range(0, dictionary.size())
+                          .mapToObj(dictionary::getString)
+                          .toList());
       strings = decoded;
     }
     return decoded;

@@ -27,9 +27,13 @@ final class ResidentChunks {
   private final MemorySegment mapping;
   private final MemorySegment file;
   private final BlockChecksums fileChecksums;
+  private final ReadValidator validator;
   private final ResidentMemory memory;
 
-  /** Written by the thread of {@link ResidentMemory}. A read's epoch orders it after a change. */
+  /**
+   * Written by the thread of {@link ResidentMemory}. A recorded eviction orders later reads after
+   * it.
+   */
   private final boolean[] isResident;
 
   /** A lost update only delays a request. */
@@ -46,11 +50,12 @@ final class ResidentChunks {
       MemorySegment mapping,
       MemorySegment secondMapping,
       long sectionBytes,
-      ResidentMemory memory) {
+      ReadValidator validator) {
     this.segment = segment;
     this.mapping = mapping;
     file = secondMapping;
-    this.memory = memory;
+    this.validator = validator;
+    memory = validator.getResidentMemory();
     fileChecksums = new BlockChecksums(segment.getPath(), file, sectionBytes);
     isResident = new boolean[getChunk(mapping.byteSize()) + 1];
     verifiedBlockCounts = new int[isResident.length];
@@ -103,6 +108,7 @@ final class ResidentChunks {
       // Running reads may have found the chunk resident, and then use the file's pages.
       MemorySegment pages = sliceChunk(file, chunk);
       fileChecksums.verifyCopy((long) chunk << CHUNK_BITS, pages);
+      validator.recordEviction(() -> verifyEvictedChunk(chunk));
       isResident[chunk] = !PageMappings.tryReplaceWithAlias(sliceChunk(mapping, chunk), pages);
     } catch (CorruptSegmentException | InternalError e) {
       isResident[chunk] = true;
@@ -111,6 +117,17 @@ final class ResidentChunks {
       segment.release();
     }
     return !isResident[chunk];
+  }
+
+  /** No read uses a segment that has been released. */
+  private void verifyEvictedChunk(int chunk) {
+    if (segment.tryRetain()) {
+      try {
+        fileChecksums.verifyCopy((long) chunk << CHUNK_BITS, sliceChunk(mapping, chunk));
+      } finally {
+        segment.release();
+      }
+    }
   }
 
   /** Returns the copies' bytes to the budget. The caller unmaps them. */

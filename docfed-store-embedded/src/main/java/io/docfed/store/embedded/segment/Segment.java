@@ -50,9 +50,8 @@ public final class Segment {
     byteSize = file.byteSize();
     SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
     residentChunks =
-        new ResidentChunks(
-            this, file, secondMapping, footer.sectionBytes(), validator.getResidentMemory());
-    checksums = new BlockChecksums(path, file, footer.sectionBytes(), validator, residentChunks);
+        new ResidentChunks(this, file, secondMapping, footer.sectionBytes(), validator);
+    checksums = new BlockChecksums(path, file, footer.sectionBytes(), residentChunks);
     layout = footer.layout();
     data =
         SegmentData.allocate(

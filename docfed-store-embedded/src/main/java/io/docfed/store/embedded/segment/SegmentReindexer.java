@@ -120,6 +120,7 @@ public final class SegmentReindexer {
       buffer.setSize(0);
       segment.getData().memory().appendTo(buffer, offset, (int) Math.min(COPY_BYTES, end - offset));
       target.putBytes(targetOffset + offset - start, buffer.getArray(), 0, buffer.size());
+      SegmentRead.getCurrent().validateIfLarge();
     }
   }
 

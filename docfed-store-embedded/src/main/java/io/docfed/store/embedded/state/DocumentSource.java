@@ -4,6 +4,7 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.store.embedded.segment.SegmentRead;
 import io.docfed.store.embedded.segment.SegmentWriter;
 import io.docfed.store.embedded.segment.StoreSchema;
 import java.io.IOException;
@@ -83,6 +84,7 @@ public sealed interface DocumentSource permits SegmentView, Delta {
       RowCursor cursor = getRows(ordinal, view.fragment().index()).openCursor();
       while (cursor.advance()) {
         cursor.encode(view.fields(), writer.beginRow(viewNumber));
+        SegmentRead.getCurrent().validateIfLarge();
       }
     }
     writer.endDocument();

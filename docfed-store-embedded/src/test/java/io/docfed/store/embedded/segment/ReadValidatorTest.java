@@ -18,8 +18,7 @@ class ReadValidatorTest {
   private final byte[] bytes = new byte[SECTION_BYTES + 2 * Integer.BYTES];
   private final MemorySegment file = MemorySegment.ofArray(bytes);
   private final ReadValidator validator = new ReadValidator(PATH);
-  private final BlockChecksums checksums =
-      new BlockChecksums(PATH, file, SECTION_BYTES, validator, null);
+  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES, null);
   private final WriteChecksum written = new WriteChecksum();
   private final Memory memory = new Memory(file, checksums, null);
 
@@ -33,16 +32,35 @@ class ReadValidatorTest {
   }
 
   @Test
-  void verifiesABlockOnceInEachRead() {
-    long word =
-        validator.runRead(
-            () -> {
-              memory.verifyRange(OFFSET, Long.BYTES);
-              bytes[OFFSET + Long.BYTES] = 1;
-              return readWord();
-            });
-    assertThat(word).isEqualTo('a');
+  void verifiesABlockInEachRead() {
+    assertThat(validator.runRead(this::readWord)).isEqualTo('a');
+    bytes[OFFSET + Long.BYTES] = 1;
     assertCorrupt(validator, this::readWord);
+  }
+
+  @Test
+  void findsDamageBetweenVerificationAndUse() {
+    assertCorrupt(
+        validator,
+        () -> {
+          memory.verifyRange(OFFSET, Long.BYTES);
+          reloadByte('b');
+          return memory.getUnverifiedLong(OFFSET);
+        });
+  }
+
+  @Test
+  void cachesNoStringFromPageDamagedAfterItsVerification() {
+    DictionaryColumn column = createColumn(memory);
+    assertCorrupt(
+        validator,
+        () -> {
+          memory.verifyRange(OFFSET, Long.BYTES);
+          reloadByte('b');
+          return String.valueOf(column.get(0));
+        });
+    reloadByte('a');
+    assertThat(validator.runRead(() -> String.valueOf(column.get(0)))).isEqualTo("a");
   }
 
   @Test

@@ -81,6 +81,24 @@ class ResidentChunksTest {
   }
 
   @Test
+  void findsDamageToAChunkThatIsEvictedDuringTheRead() throws Exception {
+    Segment first = openSegment();
+    Segment second = openSegment();
+    readRepeatedly(first, OFFSET);
+
+    assertThatThrownBy(
+            () ->
+                validator.runRead(
+                    () -> {
+                      getMemory(first).verifyRange(OFFSET, Long.BYTES);
+                      readRepeatedly(second, OFFSET);
+                      invertByte(first);
+                      return getMemory(first).getUnverifiedLong(OFFSET);
+                    }))
+        .isInstanceOf(CorruptSegmentException.class);
+  }
+
+  @Test
   void copyOfDamagedFileIsNotEvicted() throws Exception {
     Segment first = openSegment();
     Segment second = openSegment();
