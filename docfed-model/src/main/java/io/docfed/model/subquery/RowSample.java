@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * large. For one thread.
  */
 public final class RowSample {
-  public static final int MAX_TEXT_LENGTH = 256;
+  public static final int MAX_TEXT_LENGTH = 512;
   public static final int MAX_BYTES = 16 << 20;
 
   /** A row counts for at least this fraction of its full size, which bounds what is decoded. */

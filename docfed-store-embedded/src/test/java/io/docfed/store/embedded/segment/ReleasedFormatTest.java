@@ -34,6 +34,15 @@ class ReleasedFormatTest {
     Path file = getSegmentPath();
     ReadValidator validator = new ReadValidator(file);
     Segment segment = Segment.open(file, SCHEMA, 0, validator);
+    validator.runRead(
+        () -> {
+          checkRows(segment);
+          return segment;
+        });
+    segment.release();
+  }
+
+  private void checkRows(Segment segment) {
     Table table = Objects.requireNonNull(segment.findTable(payments.index()));
     List<FieldFilter> filters =
         List.of(
@@ -57,7 +66,6 @@ class ReleasedFormatTest {
       assertThat(segment.getIds().get(table.getOrdinal(row)))
           .isEqualTo(DocumentId.of(7L * (row - row % 3)));
     }
-    segment.release();
   }
 
   static Path getSegmentPath() throws URISyntaxException {
