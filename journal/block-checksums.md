@@ -126,7 +126,7 @@ Half of the tariff's share was the test of each dictionary string. Verifying a w
 ## The resulting design
 
 A segment has a CRC-32C for each 1 KiB block, which adds 0.4% to its size. The kernel can evict a page and read it again at any time, so every subquery, write and merge verifies each block before it first uses it.
-Only a page that is evicted and read back damaged between its verification and its use, within one read, could escape.
+Only a page that is evicted and read back damaged between its verification and its use, within one read, could escape, so a read [verifies its blocks again](bugs/block-verification.md) before it returns.
 
 | Other damage | Found by |
 |---|---|

@@ -15,12 +15,14 @@ import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.id.IdList;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Predicates;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -110,22 +112,24 @@ final class DocumentAggregates {
                 maxBatchSize));
 
     return new AbstractIterator<>() {
-      private Iterator<AssembledDocument> batch = Collections.emptyIterator();
+      /** A document keeps the long values that are read from it, so it leaves once it is taken. */
+      private final Queue<AssembledDocument> batch = new ArrayDeque<>();
+
       private IdList ids = IdList.EMPTY;
       private List<@Nullable Object[]> columns = List.of();
 
       @Override
       protected @Nullable AssembledDocument computeNext() {
-        if (!batch.hasNext()) {
+        if (batch.isEmpty()) {
           if (!batches.hasNext()) {
             return endOfData();
           }
           List<AssembledDocument> next = batches.next();
           ids = IdList.copyOf(Lists.transform(next, AssembledDocument::id));
           columns = reader.aggregateDocuments(filter, aggregates, ids);
-          batch = next.iterator();
+          batch.addAll(next);
         }
-        AssembledDocument document = batch.next();
+        AssembledDocument document = batch.remove();
         int index = ids.indexOf(document.id());
         for (int i = 0; i < columns.size(); i++) {
           slots[firstSlot + i] = columns.get(i)[index];

@@ -30,14 +30,7 @@ final class OperatorContext implements AutoCloseable {
     this.query = query;
     this.settings = settings;
     this.allowPartial = allowPartial;
-    this.meter =
-        new WorkMeter(
-            query.getDeadline(),
-            () -> {
-              query.recordComputedSlice();
-              query.getGovernor().admitWork(query);
-            },
-            this::changeMemory);
+    this.meter = query.createMeter(this::changeMemory);
   }
 
   /** Returns a context of the same query that fails on any unreachable source. */

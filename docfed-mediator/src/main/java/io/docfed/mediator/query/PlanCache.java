@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanCache {
   private static final long MAX_BYTES = 16 << 20;
   private static final int BYTES_PER_CHARACTER = 8;
+  private static final int BYTES_PER_PARAMETER = 8;
+  private static final int BYTES_PER_SLOT = 32;
   private static final int MAX_SMALL_STATEMENT_LENGTH = 8192;
   private static final int MAX_POLICY_COUNT = 10_000;
 
@@ -94,8 +96,13 @@ final class PlanCache {
   }
 
   private static int estimateBytes(Key key, Entry entry) {
+    AnalyzedStatement analysis = entry.statement().analysis();
     return Ints.saturatedCast(
-        entry.statement().estimatedBytes() + (long) BYTES_PER_CHARACTER * key.sql().length());
+        entry.statement().estimatedBytes()
+            + (long) BYTES_PER_CHARACTER * key.sql().length()
+            + (long) BYTES_PER_PARAMETER
+                * (key.parameterTypes().size() + analysis.parameterTypes().size())
+            + (long) BYTES_PER_SLOT * analysis.slots().size());
   }
 
   private Entry prepareLarge(

@@ -8,7 +8,6 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.ExpressionFormatter;
-import io.docfed.model.expression.SqlValues;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
@@ -41,7 +40,7 @@ final class PlanDescriber {
             index ->
                 computedSlots.containsKey(index)
                     ? computedSlots.get(index)
-                    : SqlValues.formatLiteral(slots[index]));
+                    : ExpressionFormatter.formatValue(slots[index]));
     int slot = slots.length;
     for (ItemAggregate aggregate : pipeline.getPushedAggregates()) {
       computedSlots.put(slot++, formatter.format(aggregate));

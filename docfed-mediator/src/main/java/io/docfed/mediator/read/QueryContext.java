@@ -3,6 +3,7 @@ package io.docfed.mediator.read;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.expression.WorkMeter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,22 @@ public final class QueryContext {
 
   public ResourceGovernor getGovernor() {
     return governor;
+  }
+
+  /** Returns a meter that obeys the deadline and the lanes, and reserves from the governor. */
+  public WorkMeter createMeter() {
+    return createMeter(governor::changeMemory);
+  }
+
+  /** Like {@link #createMeter()}, but the listener makes the reservations. */
+  public WorkMeter createMeter(LongConsumer memoryListener) {
+    return new WorkMeter(
+        deadline,
+        () -> {
+          recordComputedSlice();
+          governor.admitWork(this);
+        },
+        memoryListener);
   }
 
   public void recordSnapshot(long number) {

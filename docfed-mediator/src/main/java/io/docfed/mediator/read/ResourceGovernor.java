@@ -28,4 +28,13 @@ public interface ResourceGovernor {
   void reserveMemory(long byteCount);
 
   void releaseMemory(long byteCount);
+
+  /** Reserves a positive count, and releases a negative one. */
+  default void changeMemory(long byteCount) {
+    if (byteCount > 0) {
+      reserveMemory(byteCount);
+    } else {
+      releaseMemory(-byteCount);
+    }
+  }
 }

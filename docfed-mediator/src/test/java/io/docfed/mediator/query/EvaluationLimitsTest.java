@@ -2,11 +2,26 @@ package io.docfed.mediator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
+import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.Order;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +89,104 @@ class EvaluationLimitsTest {
 
     assertThat(governor.peakBytes).isGreaterThan(5L * LARGE_TEXT.length());
     assertThat(governor.reservedBytes).isZero();
+  }
+
+  @Test
+  void aggregateOfADocumentIsComputedOnceForAllItsRows(@TempDir Path directory) {
+    OrdersFixture large =
+        new OrdersFixture(
+            List.of(OrdersFixture.createOrder(1, 1000), OrdersFixture.createOrder(2, 500)),
+            SpillSettings.createDefault(directory));
+
+    assertThat(
+            large.query(
+                "SELECT id, number FROM lines JOIN (SELECT id, max(number) AS highest FROM lines GROUP BY 1) t"
+                    + " USING (id) WHERE number = highest ORDER BY id"))
+        .containsExactly("{'id':1,'number':1000}", "{'id':2,'number':500}");
+    assertThat(large.readers.itemCount).isLessThan(10_000);
+    assertThat(
+            large.query(
+                "SELECT l.number FROM orders o, o.lines l WHERE o.id = 2"
+                    + " AND (SELECT count(*) FROM o.lines m WHERE m.number > l.number) = 7"))
+        .containsExactly("{'number':493}");
+  }
+
+  @Test
+  void planAbbreviatesLongValues() {
+    assertThat(
+            String.join(
+                "",
+                orders.query("EXPLAIN SELECT 1 FROM orders WHERE region || code = $1", LARGE_TEXT)))
+        .contains("aaa...")
+        .hasSizeLessThan(10_000);
+  }
+
+  @Test
+  void repeatedColumnNamesAreLimitedInTotalLength() {
+    String sql = "WITH t AS (SELECT 1 AS %s) SELECT " + "*, ".repeat(9) + "* FROM t";
+
+    assertThat(orders.getError(sql.formatted("c".repeat(200_000))))
+        .startsWith("LIMIT_EXCEEDED the column names");
+    assertThat(orders.query(sql.formatted("c")).getFirst())
+        .startsWith("{'c':1,'c_2':1,")
+        .endsWith("'c_10':1}");
+  }
+
+  /** Each entry holds at least 128 KiB, and the cache 16 MiB. */
+  @Test
+  @SuppressWarnings("ReferenceEquality") // A hit returns the same entry.
+  void planCacheWeighsParameterTypes() {
+    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA);
+    IntFunction<PlanCache.Entry> prepare =
+        index ->
+            cache.get("SELECT $32767 AS c" + index, List.of(), Principal.ADMINISTRATOR.policy());
+    List<PlanCache.Entry> entries = IntStream.range(0, 160).mapToObj(prepare).toList();
+
+    assertThat(
+            IntStream.range(0, entries.size())
+                .filter(index -> prepare.apply(index) == entries.get(index))
+                .count())
+        .isLessThanOrEqualTo(128);
+  }
+
+  /** A document keeps the long header values that were read from it. */
+  @Test
+  void batchOfPushedAggregatesDropsTheDocumentsThatWereTaken() {
+    DocumentReader reader =
+        Reflection.newProxy(
+            DocumentReader.class,
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "canAggregateDocuments" -> true;
+                  case "aggregateDocuments" -> List.<Object[]>of(new Object[] {7L, 8L});
+                  default -> Set.of();
+                });
+    PreparedQuery query =
+        new PlanCache(OrdersFixture.SCHEMA)
+            .get(
+                "SELECT code, (SELECT count(*) FROM o.lines) FROM orders o",
+                List.of(),
+                Principal.ADMINISTRATOR.policy())
+            .statement()
+            .query();
+    Object[] slots = new Object[1];
+    Iterator<AssembledDocument> documents =
+        new DocumentAggregates(query, reader, 0, Projection.EMPTY)
+            .attach(
+                Iterators.transform(
+                    List.of(1L, 2L).iterator(),
+                    id ->
+                        Reflection.newProxy(
+                            AssembledDocument.class, (_, _, _) -> DocumentId.of(id))),
+                new Scan(Expression.TRUE, Order.IDENTITY_ASCENDING, null, 2, Projection.EMPTY),
+                slots);
+
+    WeakReference<AssembledDocument> first = new WeakReference<>(documents.next());
+    System.gc();
+
+    assertThat(first.refersTo(null)).isTrue();
+    assertThat(documents.next().id()).isEqualTo(DocumentId.of(2));
+    assertThat(slots).containsExactly(8L);
   }
 
   /** The long runs reach the linear-time search and masks of more than one word. */

@@ -1,11 +1,14 @@
 package io.docfed.model.expression;
 
+import com.google.common.primitives.Ints;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.value.DocumentData;
 import io.docfed.model.value.Row;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +31,20 @@ public final class EvaluationContext {
   private @Nullable IdentityHashMap<Expression, Compilation> compilations;
   private long compiledBytes;
 
+  /** By node, the values that depend on the current document and on no bound item. */
+  private @Nullable IdentityHashMap<Expression, CachedValue> documentValues;
+
+  /**
+   * By node, the parameters that it reads, or nothing if it reads an item that it does not bind.
+   */
+  private @Nullable IdentityHashMap<Expression, Optional<int[]>> cacheableNodes;
+
+  private long cachedBytes;
+  private long bindingCount;
+
+  /** The value holds while the parameters with the indexes have the arguments as their values. */
+  record CachedValue(@Nullable Object value, int[] indexes, @Nullable Object[] arguments) {}
+
   private record Compilation(String source, CompiledPattern pattern) {}
 
   /**
@@ -46,6 +63,61 @@ public final class EvaluationContext {
 
   public void setDocument(DocumentData document) {
     this.document = document;
+    documentValues = null;
+    release(cachedBytes);
+    cachedBytes = 0;
+  }
+
+  @Nullable CachedValue findCachedValue(Expression node) {
+    CachedValue cached = documentValues == null ? null : documentValues.get(node);
+    return cached != null && Arrays.equals(cached.arguments(), getParameters(cached.indexes()))
+        ? cached
+        : null;
+  }
+
+  /** Keeps a node's value for the current document's other rows, unless it depends on the row. */
+  void cacheValue(Expression node, @Nullable Object value) {
+    if (cacheableNodes == null) {
+      cacheableNodes = new IdentityHashMap<>();
+    }
+    int[] indexes =
+        cacheableNodes.computeIfAbsent(node, EvaluationContext::findParameterIndexes).orElse(null);
+    if (indexes != null) {
+      if (documentValues == null) {
+        documentValues = new IdentityHashMap<>();
+      }
+      cachedBytes += retain(value);
+      documentValues.put(node, new CachedValue(value, indexes, getParameters(indexes)));
+    }
+  }
+
+  private @Nullable Object[] getParameters(int[] indexes) {
+    return Arrays.stream(indexes).<@Nullable Object>mapToObj(index -> parameters[index]).toArray();
+  }
+
+  private static Optional<int[]> findParameterIndexes(Expression node) {
+    Set<Integer> indexes = new TreeSet<>();
+    return collectParameters(node, List.of(), indexes)
+        ? Optional.of(Ints.toArray(indexes))
+        : Optional.empty();
+  }
+
+  /** Returns false if the node reads a variable that is bound outside it and not in the list. */
+  private static boolean collectParameters(
+      Expression node, List<Variable> bound, Set<Integer> indexes) {
+    if (node instanceof Expression.ItemField item) {
+      return bound.contains(item.variable());
+    }
+    if (node instanceof Expression.Parameter parameter) {
+      indexes.add(parameter.index());
+    }
+    List<Variable> scope = new ArrayList<>(bound);
+    if (node instanceof Expression.Exists exists) {
+      scope.add(exists.variable());
+    } else if (node instanceof Expression.ItemAggregate aggregate) {
+      scope.add(aggregate.variable());
+    }
+    return node.children().stream().allMatch(child -> collectParameters(child, scope, indexes));
   }
 
   /** Binds a variable to an item. With null, all its fields are NULL, as in an outer join. */
@@ -54,6 +126,12 @@ public final class EvaluationContext {
       items = Arrays.copyOf(items, variable.slot() + 4);
     }
     items[variable.slot()] = item;
+    bindingCount++;
+  }
+
+  /** Returns the number of calls of {@link #setItem}. */
+  long getBindingCount() {
+    return bindingCount;
   }
 
   WorkMeter getMeter() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders expressions as SQL, for plans. */
 public final class ExpressionFormatter {
   private static final int MAX_LIST_SIZE = 20;
+  private static final int MAX_TEXT_LENGTH = 200;
 
   private final String identityName;
   private final IntFunction<String> parameterFormatter;
@@ -23,13 +24,21 @@ public final class ExpressionFormatter {
 
   /** Renders the expression with the parameters' SQL values as literals. */
   public static String format(Expression expression, Schema schema, @Nullable Object[] parameters) {
-    return new ExpressionFormatter(schema, index -> SqlValues.formatLiteral(parameters[index]))
+    return new ExpressionFormatter(schema, index -> formatValue(parameters[index]))
         .format(expression);
+  }
+
+  /** Abbreviates a long text, because a plan repeats a value for each of its uses. */
+  public static String formatValue(@Nullable Object value) {
+    return SqlValues.formatLiteral(
+        value instanceof String text && text.length() > MAX_TEXT_LENGTH
+            ? text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1)) + "..."
+            : value);
   }
 
   public String format(Expression expression) {
     return switch (expression) {
-      case Expression.Literal literal -> SqlValues.formatLiteral(literal.value());
+      case Expression.Literal literal -> formatValue(literal.value());
       case Expression.Parameter parameter -> parameterFormatter.apply(parameter.index());
       case Expression.Identity _ -> identityName;
       case Expression.HeaderField(Field field) -> field.name();

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Interpreter {
   private static final int MIN_LITERAL_SET_SIZE = 16;
+  private static final int MIN_CACHED_ITEM_COUNT = 64;
   private static final int WORK_PER_NODE = 16;
   private static final int WORK_PER_DIGIT = 16;
   private static final int SET_ENTRY_BYTES = 48;
@@ -69,8 +70,7 @@ public final class Interpreter {
       case InList list -> evaluateInList(list, context);
       case Like like -> evaluateLike(like, context);
       case IsNull test -> evaluate(test.operand(), context) == null;
-      case Exists exists -> evaluateExists(exists, context);
-      case ItemAggregate aggregate -> evaluateAggregate(aggregate, context);
+      case Exists _, ItemAggregate _ -> evaluateOverItems(expression, context);
       case Call call -> evaluateCall(call, context);
     };
   }
@@ -151,6 +151,23 @@ public final class Interpreter {
       }
     }
     return hasNull ? null : false;
+  }
+
+  /** Each row of a join with the items would otherwise read all of them again. */
+  private static @Nullable Object evaluateOverItems(Expression node, EvaluationContext context) {
+    EvaluationContext.CachedValue cached = context.findCachedValue(node);
+    if (cached != null) {
+      return cached.value();
+    }
+    long firstBindingCount = context.getBindingCount();
+    Object value =
+        node instanceof Exists exists
+            ? (Object) evaluateExists(exists, context)
+            : evaluateAggregate((ItemAggregate) node, context);
+    if (context.getBindingCount() - firstBindingCount >= MIN_CACHED_ITEM_COUNT) {
+      context.cacheValue(node, value);
+    }
+    return value;
   }
 
   private static boolean evaluateExists(Exists exists, EvaluationContext context) {

@@ -20,6 +20,7 @@ public final class WorkMeter {
   private final Runnable sliceListener;
   private final LongConsumer memoryListener;
   private long sliceWork;
+  private long filterBytes;
 
   /**
    * Creates a meter.
@@ -35,8 +36,13 @@ public final class WorkMeter {
   }
 
   /** Returns the meter of the enclosing {@link #runMetered}, or else one for the deadline alone. */
-  static WorkMeter getCurrent(@Nullable Deadline deadline) {
+  public static WorkMeter getCurrent(@Nullable Deadline deadline) {
     return CURRENT.isBound() ? CURRENT.get() : new WorkMeter(deadline, () -> {}, _ -> {});
+  }
+
+  /** Returns whether {@link #runMetered} encloses the caller. */
+  public static boolean hasCurrent() {
+    return CURRENT.isBound();
   }
 
   /** Runs the task so that every {@link EvaluationContext} that it creates uses this meter. */
@@ -52,9 +58,21 @@ public final class WorkMeter {
     }
   }
 
-  void changeMemory(long byteCount) {
+  /** Reports bytes that the request begins or, if negative, ceases to hold. */
+  public void changeMemory(long byteCount) {
     if (byteCount != 0) {
       memoryListener.accept(byteCount);
+    }
+  }
+
+  /**
+   * Reports the size of a filter's values. Only the largest counts, until the request ends, because
+   * a request translates the same filter for several steps.
+   */
+  public void raiseFilterBytes(long byteCount) {
+    if (byteCount > filterBytes) {
+      changeMemory(byteCount - filterBytes);
+      filterBytes = byteCount;
     }
   }
 

@@ -1,9 +1,12 @@
 package io.docfed.planner.rewrite;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Interpreter;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.logical.Expressions;
@@ -20,14 +23,34 @@ final class FilterExtractor {
   private static final BigDecimal MIN_STORED = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_STORED = BigDecimal.valueOf(Long.MAX_VALUE);
 
+  /** Sets of the greatest size may be used twice. */
+  private static final int MAX_TEXT_LENGTH = 16 << 20;
+
+  /** A value, and its copy in a subquery. */
+  private static final int BYTES_PER_CHARACTER = 4;
+
   private final EvaluationContext constants;
+  private final WorkMeter meter = WorkMeter.getCurrent(null);
+  private long textLength;
 
   FilterExtractor(@Nullable Object[] parameters) {
     constants = new EvaluationContext(parameters);
   }
 
+  /** Counts a text for each use, because each filter and each subquery may get a copy. */
   @Nullable Object evaluate(Expression constant) {
-    return Interpreter.evaluate(constant, constants);
+    Object value = Interpreter.evaluate(constant, constants);
+    if (value instanceof String text) {
+      textLength += text.length();
+      if (textLength > MAX_TEXT_LENGTH) {
+        throw new DocfedException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the values in the filter have more than %d characters, counted once for each use"
+                .formatted(MAX_TEXT_LENGTH));
+      }
+      meter.raiseFilterBytes(BYTES_PER_CHARACTER * textLength);
+    }
+    return value;
   }
 
   /**

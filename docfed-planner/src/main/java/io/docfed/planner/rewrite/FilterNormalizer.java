@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Converts a filter expression, with its parameters bound, into a {@link Condition}. */
 public final class FilterNormalizer {
   private final Federation federation;
-  private final @Nullable Object[] parameters;
   private final FilterExtractor extractor;
 
   /** Represents the identity, so that it is compared as a field is. */
@@ -36,7 +35,6 @@ public final class FilterNormalizer {
 
   public FilterNormalizer(Federation federation, @Nullable Object[] parameters) {
     this.federation = federation;
-    this.parameters = parameters;
     extractor = new FilterExtractor(parameters);
     identityField =
         new Field(
@@ -121,7 +119,7 @@ public final class FilterNormalizer {
 
   private ItemCondition analyzeItems(Variable variable, Expression condition) {
     return ItemCondition.analyze(
-        condition, variable::equals, variable.collection(), parameters, this::mayHoldInvalidValues);
+        condition, variable::equals, variable.collection(), extractor, this::mayHoldInvalidValues);
   }
 
   private static Condition matchAny(ItemCondition items) {

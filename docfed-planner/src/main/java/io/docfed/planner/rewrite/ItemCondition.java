@@ -28,7 +28,7 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       Predicate<Variable> isVariable,
       Fragment collection,
       @Nullable Object[] parameters) {
-    return analyze(condition, isVariable, collection, parameters, _ -> false);
+    return analyze(condition, isVariable, collection, new FilterExtractor(parameters), _ -> false);
   }
 
   /** A field that mayHoldInvalidValues gets {@link FilterExtractor#findEnclosingRange}. */
@@ -36,10 +36,9 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       Expression condition,
       Predicate<Variable> isVariable,
       Fragment collection,
-      @Nullable Object[] parameters,
+      FilterExtractor extractor,
       Predicate<Field> mayHoldInvalidValues) {
-    return new Analyzer(
-            new FilterExtractor(parameters), isVariable, collection, mayHoldInvalidValues)
+    return new Analyzer(extractor, isVariable, collection, mayHoldInvalidValues)
         .analyze(condition, false);
   }
 

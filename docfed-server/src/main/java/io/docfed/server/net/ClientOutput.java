@@ -43,8 +43,8 @@ public final class ClientOutput {
   /** A client that takes longer than this to read one chunk is disconnected. */
   public static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
-  /** The chunk in flight, and the buffer that collects the next. */
-  private static final long STREAMING_BYTES = 3L * CHUNK_BYTES;
+  /** The chunk in flight, and the buffer that collects the next, which grows by doubling. */
+  private static final long CHUNK_COPY_COUNT = 3;
 
   private static final AttributeKey<Boolean> RESETS_ON_CLOSE =
       AttributeKey.valueOf("resetsOnClose");
@@ -53,6 +53,7 @@ public final class ClientOutput {
 
   private final Channel channel;
   private @Nullable CompletableFuture<Boolean> chunkInFlight;
+  private long reservedBytes;
 
   public ClientOutput(Channel channel) {
     this.channel = channel;
@@ -80,9 +81,12 @@ public final class ClientOutput {
   public void writeChunk(
       ByteWriter buffer, Ticket ticket, Deadline deadline, Function<ByteBuf, List<Object>> framer) {
     ticket.recordOutput(buffer.size());
-    if (chunkInFlight == null) {
-      ticket.reserveMemory(STREAMING_BYTES);
-    } else {
+    long neededBytes = CHUNK_COPY_COUNT * Math.max(CHUNK_BYTES, buffer.size());
+    if (neededBytes > reservedBytes) {
+      ticket.reserveMemory(neededBytes - reservedBytes);
+      reservedBytes = neededBytes;
+    }
+    if (chunkInFlight != null) {
       if (!chunkInFlight.isDone()) {
         ticket.suspend();
       }
@@ -99,8 +103,9 @@ public final class ClientOutput {
 
   /** Returns the memory that streaming reserved, for a request that outlives this output. */
   public void releaseMemory(Ticket ticket) {
-    if (hasStarted()) {
-      ticket.releaseMemory(STREAMING_BYTES);
+    if (reservedBytes > 0) {
+      ticket.releaseMemory(reservedBytes);
+      reservedBytes = 0;
     }
   }
 

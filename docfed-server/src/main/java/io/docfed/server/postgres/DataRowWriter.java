@@ -44,7 +44,7 @@ final class DataRowWriter implements RowWriter {
   /** The bytes of the current row that have left the buffer, whether dropped or sent. */
   private long removedBytes;
 
-  /** The chunk sender sends and clears the writer's buffer. */
+  /** The chunk sender sends and clears the writer's buffer, or does nothing. */
   DataRowWriter(
       BackendWriter writer,
       List<Column> columns,
@@ -152,6 +152,7 @@ final class DataRowWriter implements RowWriter {
           binary[index]
               ? encoder.encodeBinary(types[index], value)
               : encoder.encodeText(types[index], value));
+      sink.flushIfFull();
     }
     return removedBytes + buffer.size() - start;
   }
@@ -166,8 +167,9 @@ final class DataRowWriter implements RowWriter {
     public void flushIfFull() {
       ByteWriter buffer = getBuffer();
       if (streaming && buffer.size() >= ClientOutput.CHUNK_BYTES) {
-        removedBytes += buffer.size();
+        int size = buffer.size();
         chunkSender.run();
+        removedBytes += size - buffer.size();
       } else if (!streaming && buffer.size() - rowStart > MAX_BUFFERED_ROW_BYTES) {
         removedBytes += buffer.size() - rowStart;
         buffer.setSize(rowStart);

@@ -1,5 +1,7 @@
 package io.docfed.view.query;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
@@ -34,6 +36,9 @@ final class ExpressionCodec {
     CALL
   }
 
+  /** A request repeats a parameter's value for each of its uses. */
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
+
   private ExpressionCodec() {}
 
   /** Writes the children first, then the node's own attributes. */
@@ -44,6 +49,12 @@ final class ExpressionCodec {
         writeEnum(output, Tag.LITERAL);
         SqlValueCodec.write(output, literal.value());
         writeType(output, literal.type());
+        if (output.size() > MAX_REQUEST_BYTES) {
+          throw new DocfedException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the values in the filter have more than %d bytes, counted once for each use"
+                  .formatted(MAX_REQUEST_BYTES));
+        }
       }
       case Expression.Parameter parameter ->
           throw new IllegalArgumentException("the expression has the unbound " + parameter);

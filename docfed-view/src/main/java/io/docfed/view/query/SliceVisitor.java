@@ -1,8 +1,12 @@
 package io.docfed.view.query;
 
+import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.mediator.admission.AdmissionLimits;
+import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.IdRange;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.SliceUnavailableException;
@@ -35,6 +39,10 @@ final class SliceVisitor {
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("view-helper-", 0).factory());
+
+  /** The memory for evaluation on the threads that no mediator's query meters. */
+  private static final AdmissionController MEMORY =
+      new AdmissionController(new AdmissionLimits(1, 1, 1, Runtime.getRuntime().maxMemory() / 4));
 
   private final Thread caller = Thread.currentThread();
   private final long startNanos = System.nanoTime();
@@ -139,7 +147,7 @@ final class SliceVisitor {
    */
   private void visit(PinnedSlice slice, SliceTask work) {
     try {
-      work.visit(slice);
+      visitMetered(slice, work);
     } catch (SliceUnavailableException _) {
       addFailure(slice);
     } catch (DocfedException e) {
@@ -147,6 +155,21 @@ final class SliceVisitor {
         throw e;
       }
       addFailure(slice);
+    }
+  }
+
+  private void visitMetered(PinnedSlice slice, SliceTask work) {
+    if (WorkMeter.hasCurrent()) {
+      work.visit(slice);
+      return;
+    }
+    try (Ticket ticket = MEMORY.createQueryTicket("views")) {
+      new WorkMeter(context.getDeadline(), () -> {}, ticket::changeMemory)
+          .runMetered(
+              () -> {
+                work.visit(slice);
+                return slice;
+              });
     }
   }
 
