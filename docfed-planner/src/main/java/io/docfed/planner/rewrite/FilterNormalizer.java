@@ -153,7 +153,10 @@ public final class FilterNormalizer {
 
   /** A read-only source's values are not checked in advance, but a binding's are asserted valid. */
   private boolean mayHoldInvalidValues(Field field) {
-    if (field.equals(identityField) || field.equals(Schema.VERSION_FIELD)) {
+    // A materialized view's stored expression is no field of the federation.
+    if (field.equals(identityField)
+        || field.equals(Schema.VERSION_FIELD)
+        || !federation.getSchema().getFragment(field.fragmentIndex()).fields().contains(field)) {
       return false;
     }
     List<Source> sources = federation.getGroup(field).sources();
