@@ -98,6 +98,8 @@ class AuditTest extends ClusterTestBase {
 
     String amendment =
         "{\"amendment_id\": \"named\", \"type\": \"orders\", \"id\": 77, \"drop\": true}";
+    assertThat(readFirstRecord(admin.post("/v1/amendment-previews", amendment)))
+        .contains("STARTED", "[\"named\",\"77\"]");
     assertThat(readFirstRecord(admin.post("/v1/amendments", amendment)))
         .contains("STARTED", "[\"named\",\"77\"]");
 

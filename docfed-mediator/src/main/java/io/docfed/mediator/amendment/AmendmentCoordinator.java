@@ -343,7 +343,11 @@ public final class AmendmentCoordinator implements AmendmentService {
 
   @Override
   public void writePreview(
-      InputStream body, ChangeFormat format, Principal principal, OutputStream output)
+      InputStream body,
+      ChangeFormat format,
+      Principal principal,
+      StartListener listener,
+      OutputStream output)
       throws IOException {
     RequestParser parser = new RequestParser(schema, documents);
     parser.setDefaultAmendmentId("preview");
@@ -352,6 +356,7 @@ public final class AmendmentCoordinator implements AmendmentService {
         body,
         (input, _) -> {
           try (AmendmentRequest request = parser.parse(input, principal.name())) {
+            listener.onStart(request.info().amendmentId(), request.id());
             report.writePreview(request, output);
             return true;
           }

@@ -42,7 +42,12 @@ public interface AmendmentService extends AutoCloseable {
    *
    * @throws DocfedException the error with which the amendment would be refused
    */
-  void writePreview(InputStream body, ChangeFormat format, Principal principal, OutputStream output)
+  void writePreview(
+      InputStream body,
+      ChangeFormat format,
+      Principal principal,
+      StartListener listener,
+      OutputStream output)
       throws IOException;
 
   /**

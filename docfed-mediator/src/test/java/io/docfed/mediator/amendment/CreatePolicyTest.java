@@ -93,7 +93,9 @@ class CreatePolicyTest extends AmendmentFixture {
     OutputStream output = OutputStream.nullOutputStream();
 
     assertThatThrownBy(
-            () -> coordinator.writePreview(toStream(body), ChangeFormat.DEFAULT, unrated, output))
+            () ->
+                coordinator.writePreview(
+                    toStream(body), ChangeFormat.DEFAULT, unrated, (_, _) -> {}, output))
         .hasMessageContaining("does not exist");
     assertThatThrownBy(
             () ->
@@ -123,7 +125,11 @@ class CreatePolicyTest extends AmendmentFixture {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       coordinator.writePreview(
-          toStream(createBody("officer", fields)), ChangeFormat.DEFAULT, SOUTHERN_OFFICER, output);
+          toStream(createBody("officer", fields)),
+          ChangeFormat.DEFAULT,
+          SOUTHERN_OFFICER,
+          (_, _) -> {},
+          output);
     } catch (DocfedException e) {
       return e.getCode() + ": " + e.getMessage();
     }

@@ -44,7 +44,11 @@ class HistoryTest extends AmendmentFixture {
     ChangeFormat format = new ChangeFormat(0, 100_000, false);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     coordinator.writePreview(
-        toStream(createBody("preview", move)), format, Principal.ADMINISTRATOR, output);
+        toStream(createBody("preview", move)),
+        format,
+        Principal.ADMINISTRATOR,
+        (_, _) -> {},
+        output);
     commit(move);
 
     for (JsonNode report :
@@ -136,7 +140,8 @@ class HistoryTest extends AmendmentFixture {
   void previewShowsTheChangesOrTheRefusalAndChangesNothing() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     String body = "{'type': 'orders', 'id': 1, 'delete': {'tags': ['a']}}";
-    coordinator.writePreview(toStream(body), ChangeFormat.DEFAULT, Principal.ADMINISTRATOR, output);
+    coordinator.writePreview(
+        toStream(body), ChangeFormat.DEFAULT, Principal.ADMINISTRATOR, (_, _) -> {}, output);
 
     assertThat(output.toString(UTF_8).replace('"', '\''))
         .isEqualTo(
@@ -146,7 +151,7 @@ class HistoryTest extends AmendmentFixture {
     assertThatThrownBy(
             () ->
                 coordinator.writePreview(
-                    invalid, ChangeFormat.DEFAULT, Principal.ADMINISTRATOR, output))
+                    invalid, ChangeFormat.DEFAULT, Principal.ADMINISTRATOR, (_, _) -> {}, output))
         .hasMessageContaining("no item");
     assertThat(listRows("north")).hasSize(3);
   }

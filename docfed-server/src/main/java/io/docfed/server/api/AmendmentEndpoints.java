@@ -110,9 +110,20 @@ public final class AmendmentEndpoints {
   private void preview(Exchange exchange) throws IOException {
     ChangeFormat format =
         parseFormat(exchange.getQueryParameters("max_changes", "numbers_as_strings"));
-    exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
+    ActiveRequest request = exchange.request();
+    request.start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
+    AmendmentService.StartListener auditor =
+        (amendmentId, documentId) -> {
+          request.describe(request.getText(), List.of(amendmentId, documentId.getStoredValue()));
+          request.auditStart();
+          exchange.checkAccess();
+        };
     amendments.writePreview(
-        exchange.getBodyStream(), format, exchange.getPrincipal(), exchange.asOutputStream());
+        exchange.getBodyStream(),
+        format,
+        exchange.getPrincipal(),
+        auditor,
+        exchange.asOutputStream());
   }
 
   private void readHistory(Exchange exchange) throws IOException {

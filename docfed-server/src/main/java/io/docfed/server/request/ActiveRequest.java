@@ -143,8 +143,8 @@ public final class ActiveRequest {
   /**
    * Waits for the request's turn, audits its start, and returns a context that expires
    * timeoutMillis after arrival. A cancellable read runs while its record is synced. A query or a
-   * document read is audited once its snapshot is known. The caller must audit an amendment once it
-   * is parsed. For any other operation the record is durable on return.
+   * document read is audited once its snapshot is known. The caller must audit an amendment or a
+   * preview once it is parsed. For any other operation the record is durable on return.
    */
   @CanIgnoreReturnValue
   public QueryContext start(long timeoutMillis) {

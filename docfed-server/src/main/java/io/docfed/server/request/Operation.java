@@ -35,7 +35,7 @@ public enum Operation {
 
   /** Returns whether the STARTED record needs a snapshot or ids that are unknown at the start. */
   boolean defersAudit() {
-    return this == QUERY || this == DOCUMENT || this == AMENDMENT;
+    return this == QUERY || this == DOCUMENT || this == PREVIEW || this == AMENDMENT;
   }
 
   /** Returns whether the operation only reads, so that it can be stopped at any point. */
