@@ -2,6 +2,7 @@ package io.docfed.source.mapping;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SOURCE_ERROR whose message quotes stored data. A node logs the message and answers with {@link
@@ -12,7 +13,11 @@ public final class StoredValueException extends DocfedException {
   private final String redactedMessage;
 
   public StoredValueException(String message, String redactedMessage) {
-    super(ErrorCode.SOURCE_ERROR, message);
+    this(message, redactedMessage, null);
+  }
+
+  public StoredValueException(String message, String redactedMessage, @Nullable Throwable cause) {
+    super(ErrorCode.SOURCE_ERROR, message, cause);
     this.redactedMessage = redactedMessage;
   }
 

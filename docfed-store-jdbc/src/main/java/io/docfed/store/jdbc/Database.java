@@ -184,7 +184,8 @@ final class Database implements AutoCloseable {
         ? new StoredValueException(
             message,
             "source %s: its database cannot evaluate a stored value, with SQLSTATE %s"
-                .formatted(settings.getSource(), state))
+                .formatted(settings.getSource(), state),
+            error)
         : new DocfedException(ErrorCode.SOURCE_ERROR, message, error);
   }
 
