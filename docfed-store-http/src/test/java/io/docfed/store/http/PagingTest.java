@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,25 +58,14 @@ class PagingTest extends LicencesFixture {
             ? Map.of("type", type, "parameter", "at", "first", 0, "monotonic", true)
             : Map.of("type", type, "parameter", "at", "monotonic", pageSize == 1));
     options.putAll(Map.of("requests_per_second", 10_000, "max_rows", 10));
-    for (int deletingCall = 2; deletingCall <= 4; deletingCall++) {
-      List<Integer> ids = new ArrayList<>(IntStream.range(0, 10).boxed().toList());
-      AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
-      service.setHandler(
-          call -> {
-            if (callsUntilDeletion.decrementAndGet() == 0) {
-              ids.removeFirst();
-            }
-            long start = Long.parseLong(call.get("at", "")) * (type.equals("page") ? pageSize : 1);
-            return Reply.of(formatRecords(ids.stream().skip(start).limit(pageSize)));
-          });
-      try (Store store = openStore()) {
-        Subquery.Find find =
-            new Subquery.Find(Selection.of(), Order.IDENTITY_ASCENDING, 100, List.of());
-        assertThat(store.find(find, LATEST).ids())
-            .map(id -> Integer.valueOf(id.toString()))
-            .containsAll(ids);
-      }
-    }
+    assertDeletionLosesNoRow(
+        4,
+        (ids, index) ->
+            Reply.of(
+                formatRecords(
+                    ids.stream()
+                        .skip((long) index * (type.equals("page") ? pageSize : 1))
+                        .limit(pageSize))));
   }
 
   @Test
@@ -176,7 +166,13 @@ class PagingTest extends LicencesFixture {
       })
   void losesNoRowWhenALinkHoldsAnOffset(String paging) {
     setPaging(paging);
-    for (int deletingCall = 2; deletingCall <= 6; deletingCall++) {
+    assertDeletionLosesNoRow(6, PagingTest::createLinkedPage);
+  }
+
+  /** Deletes the first of ten records before each call in turn, from the second to lastCall. */
+  private void assertDeletionLosesNoRow(
+      int lastCall, BiFunction<List<Integer>, Integer, Reply> pageFactory) {
+    for (int deletingCall = 2; deletingCall <= lastCall; deletingCall++) {
       List<Integer> ids = new ArrayList<>(IntStream.range(0, 10).boxed().toList());
       AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
       service.setHandler(
@@ -184,7 +180,7 @@ class PagingTest extends LicencesFixture {
             if (callsUntilDeletion.decrementAndGet() == 0) {
               ids.removeFirst();
             }
-            return createLinkedPage(ids, Integer.parseInt(call.get("at", "0")));
+            return pageFactory.apply(ids, Integer.parseInt(call.get("at", "0")));
           });
       assertThat(findIds(Selection.of())).containsAll(ids);
     }

@@ -54,6 +54,19 @@ class ReplicaSetTest extends PaymentsFixture {
     }
   }
 
+  @Test
+  void isUnreachableWhileARouterFindsNoPrimaryOfAShard() {
+    try (Store store = openStore(true)) {
+      setFailPoint("failCommand", "'alwaysOn'", "failCommands: ['find'], errorCode: 133");
+      try {
+        assertIsUnreachable(store, "tested");
+      } finally {
+        setFailPoint("failCommand", "'off'", "");
+      }
+      assertThat(awaitCount(store)).isEqualTo(1);
+    }
+  }
+
   private void assertIsUnreachable(Store store, String message) {
     ReadOptions options = ReadOptions.createLatest(Deadline.after(Duration.ofMinutes(1)));
     assertFails(() -> store.count(large, options), ErrorCode.SOURCE_UNREACHABLE, message);
