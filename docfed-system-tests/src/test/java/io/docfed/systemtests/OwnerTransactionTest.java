@@ -9,6 +9,10 @@ import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.PostgresServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -149,6 +153,22 @@ class OwnerTransactionTest {
       fixture.getServer().execute("owner", update.formatted("0"));
     }
     federation.getClient(0).sendQuery(sql).requireSuccess();
+  }
+
+  @Test
+  void clientThatStopsAtARowIsWarnedOfTheReadOnlySource() throws SQLException {
+    String address = federation.getClusterFile().getNodes("mediator").getFirst().formatAddress(2);
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:postgresql://" + address + "/docfed",
+                "admin",
+                federation.getClient(0).token());
+        Statement statement = connection.createStatement()) {
+      statement.setMaxRows(1);
+      statement.execute("SELECT total FROM claims");
+      assertThat((Throwable) statement.getWarnings())
+          .hasMessageContaining("without a snapshot: owner");
+    }
   }
 
   @Test

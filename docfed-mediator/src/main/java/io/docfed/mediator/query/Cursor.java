@@ -5,6 +5,7 @@ import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Schema;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param request with the first page's snapshot and current time
  * @param unreachableSources what the earlier pages lack, since later pages are then partial too
  * @param excludedShards those that later pages must not read, because earlier rows would change
+ * @param fieldCount identifies the schema, which only grows. A further field can rebind a name
  * @param logPosition identifies the snapshot's history, because a restored log reuses its number
  */
 record Cursor(
@@ -25,7 +27,13 @@ record Cursor(
     Position position,
     List<String> unreachableSources,
     List<String> excludedShards,
+    int fieldCount,
     LogPosition logPosition) {
+
+  static int countFields(Schema schema) {
+    return schema.fragments().stream().mapToInt(fragment -> fragment.fields().size()).sum();
+  }
+
   /**
    * The end of the previous page. Sort keys are unique, so the next page is the rows after that
    * key.
@@ -53,6 +61,7 @@ record Cursor(
     output.writeSignedVarLong(position.rowsHash());
     SqlValueCodec.writeAll(output, unreachableSources.toArray());
     SqlValueCodec.writeAll(output, excludedShards.toArray());
+    output.writeVarLong(fieldCount);
     logPosition.write(output);
   }
 
@@ -67,6 +76,7 @@ record Cursor(
             input.readSignedVarLong()),
         SqlValueCodec.readStrings(input),
         SqlValueCodec.readStrings(input),
+        input.readVarInt(),
         LogPosition.read(input));
   }
 }

@@ -124,6 +124,7 @@ final class PageSequence {
             rowsHash),
         context.getUnreachableSources(),
         keepsKey ? List.of() : context.listMissingShards().stream().map(Shard::getName).toList(),
+        Cursor.countFields(query.getAccess().getSchema()),
         logPosition);
   }
 }

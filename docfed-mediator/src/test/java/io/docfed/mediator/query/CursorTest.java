@@ -9,6 +9,8 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Schema;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -105,6 +107,29 @@ class CursorTest {
         .hasMessage("the cursor belongs to another user");
     orders.user = new Principal("admin", Role.ANALYST, new AccessPolicy("id < 3", Set.of()));
     assertThatThrownBy(() -> orders.resume(cursor)).hasMessageContaining("policy has changed");
+  }
+
+  @Test
+  void aCursorIsRefusedAfterAFieldIsAppended() {
+    Schema.Builder schema =
+        Schema.builder("orders", "id", DataType.BIGINT).addField("region", DataType.VARCHAR, false);
+    SpillSettings settings = SpillSettings.createDefault(directory);
+    OrdersFixture before =
+        new OrdersFixture(schema.build(), OrdersFixture.createOrders(3), settings);
+    OrdersFixture after =
+        new OrdersFixture(
+            schema.addField("note", DataType.VARCHAR, true).build(),
+            OrdersFixture.createOrders(3),
+            settings);
+    String cursor =
+        before
+            .execute(QueryRequest.of("SELECT id FROM orders").withPageSize(1))
+            .summary()
+            .nextCursor();
+
+    assertThatThrownBy(() -> after.resume(cursor))
+        .hasMessageContainingAll("schema", "run the query again");
+    assertThat(after.queryInPages("SELECT id FROM orders", 1)).hasSize(3);
   }
 
   @Test

@@ -61,8 +61,12 @@ final class OrdersFixture {
   }
 
   OrdersFixture(List<Document> orders, SpillSettings settings) {
-    readers = new InMemoryReaders(SCHEMA, orders);
-    engine = new QueryEngine(SCHEMA, readers, new FakeSnapshots(), SECRET, settings);
+    this(SCHEMA, orders, settings);
+  }
+
+  OrdersFixture(Schema schema, List<Document> orders, SpillSettings settings) {
+    readers = new InMemoryReaders(schema, orders);
+    engine = new QueryEngine(schema, readers, new FakeSnapshots(), SECRET, settings);
   }
 
   private final class FakeSnapshots implements SnapshotProvider {

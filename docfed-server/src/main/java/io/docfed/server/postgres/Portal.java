@@ -34,6 +34,7 @@ final class Portal {
   boolean failed;
 
   List<String> reportedUnreachableSources = List.of();
+  List<String> reportedUnversionedSources = List.of();
 
   Portal(
       PreparedStatement statement,

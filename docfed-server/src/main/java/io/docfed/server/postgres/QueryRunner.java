@@ -324,7 +324,9 @@ final class QueryRunner {
     return result;
   }
 
-  /** Warns with the first batch that lacks a source, since a client may never fetch the last. */
+  /**
+   * Warns with the first batch that a warning concerns, since a client may never fetch the last.
+   */
   private void reportProgress(
       Portal portal, ActiveRequest request, QuerySummary summary, boolean hasMore) {
     request.recordResult(portal.sentRowCount, summary.snapshot());
@@ -334,14 +336,15 @@ final class QueryRunner {
           "the answer is partial; unreachable sources: "
               + String.join(", ", summary.unreachableSources()));
     }
-    if (hasMore) {
-      request.getTicket().suspend();
-      return;
-    }
-    if (!summary.unversionedSources().isEmpty()) {
+    if (!summary.unversionedSources().equals(portal.reportedUnversionedSources)) {
+      portal.reportedUnversionedSources = summary.unversionedSources();
       writer.writeWarning(
           "these read-only sources were read without a snapshot: "
               + String.join(", ", summary.unversionedSources()));
+    }
+    if (hasMore) {
+      request.getTicket().suspend();
+      return;
     }
     writer.finishAfterFlush(requireNonNull(portal.stop()));
   }
