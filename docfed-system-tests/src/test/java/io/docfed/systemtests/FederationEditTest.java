@@ -60,11 +60,12 @@ class FederationEditTest {
     edited.withObject("/sources/south").put("read_only", isReadOnly);
     startCluster();
     restartNodes(SOUTH_NODE, "mediator-1");
-    assertThat(listIds(first)).isEqualTo(NORTH_IDS);
+    assertLacksSouth(SEARCH, "id", NORTH_IDS);
     assertThat(listIds(second)).isEqualTo(NORTH_IDS);
-    assertThat(first.sendQuery("SELECT count(*) FROM orders").getColumn("count"))
-        .containsExactly("4");
-    first.getDocument("orders", ADOPTED_ID).requireError(404, "NOT_FOUND");
+    assertLacksSouth("SELECT count(*) FROM orders", "count", List.of("4"));
+    assertThat(first.sendQuery("SELECT id FROM orders WHERE region = 'N' ORDER BY id").getColumn("id")).isEqualTo(NORTH_IDS);
+    first.getDocument("orders", ADOPTED_ID).requireError(503, "SOURCE_UNREACHABLE");
+    createOrder(first, ADOPTED_ID, "N").requireError(503, "SOURCE_UNREACHABLE");
     if (!isReadOnly) {
       createOrder(first, 6, "S").requireError(503, "SOURCE_UNREACHABLE");
       first
@@ -76,6 +77,7 @@ class FederationEditTest {
     restartNodes("mediator-2");
     waitUntilAttached();
     assertThat(listIds(second)).isEqualTo(ALL_IDS);
+    createOrder(first, ADOPTED_ID, "N").requireError(409, "ALREADY_EXISTS");
     assertThat(first.fetchNextPage(page).getColumn("id")).containsExactly("4");
 
     restartNodes(SOUTH_NODE);
@@ -101,24 +103,19 @@ class FederationEditTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rejectsCreateThatWasPreparedBeforeTheAttachment(boolean isOutdated) throws Exception {
+  @Test
+  void rejectsCreateThatWasPreparedBeforeTheAttachment() throws Exception {
     startCluster();
-    if (isOutdated) {
-      omitSecondMediator();
-    } else {
-      restartNodes(SOUTH_NODE);
-    }
+    omitSecondMediator();
     restartNodes("mediator-1");
     CommitPause.runBeforeNextCommit(
         DocumentId.of(ADOPTED_ID),
         () -> {
-          restartNodes(isOutdated ? SOUTH_NODE : "mediator-2");
+          restartNodes(SOUTH_NODE);
           waitUntilAttached();
         });
-    createOrder(isOutdated ? second : first, ADOPTED_ID, "N")
-        .requireError(isOutdated ? 503 : 409, isOutdated ? "SOURCE_UNREACHABLE" : "ALREADY_EXISTS");
+
+    createOrder(second, ADOPTED_ID, "N").requireError(503, "SOURCE_UNREACHABLE");
     assertThat(first.sendQuery("SELECT count(*) FROM orders").getColumn("count"))
         .containsExactly("5");
   }
@@ -162,7 +159,7 @@ class FederationEditTest {
                 .toString()
                 .contains(ADOPTED_ID + ", which is a document of source north"));
     String regions = "SELECT region FROM orders WHERE id > 4";
-    assertThat(first.sendQuery(regions).getColumn("region")).containsExactly("N");
+    assertLacksSouth(regions, "region", List.of("N"));
 
     first
         .sendAmendment("orders", ADOPTED_ID, Json.createObject().put("drop", true))
@@ -190,7 +187,7 @@ class FederationEditTest {
     Polling.waitUntil(
         "south waits",
         () -> first.listUnreadySourceNodes().toString().contains("shard notes is attached"));
-    assertThat(listIds(first)).isEqualTo(NORTH_IDS);
+    assertLacksSouth(SEARCH, "id", NORTH_IDS);
 
     restartNodes("notes-s0-r0");
     waitUntilAttached();
@@ -338,6 +335,14 @@ class FederationEditTest {
         throw new IllegalStateException("cannot restart " + name, e);
       }
     }
+  }
+
+  /** A source that is not yet attached is unknown, and not empty. */
+  private void assertLacksSouth(String sql, String column, List<String> otherValues) {
+    assertThat(first.sendQuery(sql).requireError(503, "SOURCE_UNREACHABLE")).contains("south");
+    ApiResponse partial = first.sendQuery(ApiClient.createQuery(sql).put("allow_partial", true));
+    assertThat(partial.getColumn(column)).isEqualTo(otherValues);
+    assertThat(partial.getStrings("/unreachable_sources")).containsExactly("south");
   }
 
   private void waitUntilAttached() {

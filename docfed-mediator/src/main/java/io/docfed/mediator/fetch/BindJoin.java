@@ -115,9 +115,9 @@ public final class BindJoin {
       }
     }
     Iterator<@Nullable R> results =
-        sharedSources.isEmpty()
-            ? runner.attempt(calls).iterator()
-            : ReadOnlyFetches.attempt(runner, calls).iterator();
+        runner.getFederation().hasReadOnlySource()
+            ? ReadOnlyFetches.attempt(runner, calls).iterator()
+            : runner.attempt(calls).iterator();
     List<Answer<R>> answers = new ArrayList<>();
     List<Source> unreachable = new ArrayList<>(0);
     for (int i = 0; i < requests.size(); i++) {

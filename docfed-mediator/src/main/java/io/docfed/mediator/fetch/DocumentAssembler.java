@@ -41,9 +41,6 @@ public final class DocumentAssembler {
   /** A grown batch still fits TARGET_BYTES if its documents are this much larger than the last. */
   private static final int GROWTH_MARGIN = 4;
 
-  /** What one transaction of a read-only source may return for one document. */
-  private static final int SINGLE_DOCUMENT_BYTES = 16 << 20;
-
   private final BindJoin bindJoin;
   private final List<FetchPlan> plans;
   private final DocumentJsonWriter writer;
@@ -210,7 +207,7 @@ public final class DocumentAssembler {
   /** Streaming the rest of a document from a read-only source would read a later transaction. */
   private List<FetchedParts> fetchSingleDocument(DocumentId id) {
     IdList ids = IdList.of(id);
-    List<TargetFetch.Batch> batches = createBatches(ids, SINGLE_DOCUMENT_BYTES, Integer.MAX_VALUE);
+    List<TargetFetch.Batch> batches = createBatches(ids, TARGET_BYTES, Integer.MAX_VALUE);
     List<Request> requests = new ArrayList<>();
     for (int i = 0; i < batches.size(); i++) {
       for (TargetFetch target : fetches.get().get(i).targets()) {

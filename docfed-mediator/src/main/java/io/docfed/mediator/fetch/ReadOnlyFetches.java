@@ -1,5 +1,11 @@
 package io.docfed.mediator.fetch;
 
+import io.docfed.model.ErrorCode;
+import io.docfed.model.DocfedException;
+import io.docfed.model.io.ByteReader;
+import java.nio.ByteBuffer;
+import io.docfed.model.subquery.FetchChunkResult;
+import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
@@ -20,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Sends the fetches of one round for the same documents at a read-only shard as one subquery, so
  * that they read one transaction.
  */
-final class ReadOnlyFetches {
+public final class ReadOnlyFetches {
+  /** As the maxBytes of one document's fetch at a read-only source, asks for all of its rows. */
+  public static final int UNLIMITED_BYTES = Integer.MAX_VALUE;
+
   private static final int MAX_MERGED_BYTES = 16 << 20;
+  private static final int MAX_CHUNKED_ATTEMPTS = 3;
 
   private record Key(Shard shard, IdList ids) {}
 
@@ -41,8 +51,8 @@ final class ReadOnlyFetches {
     }
     List<Call<R>> sentCalls = new ArrayList<>(groups.size());
     for (List<Integer> group : groups.values()) {
-      sentCalls.add(
-          group.size() == 1 ? calls.get(group.getFirst()) : (Call<R>) merge(calls, group));
+            Call<R> first = calls.get(group.getFirst());
+      sentCalls.add(group.size() > 1 || isUnlimited(first) ? (Call<R>) merge(calls, group) : first);
     }
     List<@Nullable R> sentResults = runner.attempt(sentCalls);
     List<@Nullable R> results = new ArrayList<@Nullable R>(calls.size());
@@ -50,18 +60,51 @@ final class ReadOnlyFetches {
     int sentIndex = 0;
     for (List<Integer> group : groups.values()) {
       R result = sentResults.get(sentIndex);
-      Subquery<R> sent = sentCalls.get(sentIndex++).subquery();
+      Call<R> sent = sentCalls.get(sentIndex++);
+      boolean isUnlimited = isUnlimited(calls.get(group.getFirst()));
+      if (isUnlimited && result instanceof FetchResult rows && rows.getByteCount() >= MAX_MERGED_BYTES) {
+        result = (R) fetchInChunks(runner, sent.shard(), (Subquery.Fetch) sent.subquery());
+      }
       for (int index : group) {
         results.set(
             index,
-            group.size() > 1 && result instanceof FetchResult rows
+            (group.size() > 1 || isUnlimited) && result instanceof FetchResult rows
                 ? (R)
                     rows.selectProjections(
-                        (Subquery.Fetch) sent, (Subquery.Fetch) calls.get(index).subquery())
+                        (Subquery.Fetch) sent.subquery(), (Subquery.Fetch) calls.get(index).subquery())
                 : result);
       }
     }
     return results;
+  }
+
+  private static boolean isUnlimited(Call<?> call) {
+    return call.subquery() instanceof Subquery.Fetch fetch
+        && fetch.maxBytes() == UNLIMITED_BYTES
+        && call.shard().source().readOnly();
+  }
+
+  private static FetchResult fetchInChunks(SubqueryRunner runner, Shard shard, Subquery.Fetch fetch) {
+    ResourceGovernor governor = runner.getContext().getGovernor();
+    for (int attempt = 0; attempt < MAX_CHUNKED_ATTEMPTS; attempt++) {
+      FetchChunkResult first = runner.runRequired(new Call<>(shard, new Subquery.FetchChunk(fetch, 0)));
+      governor.reserveMemory(first.totalLength());
+      try {
+        ByteBuffer encoded = ByteBuffer.allocate(first.totalLength());
+        for (FetchChunkResult chunk = first; chunk.hash() == first.hash(); ) {
+          if (!encoded.put(chunk.bytes()).hasRemaining()) {
+            return FetchResult.read(new ByteReader(encoded.array()));
+          }
+          chunk = runner.runRequired(new Call<>(shard, new Subquery.FetchChunk(fetch, encoded.position())));
+        }
+      } finally {
+        governor.releaseMemory(first.totalLength());
+      }
+    }
+    throw new DocfedException(
+        ErrorCode.SOURCE_ERROR,
+        "a document of more than %d bytes changed in source %s during each of %d reads; run the query again"
+            .formatted(MAX_MERGED_BYTES, shard.source(), MAX_CHUNKED_ATTEMPTS));
   }
 
   /** The header is read once, so that it has one state even in a source without transactions. */

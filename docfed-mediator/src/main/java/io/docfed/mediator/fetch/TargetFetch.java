@@ -170,8 +170,12 @@ final class TargetFetch {
         ids,
         target.sources(),
         target.exclusive(),
-        (source, routedIds) ->
-            batch.createFetch(routedIds, target.getProjections(source, batch.maxRows), 1));
+        (source, routedIds) -> {
+          List<RowProjection> projections = target.getProjections(source, batch.maxRows);
+          return source.readOnly() && batch.maxRows == Integer.MAX_VALUE
+              ? new Subquery.Fetch(routedIds, projections, null, ReadOnlyFetches.UNLIMITED_BYTES)
+              : batch.createFetch(routedIds, projections, 1);
+        });
   }
 
   void addAnswer(BindJoin.Answer<FetchResult> answer, Batch batch) {

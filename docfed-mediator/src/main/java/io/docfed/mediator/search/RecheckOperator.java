@@ -1,5 +1,6 @@
 package io.docfed.mediator.search;
 
+import io.docfed.model.subquery.FieldFilter;
 import com.google.common.collect.Iterables;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.read.PlanStep;
@@ -29,13 +30,13 @@ final class RecheckOperator implements SearchOperator {
   private final DocumentFilter documents;
   private final EvaluationContext evaluation;
 
-  RecheckOperator(Condition condition, SearchContext context) {
+  RecheckOperator(Condition condition, List<FieldFilter> headerFilters, SearchContext context) {
     this.condition = condition;
     this.context = context;
     documents =
         new DocumentFilter(
             createProjection(condition, context.getFederation().getSchema()),
-            condition.getHeaderFilters(),
+headerFilters,
             context);
     evaluation = new EvaluationContext(context.getRunner().getOptions().parameters());
   }

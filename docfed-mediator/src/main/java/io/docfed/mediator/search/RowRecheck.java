@@ -1,5 +1,9 @@
 package io.docfed.mediator.search;
 
+import io.docfed.mediator.fetch.ReadOnlyFetches;
+import com.google.common.collect.Lists;
+import io.docfed.model.id.DocumentId;
+import java.util.stream.IntStream;
 import com.google.common.collect.Iterators;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowBlock;
@@ -146,7 +150,9 @@ final class RowRecheck {
           pendingIds = pendingIds.union(ids.slice(index, ids.size()));
           break;
         }
-        if (matches(reply, index)) {
+        if (branch.source().readOnly() && isTruncated(reply.result(), index)
+            ? matchesInOneRead(ids.get(index))
+            : matches(reply, index, projections)) {
           matchingIds.add(ids, index);
         }
       }
@@ -173,11 +179,29 @@ final class RowRecheck {
     return new RowProjection(recheck.pushedAtom(), fields, RowBlock.MAX_BATCHED_ROWS);
   }
 
-  private boolean matches(SubqueryRunner.Reply<FetchResult> reply, int documentIndex) {
-    for (int i = 0; i < projections.size(); i++) {
+  private boolean isTruncated(FetchResult result, int documentIndex) {
+    return IntStream.range(0, projections.size())
+        .anyMatch(i -> result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i));
+  }
+
+  /** Streaming the rest of a document from a read-only source would read a later transaction. */
+  private boolean matchesInOneRead(DocumentId id) {
+    List<RowProjection> whole =
+        Lists.transform(projections, own -> new RowProjection(own.atom(), own.fields(), Integer.MAX_VALUE));
+    BindJoin.Answer<FetchResult> answer =
+        context.bindJoin().execute(
+            new BindJoin.Request<>(
+                IdList.of(id), List.of(branch.source()), false,
+                (_, ids) -> new Subquery.Fetch(ids, whole, null, ReadOnlyFetches.UNLIMITED_BYTES)));
+    unknownIds = unknownIds.union(answer.getUnknownIds());
+    return answer.replies().stream().anyMatch(reply -> !reply.result().getIds().isEmpty() && matches(reply, 0, whole));
+  }
+
+  private boolean matches(SubqueryRunner.Reply<FetchResult> reply, int documentIndex, List<RowProjection> fetched) {
+    for (int i = 0; i < fetched.size(); i++) {
       List<FieldFilter> filters = branch.rechecks().get(i).filters();
       Iterator<Row> rows =
-          new RowBlock(reply.shard(), projections.get(i), reply.result(), documentIndex, i)
+          new RowBlock(reply.shard(), fetched.get(i), reply.result(), documentIndex, i)
               .iterateRows(context.getRunner(), Integer.MAX_VALUE);
       if (!Iterators.any(rows, row -> FieldFilter.matchesAll(filters, row))) {
         return false;

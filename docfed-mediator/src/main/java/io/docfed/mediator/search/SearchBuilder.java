@@ -95,7 +95,7 @@ final class SearchBuilder {
           operandContext.evaluatesRowFilter()
               ? context.restrict(KnownLocations.MATCHES, true)
               : context;
-      operands.add(new BarrierOperator(new RecheckOperator(condition, recheckContext)));
+      operands.add(new BarrierOperator(new RecheckOperator(condition, headerFilters, recheckContext)));
     }
     return new Search(
         new IntersectOperator(operands, context), range, condition, headerFilters, context);
@@ -110,8 +110,12 @@ final class SearchBuilder {
               createOperator(
                   new SearchPlan.Intersect(barrier.operands()),
                   context.restrict(KnownLocations.ALL, true)));
-      case SearchPlan.Union union ->
-          new UnionOperator(createOperators(union.operands(), context), context);
+      case SearchPlan.Union union -> {
+        UnionOperator operator = new UnionOperator(createOperators(union.operands(), context), context);
+        yield ReadOnlyReads.hasRepeatedRead(union.operands(), context.getFederation())
+            ? new ReadOnlyUnionOperator(union, operator, context)
+            : operator;
+      }
       case SearchPlan.Lookup lookup -> new LookupOperator(lookup, context);
       case SearchPlan.Complement complement ->
           new ComplementOperator(new LookupOperator(complement.lookup(), context), context);

@@ -42,6 +42,32 @@ public sealed interface Subquery<R> {
   record Fetch(IdList ids, List<RowProjection> projections, @Nullable Object afterKey, int maxBytes)
       implements Subquery<FetchResult> {}
 
+  /**
+   * Returns the first documents of the range, in identity order, that match all atoms of any of the
+   * alternatives. A read-only source evaluates them all on one state.
+   */
+  record FindAny(IdRange range, List<List<Atom>> alternatives, boolean descending, int limit)
+      implements Subquery<FindResult> {
+    public List<Find> listFinds() {
+      Order order = new Order(null, descending);
+      return alternatives.stream()
+          .map(atoms -> new Find(new Selection(range, null, atoms), order, limit, List.of()))
+          .toList();
+    }
+
+    /** Combines the results of {@link #listFinds}. */
+    public FindResult merge(List<FindResult> results) {
+      IdList ids = IdList.unionAll(results.stream().map(FindResult::ids).toList());
+      return new FindResult(ids.limit(limit, descending), List.of());
+    }
+  }
+
+  /**
+   * Runs the fetch at a read-only source without its limit on bytes, and returns maxBytes of the
+   * encoded result from the offset on.
+   */
+  record FetchChunk(Fetch fetch, int offset) implements Subquery<FetchChunkResult> {}
+
   /** Returns the number of documents in the selection. Needs the count capability. */
   record Count(Selection selection) implements Subquery<Long> {}
 

@@ -49,8 +49,8 @@ public final class ReadOnlyReads {
     switch (plan) {
       case SearchPlan.Intersect(List<SearchPlan> operands) ->
           operands.forEach(operand -> collectReads(operand, federation, reads));
-      case SearchPlan.Union(List<SearchPlan> operands) ->
-          operands.forEach(operand -> collectReads(operand, federation, reads));
+      case SearchPlan.Union union ->
+          union.operands().forEach(operand -> collectReads(operand, federation, reads));
       case SearchPlan.Barrier(List<SearchPlan> operands) ->
           operands.forEach(operand -> collectReads(operand, federation, reads));
       case SearchPlan.Complement(SearchPlan.Lookup lookup) ->

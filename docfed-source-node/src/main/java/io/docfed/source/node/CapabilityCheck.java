@@ -35,6 +35,11 @@ public final class CapabilityCheck {
     switch (subquery) {
       case Subquery.Find find -> checkFind(find);
       case Subquery.Fetch fetch -> checkFetch(fetch);
+      case Subquery.FindAny any -> any.listFinds().forEach(this::checkFind);
+      case Subquery.FetchChunk chunk -> {
+        checkLimit("documents in chunks", chunk.fetch().ids().size(), 1);
+        checkFetch(chunk.fetch());
+      }
       case Subquery.Count(Selection selection) -> {
         if (!capabilities.count()) {
           throw refuse("it cannot count documents");

@@ -175,6 +175,9 @@ final class SubqueryScheduler implements AutoCloseable {
       case Subquery.Count(Selection selection) -> hashShape(selection) * 37 + 1;
       case Subquery.Bounds(Selection selection) -> hashShape(selection) * 41 + 2;
       case Subquery.Statistics _ -> 3;
+      case Subquery.FetchChunk _ -> 4;
+      case Subquery.FindAny any ->
+          any.listFinds().stream().mapToInt(find -> hashShape(find.selection())).sum() * 43 + getMagnitude(any.limit());
     };
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -111,6 +112,7 @@ final class SubqueryService implements AutoCloseable {
     RequestHeader header = RequestHeader.read(input, includesHiddenRows);
     Visibility visibility = state.getVisibility();
     if (visibility.hidesRows(header.lastCommit())) {
+      visibility.checkAttached();
       call.respond(
           SubqueryCodec.encodeResult(createEmptyResult(SubqueryCodec.read(schema, input))));
       return;
@@ -164,6 +166,8 @@ final class SubqueryService implements AutoCloseable {
       case Subquery.Find find ->
           new FindResult(IdList.EMPTY, find.outputs().stream().map(_ -> new Column(0)).toList());
       case Subquery.Fetch fetch -> new FetchResult.Builder(fetch).build();
+      case Subquery.FindAny any -> any.merge(List.of());
+      case Subquery.FetchChunk chunk -> FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
       case Subquery.Count _ -> 0L;
       case Subquery.Bounds _ -> emptyRange;
       case Subquery.Statistics _ ->

@@ -107,6 +107,13 @@ record Visibility(
     return inEffect != null && inEffect.readOnly() && !source.readOnly();
   }
 
+  /** Until the attachment, the database's rows are unknown. Only earlier snapshots lack them. */
+  void checkAttached() {
+    if (isAttachmentPending) {
+      throw createRefusal();
+    }
+  }
+
   void checkAmendable(long lastCommit) {
     if (hidesRows(lastCommit)) {
       throw createRefusal();

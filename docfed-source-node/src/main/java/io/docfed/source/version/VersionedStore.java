@@ -122,6 +122,12 @@ public final class VersionedStore {
               beginRead(selection, options).getBounds(selection);
           case Subquery.Fetch fetch ->
               beginRead(new Selection(IdRange.ALL, fetch.ids(), List.of()), options).fetch(fetch);
+          case Subquery.FindAny any ->
+              source.readOnly()
+                  ? store.findAny(any, options)
+                  : any.merge(any.listFinds().stream().map(find -> executeWithOptions(find, options)).toList());
+          case Subquery.FetchChunk chunk ->
+              ChunkedFetch.execute(chunk, fetch -> executeWithOptions(fetch, options), options.deadline());
           case Subquery.Statistics _ -> throw new AssertionError();
         };
     history.checkReadable(snapshot);

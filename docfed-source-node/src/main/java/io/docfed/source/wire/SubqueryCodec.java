@@ -1,5 +1,6 @@
 package io.docfed.source.wire;
 
+import io.docfed.model.subquery.FetchChunkResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -38,6 +39,8 @@ public final class SubqueryCodec {
   private static final int COUNT = 2;
   private static final int BOUNDS = 3;
   private static final int STATISTICS = 4;
+  private static final int FIND_ANY = 5;
+  private static final int FETCH_CHUNK = 6;
   private static final int HEADER_VALUE = 0;
   private static final int ITEM_COUNT = 1;
   private static final int ITEM_SUM = 2;
@@ -78,10 +81,19 @@ public final class SubqueryCodec {
       }
       case Subquery.Fetch fetch -> {
         output.writeByte(FETCH);
-        IdListEncoder.writeIds(output, fetch.ids());
-        writeList(output, fetch.projections(), SubqueryCodec::writeProjection);
-        Values.write(output, fetch.afterKey());
-        output.writeVarLong(fetch.maxBytes());
+        writeFetch(output, fetch);
+      }
+      case Subquery.FetchChunk(Subquery.Fetch fetch, int offset) -> {
+        output.writeByte(FETCH_CHUNK);
+        writeFetch(output, fetch);
+        output.writeVarLong(offset);
+      }
+      case Subquery.FindAny any -> {
+        output.writeByte(FIND_ANY);
+        any.range().write(output);
+        writeList(output, any.alternatives(), (target, atoms) -> writeList(target, atoms, SubqueryCodec::writeAtom));
+        output.writeBoolean(any.descending());
+        output.writeVarLong(any.limit());
       }
       case Subquery.Count(Selection selection) -> {
         output.writeByte(COUNT);
@@ -96,6 +108,13 @@ public final class SubqueryCodec {
         output.writeVarLong(sampleSize);
       }
     }
+  }
+
+  private static void writeFetch(ByteWriter output, Subquery.Fetch fetch) {
+    IdListEncoder.writeIds(output, fetch.ids());
+    writeList(output, fetch.projections(), SubqueryCodec::writeProjection);
+    Values.write(output, fetch.afterKey());
+    output.writeVarLong(fetch.maxBytes());
   }
 
   private static <T> void writeList(
@@ -184,6 +203,9 @@ public final class SubqueryCodec {
               input.readVarInt(),
               readList(this::readNextOutput));
       case FETCH -> readFetch();
+      case FETCH_CHUNK -> new Subquery.FetchChunk(readFetch(), input.readVarInt());
+      case FIND_ANY ->
+          new Subquery.FindAny(readRange(), readList(() -> readList(this::readNextAtom)), input.readBoolean(), input.readVarInt());
       case COUNT -> new Subquery.Count(readSelection());
       case BOUNDS -> new Subquery.Bounds(readSelection());
       case STATISTICS -> new Subquery.Statistics(input.readVarInt());
@@ -214,12 +236,15 @@ public final class SubqueryCodec {
     return elements;
   }
 
-  private Selection readSelection() {
+  private IdRange readRange() {
     IdRange range = IdRange.read(input);
     checkId(range.start());
     checkId(range.end());
-    return new Selection(
-        range, input.readBoolean() ? readIds() : null, readList(this::readNextAtom));
+    return range;
+  }
+
+  private Selection readSelection() {
+    return new Selection(readRange(), input.readBoolean() ? readIds() : null, readList(this::readNextAtom));
   }
 
   private IdList readIds() {
@@ -300,6 +325,7 @@ public final class SubqueryCodec {
         output.writeVarLong(serviceNanos);
         return fetched.encodeWithSuffix(output);
       }
+      case FetchChunkResult chunk -> chunk.write(output);
       case Long count -> output.writeVarLong(count);
       case IdRange bounds -> bounds.write(output);
       case StatisticsResult statistics -> statistics.write(output);
@@ -322,7 +348,8 @@ public final class SubqueryCodec {
   public static <R> R readResult(Subquery<R> subquery, ByteReader input) {
     Object result =
         switch (subquery) {
-          case Subquery.Find _ -> FindResult.read(input);
+          case Subquery.Find _, Subquery.FindAny _ -> FindResult.read(input);
+          case Subquery.FetchChunk _ -> FetchChunkResult.read(input);
           case Subquery.Fetch _ -> FetchResult.read(input);
           case Subquery.Count _ -> input.readVarLong();
           case Subquery.Bounds _ -> IdRange.read(input);

@@ -57,6 +57,11 @@ public abstract class ScanningStore extends ReadableStore {
   }
 
   @Override
+  public final FindResult findAny(Subquery.FindAny any, ReadOptions options) {
+    return read(options, scanner -> any.merge(any.listFinds().stream().map(find -> new FindScan(scanner, find).execute()).toList()));
+  }
+
+  @Override
   public final FetchResult fetch(Subquery.Fetch fetch, ReadOptions options) {
     return read(options, scanner -> FetchScan.execute(scanner, fetch));
   }

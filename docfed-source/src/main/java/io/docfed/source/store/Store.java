@@ -24,6 +24,11 @@ import java.util.function.BiConsumer;
 public interface Store extends AutoCloseable {
   FindResult find(Subquery.Find find, ReadOptions options);
 
+  /** A store that others write to overrides this, to read one state if its system can. */
+  default FindResult findAny(Subquery.FindAny any, ReadOptions options) {
+    return any.merge(any.listFinds().stream().map(find -> find(find, options)).toList());
+  }
+
   FetchResult fetch(Subquery.Fetch fetch, ReadOptions options);
 
   long count(Selection selection, ReadOptions options);

@@ -1,5 +1,6 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
@@ -155,6 +156,26 @@ final class ReadOnlyStore extends PostgresStore {
         options,
         read,
         (connection, valueCheck, result) -> valueCheck.checkResult(connection, subquery, result));
+  }
+
+  @Override
+  public FindResult findAny(Subquery.FindAny any, ReadOptions options) {
+    List<Subquery.Find> finds = any.listFinds();
+    return any.merge(
+        readAndCheck(
+            options,
+            (connection, scope) -> {
+              List<FindResult> results = new ArrayList<>();
+              for (Subquery.Find find : finds) {
+                results.add(new SelectionQuery(scope, find.selection()).prepareFind(find).run(connection));
+              }
+              return results;
+            },
+            (connection, valueCheck, results) -> {
+              for (int i = 0; i < finds.size(); i++) {
+                valueCheck.checkResult(connection, finds.get(i), results.get(i));
+              }
+            }));
   }
 
   @Override

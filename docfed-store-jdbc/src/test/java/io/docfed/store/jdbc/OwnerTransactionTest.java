@@ -1,5 +1,8 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FieldFilter;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +65,22 @@ class OwnerTransactionTest extends ReadOnlyFixture {
             store -> store.fetch(fetch, LATEST));
     assertThat(result.readRows(0, 0, header).getFirst().get(source.getField("total")))
         .isEqualTo((long) result.getTotalCount(0, 1));
+  }
+
+  @Test
+  void findsAlternativesInOneSnapshot() {
+    Atom oldHeader = Atom.of(source.schema.getHeader(), source.createRange("total", "3", "3"));
+    Subquery.FindAny any =
+        new Subquery.FindAny(
+            IdRange.ALL,
+List.of(List.of(Atom.of(lines, new FieldFilter.Range(lines.getKeyField(), 4, 4))), List.of(oldHeader)),
+            false,
+            10);
+    FindResult result =
+        readDuringCommit(
+            "SELECT pg_advisory_xact_lock(1); UPDATE orders SET total = 5; INSERT INTO stored_lines VALUES (1, 4)",
+            store -> store.findAny(any, LATEST));
+    assertThat(result.ids()).containsExactly(DocumentId.of(1));
   }
 
   @Test
