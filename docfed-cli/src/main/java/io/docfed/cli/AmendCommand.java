@@ -103,20 +103,24 @@ final class AmendCommand implements Callable<Integer> {
   private static Optional<String> sendAmendment(
       MediatorClient client, JsonNode amendment, boolean isNewId)
       throws IOException, InterruptedException {
+    // A request that no mediator has answered may still arrive, after any refusal or status query.
+    boolean mayBeInTransit = false;
+    String lastRefusal = "";
     // The id makes a repeated request safe, and repeating it is what resolves an unknown outcome.
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       boolean isOnlyAttempt = isNewId && attempt == 0;
       try {
         MediatorClient.Response response = client.post("/v1/amendments", amendment);
         // A refusal is final only for this attempt: an earlier one may still commit.
-        if (isRefusal(response)
+        if (isRefusal(response) && mayBeInTransit) {
+          lastRefusal = "; the last refusal was: " + getMessage(response);
+        } else if (isRefusal(response)
             && !isOnlyAttempt
             && (attempt > 0 || UNRESOLVED_STATUSES.contains(response.status()))) {
           MediatorClient.Response outcome = fetchOutcome(client, amendment);
           if (outcome.status() == 401 || outcome.status() == 403) {
             return Optional.of(
-                "the request was refused before its id was checked: "
-                    + response.body().path("error").path("message").asText());
+                "the request was refused before its id was checked: " + getMessage(response));
           }
           if (outcome.status() == 200 && isAborted(outcome)) {
             var _ = response.getBodyOrThrow();
@@ -124,17 +128,28 @@ final class AmendCommand implements Callable<Integer> {
         } else if (response.status() == 200 || isRefusal(response)) {
           System.out.println(response.getBodyOrThrow());
           return Optional.empty();
+        } else {
+          mayBeInTransit |= response.status() != 202;
         }
       } catch (IOException e) {
         if (isOnlyAttempt && e instanceof ConnectException) {
           throw e;
         }
+        mayBeInTransit |= !(e instanceof ConnectException);
         System.err.println(
             "docfed: no response (" + e.getMessage() + "); sending the amendment again");
       }
+      if (isOnlyAttempt) {
+        System.err.println(
+            "docfed: the generated amendment_id is " + amendment.get("amendment_id"));
+      }
       Thread.sleep(1000);
     }
-    return Optional.of("no final answer in " + MAX_ATTEMPTS + " attempts");
+    return Optional.of("no final answer in " + MAX_ATTEMPTS + " attempts" + lastRefusal);
+  }
+
+  private static String getMessage(MediatorClient.Response refusal) {
+    return refusal.body().path("error").path("message").asText();
   }
 
   /** Any other error, such as a proxy's 502 or 504, leaves the outcome unknown. */

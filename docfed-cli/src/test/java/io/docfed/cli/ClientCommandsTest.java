@@ -104,6 +104,19 @@ class ClientCommandsTest {
     assertThat(runCommand("amend", "--timeout=1", GIVEN_ID)).isEqualTo(3);
   }
 
+  /** The request that got no answer from a mediator may still arrive at one. */
+  @Test
+  void amendAcceptsNoRefusalAfterAnAttemptWithoutAnOutcome() throws IOException {
+    responses.addAll(
+        List.of(
+            new Response(504, "{}"),
+            REFUSED,
+            new Response(200, "{\"status\": \"aborted\"}"),
+            COMMITTED));
+
+    assertThat(runCommand("amend", "{}")).isZero();
+  }
+
   @Test
   void amendIgnoresTheRefusalOfARetryIfAnEarlierAttemptCommitted() throws IOException {
     responses.addAll(List.of(new Response(202, "{\"status\": \"pending\"}"), REFUSED, COMMITTED));
