@@ -63,7 +63,9 @@ class FederationEditTest {
     assertLacksSouth(SEARCH, "id", NORTH_IDS);
     assertThat(listIds(second)).isEqualTo(NORTH_IDS);
     assertLacksSouth("SELECT count(*) FROM orders", "count", List.of("4"));
-    assertThat(first.sendQuery("SELECT id FROM orders WHERE region = 'N' ORDER BY id").getColumn("id")).isEqualTo(NORTH_IDS);
+    assertThat(
+            first.sendQuery("SELECT id FROM orders WHERE region = 'N' ORDER BY id").getColumn("id"))
+        .isEqualTo(NORTH_IDS);
     first.getDocument("orders", ADOPTED_ID).requireError(503, "SOURCE_UNREACHABLE");
     createOrder(first, ADOPTED_ID, "N").requireError(503, "SOURCE_UNREACHABLE");
     if (!isReadOnly) {

@@ -1,36 +1,25 @@
 package io.docfed.systemtests;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.docfed.mediator.access.Role;
-import io.docfed.mediator.access.AccessPolicy;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.docfed.model.subquery.Subquery;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.DocfedException;
-import io.docfed.systemtests.fixture.Json;
-import io.docfed.systemtests.fixture.InMemoryFederation.CallHook;
-import io.docfed.systemtests.fixture.InMemoryFederation.Page;
-import io.docfed.systemtests.fixture.InMemoryFederation;
-import io.docfed.mediator.access.Principal;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.mediator.access.Principal;
+import io.docfed.systemtests.fixture.InMemoryFederation;
+import io.docfed.systemtests.fixture.Json;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read-only document of about 20 MB, whose header and items all have one revision. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -60,8 +49,12 @@ class LargeReadOnlyDocumentTest {
     ObjectNode order = Json.createObject().put("id", 1).put("revision", revision);
     ArrayNode items = order.putArray("items");
     for (int n = 1; n <= ITEM_COUNT; n++) {
-      items.addObject().put("n", n).put("item_revision", revision)
-          .put("mark", n == (revision == 0 ? ITEM_COUNT : 1) ? 1 : 0).put("label", "x".repeat(4000));
+      items
+          .addObject()
+          .put("n", n)
+          .put("item_revision", revision)
+          .put("mark", n == (revision == 0 ? ITEM_COUNT : 1) ? 1 : 0)
+          .put("label", "x".repeat(4000));
     }
     return order;
   }
@@ -73,20 +66,27 @@ class LargeReadOnlyDocumentTest {
     federation.callHook = (_, _) -> callCount.getAndIncrement() < changeIndex ? 0 : 1;
 
     JsonNode order = runQuery("SELECT * FROM orders WHERE id = 1").getFirst();
-    assertThat(order.findValues("item_revision")).hasSize(ITEM_COUNT).containsOnly(order.get("revision"));
+    assertThat(order.findValues("item_revision"))
+        .hasSize(ITEM_COUNT)
+        .containsOnly(order.get("revision"));
 
     callCount.set(0);
-    assertThat(runQuery("SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.items WHERE mark = 1)")).hasSize(1);
+    assertThat(
+            runQuery("SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.items WHERE mark = 1)"))
+        .hasSize(1);
   }
 
   @Test
   void failsWhileItChangesDuringEveryRead() {
     AtomicInteger callCount = new AtomicInteger();
     federation.callHook = (_, _) -> callCount.getAndIncrement() % 2;
-    assertThatThrownBy(() -> runQuery("SELECT * FROM orders WHERE id = 1")).hasMessageContaining("run the query again");
+    assertThatThrownBy(() -> runQuery("SELECT * FROM orders WHERE id = 1"))
+        .hasMessageContaining("run the query again");
   }
 
   private List<JsonNode> runQuery(String sql) {
-    return federation.readAllRows(InMemoryFederation.createRequest(sql, List.of(), 10, false, false), Principal.ADMINISTRATOR);
+    return federation.readAllRows(
+        InMemoryFederation.createRequest(sql, List.of(), 10, false, false),
+        Principal.ADMINISTRATOR);
   }
 }

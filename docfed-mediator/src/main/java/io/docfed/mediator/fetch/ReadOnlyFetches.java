@@ -1,18 +1,18 @@
 package io.docfed.mediator.fetch;
 
-import io.docfed.model.ErrorCode;
-import io.docfed.model.DocfedException;
-import io.docfed.model.io.ByteReader;
-import java.nio.ByteBuffer;
-import io.docfed.model.subquery.FetchChunkResult;
-import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
+import io.docfed.mediator.read.ResourceGovernor;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,7 +51,7 @@ public final class ReadOnlyFetches {
     }
     List<Call<R>> sentCalls = new ArrayList<>(groups.size());
     for (List<Integer> group : groups.values()) {
-            Call<R> first = calls.get(group.getFirst());
+      Call<R> first = calls.get(group.getFirst());
       sentCalls.add(group.size() > 1 || isUnlimited(first) ? (Call<R>) merge(calls, group) : first);
     }
     List<@Nullable R> sentResults = runner.attempt(sentCalls);
@@ -62,7 +62,9 @@ public final class ReadOnlyFetches {
       R result = sentResults.get(sentIndex);
       Call<R> sent = sentCalls.get(sentIndex++);
       boolean isUnlimited = isUnlimited(calls.get(group.getFirst()));
-      if (isUnlimited && result instanceof FetchResult rows && rows.getByteCount() >= MAX_MERGED_BYTES) {
+      if (isUnlimited
+          && result instanceof FetchResult rows
+          && rows.getByteCount() >= MAX_MERGED_BYTES) {
         result = (R) fetchInChunks(runner, sent.shard(), (Subquery.Fetch) sent.subquery());
       }
       for (int index : group) {
@@ -71,7 +73,8 @@ public final class ReadOnlyFetches {
             (group.size() > 1 || isUnlimited) && result instanceof FetchResult rows
                 ? (R)
                     rows.selectProjections(
-                        (Subquery.Fetch) sent.subquery(), (Subquery.Fetch) calls.get(index).subquery())
+                        (Subquery.Fetch) sent.subquery(),
+                        (Subquery.Fetch) calls.get(index).subquery())
                 : result);
       }
     }
@@ -84,10 +87,12 @@ public final class ReadOnlyFetches {
         && call.shard().source().readOnly();
   }
 
-  private static FetchResult fetchInChunks(SubqueryRunner runner, Shard shard, Subquery.Fetch fetch) {
+  private static FetchResult fetchInChunks(
+      SubqueryRunner runner, Shard shard, Subquery.Fetch fetch) {
     ResourceGovernor governor = runner.getContext().getGovernor();
     for (int attempt = 0; attempt < MAX_CHUNKED_ATTEMPTS; attempt++) {
-      FetchChunkResult first = runner.runRequired(new Call<>(shard, new Subquery.FetchChunk(fetch, 0)));
+      FetchChunkResult first =
+          runner.runRequired(new Call<>(shard, new Subquery.FetchChunk(fetch, 0)));
       governor.reserveMemory(first.totalLength());
       try {
         ByteBuffer encoded = ByteBuffer.allocate(first.totalLength());
@@ -95,7 +100,9 @@ public final class ReadOnlyFetches {
           if (!encoded.put(chunk.bytes()).hasRemaining()) {
             return FetchResult.read(new ByteReader(encoded.array()));
           }
-          chunk = runner.runRequired(new Call<>(shard, new Subquery.FetchChunk(fetch, encoded.position())));
+          chunk =
+              runner.runRequired(
+                  new Call<>(shard, new Subquery.FetchChunk(fetch, encoded.position())));
         }
       } finally {
         governor.releaseMemory(first.totalLength());

@@ -35,7 +35,9 @@ public final class SubqueryDescriptions {
               .map(projection -> projection.atom() + " " + projection.fields())
               .collect(Collectors.joining(", ", "fetch ", " for " + fetch.ids().size() + " ids"));
       case Subquery.FindAny any ->
-          any.listFinds().stream().map(SubqueryDescriptions::describe).collect(Collectors.joining(" or "));
+          any.listFinds().stream()
+              .map(SubqueryDescriptions::describe)
+              .collect(Collectors.joining(" or "));
       case Subquery.FetchChunk chunk -> describe(chunk.fetch()) + " from byte " + chunk.offset();
       case Subquery.Count count -> "count " + describe(count.selection());
       case Subquery.Bounds bounds -> "id bounds of " + describe(bounds.selection());

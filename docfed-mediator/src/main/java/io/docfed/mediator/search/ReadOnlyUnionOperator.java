@@ -1,20 +1,21 @@
 package io.docfed.mediator.search;
+
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.docfed.mediator.fetch.SubqueryRunner;
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.mediator.read.PlanStep;
-import io.docfed.planner.cost.Estimate;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.cost.Estimate;
 import io.docfed.planner.rewrite.SearchPlan;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disjunction whose operands read one read-only source. Separate subqueries would miss a document
@@ -40,7 +41,9 @@ final class ReadOnlyUnionOperator implements SearchOperator {
     IdList matches = recheck.filter(ids);
     context.verifyExcludedIds(
         ids.subtract(matches),
-        () -> RecheckOperator.createProjection(plan.condition(), context.getFederation().getSchema()).findSources(context.views(), plan.headerFilters()));
+        () ->
+            RecheckOperator.createProjection(plan.condition(), context.getFederation().getSchema())
+                .findSources(context.views(), plan.headerFilters()));
     return matches;
   }
 
@@ -61,7 +64,9 @@ final class ReadOnlyUnionOperator implements SearchOperator {
 
   /** Collects operators that together list a superset of the operator's matches. */
   private static void collectListings(
-      SearchOperator operator, List<SearchOperator> listings, List<LookupOperator> readOnlyLookups) {
+      SearchOperator operator,
+      List<SearchOperator> listings,
+      List<LookupOperator> readOnlyLookups) {
     switch (operator) {
       case ReadOnlyUnionOperator nested -> collectListings(nested.union, listings, readOnlyLookups);
       case UnionOperator nested ->
@@ -105,11 +110,15 @@ final class ReadOnlyUnionOperator implements SearchOperator {
       int limit = Math.clamp(targetCount, 1, Subquery.MAX_IDS);
       ListMultimap<Source, List<Atom>> alternatives = LinkedListMultimap.create();
       for (LookupOperator lookup : lookups) {
-        lookup.getLookup().branches().forEach(branch -> alternatives.put(branch.source(), branch.pushedAtoms()));
+        lookup
+            .getLookup()
+            .branches()
+            .forEach(branch -> alternatives.put(branch.source(), branch.pushedAtoms()));
       }
       List<SubqueryRunner.Call<FindResult>> calls = new ArrayList<>();
       for (Source source : alternatives.keySet()) {
-        Subquery.FindAny find = new Subquery.FindAny(range, List.copyOf(alternatives.get(source)), descending, limit);
+        Subquery.FindAny find =
+            new Subquery.FindAny(range, List.copyOf(alternatives.get(source)), descending, limit);
         context.getFederation().getShards(source).stream()
             .filter(shard -> !shard.isOutside(range))
             .forEach(shard -> calls.add(new SubqueryRunner.Call<>(shard, find)));
@@ -122,7 +131,8 @@ final class ReadOnlyUnionOperator implements SearchOperator {
       // Every shard has listed at least as far as the first limit ids of all.
       return ids.size() < limit
           ? new Window(ids, null)
-          : Window.createEndingAt(ids.get(descending ? ids.size() - limit : limit - 1), ids, range, descending);
+          : Window.createEndingAt(
+              ids.get(descending ? ids.size() - limit : limit - 1), ids, range, descending);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.docfed.mediator.search;
 
-import io.docfed.model.subquery.FieldFilter;
 import com.google.common.collect.Iterables;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.read.PlanStep;
@@ -13,6 +12,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.cost.Estimate;
 import io.docfed.planner.rewrite.Condition;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ final class RecheckOperator implements SearchOperator {
     documents =
         new DocumentFilter(
             createProjection(condition, context.getFederation().getSchema()),
-headerFilters,
+            headerFilters,
             context);
     evaluation = new EvaluationContext(context.getRunner().getOptions().parameters());
   }

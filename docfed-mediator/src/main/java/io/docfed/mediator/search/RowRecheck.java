@@ -1,15 +1,14 @@
 package io.docfed.mediator.search;
 
-import io.docfed.mediator.fetch.ReadOnlyFetches;
-import com.google.common.collect.Lists;
-import io.docfed.model.id.DocumentId;
-import java.util.stream.IntStream;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.ReadOnlyFetches;
 import io.docfed.mediator.fetch.RowBlock;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Applies the filters that one source did not accept, by fetching just the fields that they test.
@@ -150,7 +150,7 @@ final class RowRecheck {
           pendingIds = pendingIds.union(ids.slice(index, ids.size()));
           break;
         }
-        if (branch.source().readOnly() && isTruncated(reply.result(), index)
+        if ((branch.source().readOnly() && isTruncated(reply.result(), index))
             ? matchesInOneRead(ids.get(index))
             : matches(reply, index, projections)) {
           matchingIds.add(ids, index);
@@ -181,23 +181,32 @@ final class RowRecheck {
 
   private boolean isTruncated(FetchResult result, int documentIndex) {
     return IntStream.range(0, projections.size())
-        .anyMatch(i -> result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i));
+        .anyMatch(
+            i -> result.getRowCount(documentIndex, i) < result.getTotalCount(documentIndex, i));
   }
 
   /** Streaming the rest of a document from a read-only source would read a later transaction. */
   private boolean matchesInOneRead(DocumentId id) {
     List<RowProjection> whole =
-        Lists.transform(projections, own -> new RowProjection(own.atom(), own.fields(), Integer.MAX_VALUE));
+        Lists.transform(
+            projections, own -> new RowProjection(own.atom(), own.fields(), Integer.MAX_VALUE));
     BindJoin.Answer<FetchResult> answer =
-        context.bindJoin().execute(
-            new BindJoin.Request<>(
-                IdList.of(id), List.of(branch.source()), false,
-                (_, ids) -> new Subquery.Fetch(ids, whole, null, ReadOnlyFetches.UNLIMITED_BYTES)));
+        context
+            .bindJoin()
+            .execute(
+                new BindJoin.Request<>(
+                    IdList.of(id),
+                    List.of(branch.source()),
+                    false,
+                    (_, ids) ->
+                        new Subquery.Fetch(ids, whole, null, ReadOnlyFetches.UNLIMITED_BYTES)));
     unknownIds = unknownIds.union(answer.getUnknownIds());
-    return answer.replies().stream().anyMatch(reply -> !reply.result().getIds().isEmpty() && matches(reply, 0, whole));
+    return answer.replies().stream()
+        .anyMatch(reply -> !reply.result().getIds().isEmpty() && matches(reply, 0, whole));
   }
 
-  private boolean matches(SubqueryRunner.Reply<FetchResult> reply, int documentIndex, List<RowProjection> fetched) {
+  private boolean matches(
+      SubqueryRunner.Reply<FetchResult> reply, int documentIndex, List<RowProjection> fetched) {
     for (int i = 0; i < fetched.size(); i++) {
       List<FieldFilter> filters = branch.rechecks().get(i).filters();
       Iterator<Row> rows =

@@ -82,7 +82,9 @@ record Search(
                 () ->
                     RecheckOperator.createProjection(condition, context.getFederation().getSchema())
                         .findSources(context.views(), headerFilters));
-    return ids.isEmpty() ? ids : ids.subtract(new RecheckOperator(condition, headerFilters, context).filter(ids));
+    return ids.isEmpty()
+        ? ids
+        : ids.subtract(new RecheckOperator(condition, headerFilters, context).filter(ids));
   }
 
   /** Counts at the sources if one exact subquery is the whole filter, and otherwise counts ids. */

@@ -95,7 +95,8 @@ final class SearchBuilder {
           operandContext.evaluatesRowFilter()
               ? context.restrict(KnownLocations.MATCHES, true)
               : context;
-      operands.add(new BarrierOperator(new RecheckOperator(condition, headerFilters, recheckContext)));
+      operands.add(
+          new BarrierOperator(new RecheckOperator(condition, headerFilters, recheckContext)));
     }
     return new Search(
         new IntersectOperator(operands, context), range, condition, headerFilters, context);
@@ -111,7 +112,8 @@ final class SearchBuilder {
                   new SearchPlan.Intersect(barrier.operands()),
                   context.restrict(KnownLocations.ALL, true)));
       case SearchPlan.Union union -> {
-        UnionOperator operator = new UnionOperator(createOperators(union.operands(), context), context);
+        UnionOperator operator =
+            new UnionOperator(createOperators(union.operands(), context), context);
         yield ReadOnlyReads.hasRepeatedRead(union.operands(), context.getFederation())
             ? new ReadOnlyUnionOperator(union, operator, context)
             : operator;

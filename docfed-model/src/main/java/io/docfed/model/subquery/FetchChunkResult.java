@@ -1,16 +1,17 @@
 package io.docfed.model.subquery;
+
 import com.google.common.hash.Hashing;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 
 /**
  * A part of an encoded {@link FetchResult}.
  *
  * @param hash of the whole encoding, so that chunks of different states are not joined
  */
-public record FetchChunkResult(long hash, int totalLength, ByteBuffer bytes) {
+@SuppressWarnings("ArrayRecordComponent") // Chunks are never compared or changed.
+public record FetchChunkResult(long hash, int totalLength, byte[] bytes) {
   /** Returns the requested chunk of the whole result. */
   public static FetchChunkResult of(Subquery.FetchChunk request, FetchResult result) {
     byte[] encoded = result.encodeWithSuffix(new ByteWriter());
@@ -19,17 +20,17 @@ public record FetchChunkResult(long hash, int totalLength, ByteBuffer bytes) {
     return new FetchChunkResult(
         Hashing.farmHashFingerprint64().hashBytes(encoded).asLong(),
         encoded.length,
-        ByteBuffer.wrap(Arrays.copyOfRange(encoded, start, start + length)));
+        Arrays.copyOfRange(encoded, start, start + length));
   }
 
   public void write(ByteWriter output) {
     output.writeSignedVarLong(hash);
     output.writeVarLong(totalLength);
-    output.writeByteArray(bytes.array());
+    output.writeByteArray(bytes);
   }
 
   public static FetchChunkResult read(ByteReader input) {
     return new FetchChunkResult(
-        input.readSignedVarLong(), input.readVarInt(), ByteBuffer.wrap(input.readByteArray()));
+        input.readSignedVarLong(), input.readVarInt(), input.readByteArray());
   }
 }

@@ -48,8 +48,12 @@ public sealed interface SearchPlan {
    */
   record Barrier(List<SearchPlan> operands) implements SearchPlan {}
 
-  /** The ids in any operand, which are those of the condition among documents that satisfy headerFilters. */
-  record Union(List<SearchPlan> operands, Condition condition, List<FieldFilter> headerFilters) implements SearchPlan {}
+  /**
+   * The ids in any operand, which are those of the condition among documents that satisfy
+   * headerFilters.
+   */
+  record Union(List<SearchPlan> operands, Condition condition, List<FieldFilter> headerFilters)
+      implements SearchPlan {}
 
   /**
    * The documents that satisfy all atoms, as a union over the sources that may hold them.

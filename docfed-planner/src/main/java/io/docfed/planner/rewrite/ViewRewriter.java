@@ -66,7 +66,9 @@ public final class ViewRewriter {
                 new SearchPlan.Union(
                     any.operands().stream()
                         .map(operand -> intersect(rewriteConjuncts(operand, headerFilters)))
-                        .toList(), any, headerFilters));
+                        .toList(),
+                    any,
+                    headerFilters));
         case Condition.All all -> operands.addAll(rewriteConjuncts(all, headerFilters));
         case Condition.IdIn(IdList ids) -> operands.add(new SearchPlan.IdIn(ids));
         case Condition.IdWithin(IdRange range) -> operands.add(new SearchPlan.IdWithin(range));

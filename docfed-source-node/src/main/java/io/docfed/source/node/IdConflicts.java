@@ -74,7 +74,8 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
         (holder, ids) -> {
           IdList usedIds =
               switch (subquery) {
-                case Subquery.Find _, Subquery.FindAny _ -> ((FindResult) result).ids().intersect(ids);
+                case Subquery.Find _, Subquery.FindAny _ ->
+                    ((FindResult) result).ids().intersect(ids);
                 case Subquery.Fetch _ -> ((FetchResult) result).getIdsWithRows().intersect(ids);
                 case Subquery.Count(Selection selection) -> findSelectedId(selection, ids, store);
                 default -> IdList.EMPTY;

@@ -177,7 +177,8 @@ final class SubqueryScheduler implements AutoCloseable {
       case Subquery.Statistics _ -> 3;
       case Subquery.FetchChunk _ -> 4;
       case Subquery.FindAny any ->
-          any.listFinds().stream().mapToInt(find -> hashShape(find.selection())).sum() * 43 + getMagnitude(any.limit());
+          any.listFinds().stream().mapToInt(find -> hashShape(find.selection())).sum() * 43
+              + getMagnitude(any.limit());
     };
   }
 

@@ -1,6 +1,5 @@
 package io.docfed.source.node;
 
-import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -10,6 +9,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.StatisticsResult;
@@ -167,7 +167,8 @@ final class SubqueryService implements AutoCloseable {
           new FindResult(IdList.EMPTY, find.outputs().stream().map(_ -> new Column(0)).toList());
       case Subquery.Fetch fetch -> new FetchResult.Builder(fetch).build();
       case Subquery.FindAny any -> any.merge(List.of());
-      case Subquery.FetchChunk chunk -> FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
+      case Subquery.FetchChunk chunk ->
+          FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
       case Subquery.Count _ -> 0L;
       case Subquery.Bounds _ -> emptyRange;
       case Subquery.Statistics _ ->

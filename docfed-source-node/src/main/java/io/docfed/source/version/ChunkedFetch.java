@@ -1,16 +1,15 @@
 package io.docfed.source.version;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
-import java.util.function.Function;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.store.Store;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /**
  * Reads a read-only document that exceeds one message. Every chunk reads all of it in one
@@ -18,7 +17,8 @@ import java.util.concurrent.Semaphore;
  */
 final class ChunkedFetch {
   /** The result, its growing buffer and its encoding are on the heap together. */
-  private static final int MAX_BYTES = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+  private static final int MAX_BYTES =
+      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
   /** A process holds one such document at a time. */
   private static final Semaphore PERMIT = new Semaphore(1, true);
@@ -27,7 +27,8 @@ final class ChunkedFetch {
 
   private ChunkedFetch() {}
 
-  static FetchChunkResult execute(Subquery.FetchChunk chunk, Function<Subquery.Fetch, FetchResult> store, Deadline deadline) {
+  static FetchChunkResult execute(
+      Subquery.FetchChunk chunk, Function<Subquery.Fetch, FetchResult> store, Deadline deadline) {
     while (!Uninterruptibles.tryAcquireUninterruptibly(PERMIT, DEADLINE_CHECK_INTERVAL)) {
       deadline.check();
     }

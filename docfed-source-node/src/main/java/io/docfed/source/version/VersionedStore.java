@@ -125,9 +125,13 @@ public final class VersionedStore {
           case Subquery.FindAny any ->
               source.readOnly()
                   ? store.findAny(any, options)
-                  : any.merge(any.listFinds().stream().map(find -> executeWithOptions(find, options)).toList());
+                  : any.merge(
+                      any.listFinds().stream()
+                          .map(find -> executeWithOptions(find, options))
+                          .toList());
           case Subquery.FetchChunk chunk ->
-              ChunkedFetch.execute(chunk, fetch -> executeWithOptions(fetch, options), options.deadline());
+              ChunkedFetch.execute(
+                  chunk, fetch -> executeWithOptions(fetch, options), options.deadline());
           case Subquery.Statistics _ -> throw new AssertionError();
         };
     history.checkReadable(snapshot);

@@ -1,6 +1,5 @@
 package io.docfed.source.wire;
 
-import io.docfed.model.subquery.FetchChunkResult;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +15,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
@@ -91,7 +91,10 @@ public final class SubqueryCodec {
       case Subquery.FindAny any -> {
         output.writeByte(FIND_ANY);
         any.range().write(output);
-        writeList(output, any.alternatives(), (target, atoms) -> writeList(target, atoms, SubqueryCodec::writeAtom));
+        writeList(
+            output,
+            any.alternatives(),
+            (target, atoms) -> writeList(target, atoms, SubqueryCodec::writeAtom));
         output.writeBoolean(any.descending());
         output.writeVarLong(any.limit());
       }
@@ -205,7 +208,11 @@ public final class SubqueryCodec {
       case FETCH -> readFetch();
       case FETCH_CHUNK -> new Subquery.FetchChunk(readFetch(), input.readVarInt());
       case FIND_ANY ->
-          new Subquery.FindAny(readRange(), readList(() -> readList(this::readNextAtom)), input.readBoolean(), input.readVarInt());
+          new Subquery.FindAny(
+              readRange(),
+              readList(() -> readList(this::readNextAtom)),
+              input.readBoolean(),
+              input.readVarInt());
       case COUNT -> new Subquery.Count(readSelection());
       case BOUNDS -> new Subquery.Bounds(readSelection());
       case STATISTICS -> new Subquery.Statistics(input.readVarInt());
@@ -244,7 +251,8 @@ public final class SubqueryCodec {
   }
 
   private Selection readSelection() {
-    return new Selection(readRange(), input.readBoolean() ? readIds() : null, readList(this::readNextAtom));
+    return new Selection(
+        readRange(), input.readBoolean() ? readIds() : null, readList(this::readNextAtom));
   }
 
   private IdList readIds() {

@@ -1,9 +1,9 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.model.subquery.FindResult;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
@@ -167,7 +167,8 @@ final class ReadOnlyStore extends PostgresStore {
             (connection, scope) -> {
               List<FindResult> results = new ArrayList<>();
               for (Subquery.Find find : finds) {
-                results.add(new SelectionQuery(scope, find.selection()).prepareFind(find).run(connection));
+                results.add(
+                    new SelectionQuery(scope, find.selection()).prepareFind(find).run(connection));
               }
               return results;
             },

@@ -1,8 +1,5 @@
 package io.docfed.store.jdbc;
 
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.id.IdRange;
-import io.docfed.model.subquery.FieldFilter;
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +8,12 @@ import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -73,7 +73,9 @@ class OwnerTransactionTest extends ReadOnlyFixture {
     Subquery.FindAny any =
         new Subquery.FindAny(
             IdRange.ALL,
-List.of(List.of(Atom.of(lines, new FieldFilter.Range(lines.getKeyField(), 4, 4))), List.of(oldHeader)),
+            List.of(
+                List.of(Atom.of(lines, new FieldFilter.Range(lines.getKeyField(), 4, 4))),
+                List.of(oldHeader)),
             false,
             10);
     FindResult result =

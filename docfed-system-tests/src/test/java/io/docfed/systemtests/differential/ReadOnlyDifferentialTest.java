@@ -1,28 +1,30 @@
 package io.docfed.systemtests.differential;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.docfed.systemtests.fixture.InMemoryFederation;
-import io.docfed.mediator.query.QueryRequest;
-import io.docfed.mediator.access.Principal;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.query.QueryRequest;
+import io.docfed.systemtests.fixture.InMemoryFederation;
 import java.io.IOException;
 import java.nio.file.Path;
-import com.google.common.base.Splitter;
-import java.util.stream.Collectors;
-import com.google.common.collect.Maps;
-import java.util.Objects;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * An owner changes a few documents before every subquery of random queries. Each answer must be
@@ -69,9 +71,11 @@ class ReadOnlyDifferentialTest {
     List<JsonNode> initial = documents.stream().map(ValueType::toJson).toList();
     Term commonFilter = new TermGenerator(schema, draws).drawEquality();
     try (InMemoryFederation federation =
-        new InMemoryFederation(
-            new YAMLMapper().writeValueAsString(config), initial, List.of(), directory);
- InMemoryFederation managed = new InMemoryFederation(managedConfig, initial, List.of(), directory.resolve("managed"))) {
+            new InMemoryFederation(
+                new YAMLMapper().writeValueAsString(config), initial, List.of(), directory);
+        InMemoryFederation managed =
+            new InMemoryFederation(
+                managedConfig, initial, List.of(), directory.resolve("managed"))) {
       for (int state = 1; state < STATE_COUNT; state++) {
         federation.addState(createState(initial, changedDocuments, state), (_, _) -> true);
       }
@@ -98,10 +102,13 @@ class ReadOnlyDifferentialTest {
             .filter(source -> source.getKey().startsWith(prefix))
             .map(source -> (ObjectNode) source.getValue())
             .toList();
-    sources.subList(0, isMixed ? Math.max(1, sources.size() - 1) : sources.size())
+    sources
+        .subList(0, isMixed ? Math.max(1, sources.size() - 1) : sources.size())
         .forEach(source -> source.put("read_only", true));
-    List<String> clauses = Splitter.on(" FROM docs").splitToList(sources.getFirst().get("view").asText());
-    return Splitter.on(", ").splitToStream(clauses.getFirst())
+    List<String> clauses =
+        Splitter.on(" FROM docs").splitToList(sources.getFirst().get("view").asText());
+    return Splitter.on(", ")
+        .splitToStream(clauses.getFirst())
         .filter(name -> !clauses.getLast().contains(name + " "))
         .collect(Collectors.toSet());
   }
@@ -112,17 +119,23 @@ class ReadOnlyDifferentialTest {
     return IntStream.range(0, initial.size())
         .mapToObj(
             index ->
-                (index < changed.size() && (state >> index & 1) == 1 ? changed : initial).get(index))
+                (index < changed.size() && (state >> index & 1) == 1 ? changed : initial)
+                    .get(index))
         .filter(Objects::nonNull)
         .toList();
   }
 
   /** While the owner is idle, the pages are those of managed sources. */
   private static void checkPages(
-      InMemoryFederation federation, InMemoryFederation managed, RandomQuery query, Principal user) {
-    List<JsonNode> expected = managed.readAllRows(query.createRequest(QueryRequest.UNPAGED, false, false), user);
+      InMemoryFederation federation,
+      InMemoryFederation managed,
+      RandomQuery query,
+      Principal user) {
+    List<JsonNode> expected =
+        managed.readAllRows(query.createRequest(QueryRequest.UNPAGED, false, false), user);
     federation.callHook = (_, _) -> 0;
-    assertThat(federation.readAllRows(query.createRequest(1 + expected.size() / 5, false, true), user))
+    assertThat(
+            federation.readAllRows(query.createRequest(1 + expected.size() / 5, false, true), user))
         .as("pages of %s %s by %s", query.sql(), query.parameters(), user)
         .isEqualTo(expected);
   }
