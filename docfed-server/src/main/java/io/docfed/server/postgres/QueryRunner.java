@@ -80,10 +80,13 @@ final class QueryRunner {
       }
       declared.add(type);
     }
+    List<@Nullable DataType> types = convertDeclaredTypes(declared);
     StatementDescription description;
     try {
-      description =
-          protocol.queries.describe(sql, convertDeclaredTypes(declared, declared.size()), user);
+      description = protocol.queries.describe(sql, types, user);
+      if (addInferredTypes(types, description.parameterTypes())) {
+        description = protocol.queries.describe(sql, types, user);
+      }
     } catch (DocfedException e) {
       return prepareOnCatalog(sql, declared, user, e);
     }
@@ -93,7 +96,7 @@ final class QueryRunner {
         new Command.Query(sql),
         STATEMENT_OVERHEAD_BYTES + sql.length(),
         wireTypes,
-        convertDeclaredTypes(declared, wireTypes.size()),
+        types,
         Column.convertAll(description.columns()));
   }
 
@@ -123,15 +126,48 @@ final class QueryRunner {
     return new SystemCatalog(protocol.schema, user, session);
   }
 
-  /** Returns {@code count} types. The engine infers those that are null, as for every array. */
+  /**
+   * The engine infers the types that are null. It does so for an array too, unless its elements are
+   * times, whose values do not show whether they have a zone.
+   */
   private static List<@Nullable DataType> convertDeclaredTypes(
-      List<@Nullable PostgresType> declared, int count) {
-    List<@Nullable DataType> types = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      PostgresType type = i < declared.size() ? declared.get(i) : null;
-      types.add(type == null || type.isArray() ? null : type.getDataType());
+      List<@Nullable PostgresType> declared) {
+    List<@Nullable DataType> types = new ArrayList<>(declared.size());
+    for (PostgresType type : declared) {
+      if (type == null || !type.isArray()) {
+        types.add(type == null ? null : type.getDataType());
+      } else {
+        DataType element = type.getDataType();
+        types.add(isTime(element) ? DataType.arrayOf(element) : null);
+      }
     }
     return types;
+  }
+
+  /**
+   * The client sends a value of the described type, so every use of the parameter must have that
+   * type. Returns whether a type was added.
+   */
+  private static boolean addInferredTypes(List<@Nullable DataType> types, List<DataType> inferred) {
+    boolean isChanged = false;
+    for (int i = 0; i < inferred.size(); i++) {
+      if (i == types.size()) {
+        types.add(null);
+      }
+      DataType type = inferred.get(i);
+      DataType scalarType = type.kind() == DataType.Kind.ARRAY ? type.elementType() : type;
+      if (types.get(i) == null
+          && !scalarType.isText()
+          && (type.equals(scalarType) || isTime(scalarType))) {
+        types.set(i, type);
+        isChanged = true;
+      }
+    }
+    return isChanged;
+  }
+
+  private static boolean isTime(DataType type) {
+    return type.isTimestamp() || type.equals(DataType.DATE);
   }
 
   private static List<PostgresType> chooseWireTypes(
