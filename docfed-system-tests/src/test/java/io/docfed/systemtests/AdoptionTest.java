@@ -99,6 +99,30 @@ class AdoptionTest {
   }
 
   @Test
+  void emptyReplicaCopiesBeforeItReplaysAnAmendment() throws Exception {
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      for (String node : List.of(FIRST, SECOND)) {
+        startOnCopy(federation, node, TRUNCATION);
+        assertAccepted(federation, node);
+      }
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      federation
+          .getClient(0)
+          .sendAmendment(
+              "orders", 1, Json.parse("{\"create\": {\"region\": \"N\", \"reference\": \"a\"}}"))
+          .requireSuccess();
+      federation
+          .getClient(0)
+          .sendPost("/v1/imports", "{\"id\": 2, \"region\": \"N\", \"reference\": \"b\"}")
+          .requireSuccess();
+      startOnCopy(federation, SECOND, TRUNCATION);
+      assertAccepted(federation, SECOND);
+      eraseNode(federation, FIRST);
+      assertThat(queryOrders(federation).getColumn("reference")).containsExactly("a", "b");
+    }
+  }
+
+  @Test
   void addedSourceAdoptsRowsThatWereCorrectedAfterAnIdConflict() throws Exception {
     ObjectNode north = config.withObject("/sources/north").put("replicas", 1);
     config

@@ -58,10 +58,16 @@ public final class ViewRegistry {
   /** Returns the source's widest registered views that {@code schema} can express, or null. */
   public static @Nullable SourceViews findViews(
       Schema schema, Source source, Map<String, byte[]> metadata) {
-    return streamSourceViews(source, metadata)
-        .flatMap(encoded -> Stream.ofNullable(SourceViews.decode(schema, encoded)))
+    return streamDecodedViews(schema, source, metadata)
         .reduce((left, right) -> left.coversViews(right) ? left : right)
         .orElse(null);
+  }
+
+  /** Returns all registered views of the source that {@code schema} can express. */
+  public static Stream<SourceViews> streamDecodedViews(
+      Schema schema, Source source, Map<String, byte[]> metadata) {
+    return streamSourceViews(source, metadata)
+        .flatMap(encoded -> Stream.ofNullable(SourceViews.decode(schema, encoded)));
   }
 
   /** Makes every read of the log's head fail while {@link #checkAllAreKnown} does. */

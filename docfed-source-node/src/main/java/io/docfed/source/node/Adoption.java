@@ -2,6 +2,8 @@ package io.docfed.source.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -19,12 +21,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all databases of an external shard begin with the same rows. The log's metadata records the
  * checksum of the first node to become ready. A store's journal keeps the checksum that it has
- * matched, so a restart scans nothing. Used by one thread.
+ * matched, so a restart scans nothing. {@link AdoptionCommits} covers the rows that join later.
+ * Used by one thread.
  */
 final class Adoption {
   private static final String JOURNAL_KEY = "adopted-checksum";
@@ -32,6 +36,9 @@ final class Adoption {
 
   /** The journal's value after a copy, which continues from the recorded rows. */
   private static final String COPY_MARKER = "copy";
+
+  /** Precedes a shard's name in the key of the log's head at its last forced adoption. */
+  private static final String FORCED_PREFIX = "forced-adoption/";
 
   enum Result {
     ACCEPTED,
@@ -41,7 +48,7 @@ final class Adoption {
   }
 
   /** The log's latest entry. Generation 0 has no checksum. */
-  private record Entry(int generation, @Nullable String checksum) {}
+  private record Entry(int generation, @Nullable String checksum, Map<String, byte[]> metadata) {}
 
   private final Shard shard;
   private final CommitLog log;
@@ -49,9 +56,23 @@ final class Adoption {
   private final ShardStorage storage;
   private final Deadline lifetime;
   private final Path overrideFile;
+  private final AdoptionCommits commits;
+
   private int acceptedGeneration;
 
-  Adoption(Shard shard, CommitLog log, NodeState state, ShardStorage storage, Deadline lifetime) {
+  /** The log's head at the last forced adoption, or -1. */
+  private long forcedSnapshot = -1;
+
+  private boolean isForcedAdoptionPending;
+
+  Adoption(
+      Shard shard,
+      CommitLog log,
+      NodeState state,
+      ShardStorage storage,
+      AdoptionCommits commits,
+      Deadline lifetime) {
+    this.commits = commits;
     this.shard = shard;
     this.log = log;
     this.state = state;
@@ -81,21 +102,95 @@ final class Adoption {
       return Result.DIFFERENT;
     }
     String ownChecksum = storage.call(this::resolveChecksum);
-    if (!ownChecksum.equals(COPY_MARKER) && !ownChecksum.equals(entry.checksum())) {
+    if (!ownChecksum.equals(COPY_MARKER)
+        && !ownChecksum.equals(entry.checksum())
+        && !matchesInEarlierViews(entry)) {
       if (entry.checksum() == null || mayReplaceEntry(lastCommit)) {
-        log.putMetadata(createKey(entry.generation() + 1), ownChecksum.getBytes(UTF_8), lifetime);
-        entry = readLatestEntry();
+        entry = replaceEntry(entry, ownChecksum);
       }
       if (!ownChecksum.equals(entry.checksum())) {
         return classifyMismatch(ownChecksum, lastCommit);
       }
     }
-    Files.deleteIfExists(overrideFile);
+    byte[] forced = entry.metadata().get(FORCED_PREFIX + shard.getName());
+    forcedSnapshot = forced == null ? -1 : Longs.fromByteArray(forced);
+    isForcedAdoptionPending =
+        forced != null && !commits.isForcedAdoptionRecorded(forcedSnapshot, entry.metadata());
+    if (isForcedAdoptionPending && ownChecksum.equals(COPY_MARKER)) {
+      return Result.DIFFERENT;
+    }
     if (entry.checksum() != null) {
       saveChecksum(entry.checksum());
     }
     acceptedGeneration = entry.generation();
     return Result.ACCEPTED;
+  }
+
+  /**
+   * The rows that were recorded before an edit appended fields or collections have none of those.
+   */
+  private boolean matchesInEarlierViews(Entry entry) {
+    return entry.checksum() != null
+        && storage.call(
+            data ->
+                hasNoCommit(data)
+                    && data.readJournalText(JOURNAL_KEY) == null
+                    && commits.listEarlierViews(entry.metadata()).stream()
+                        .anyMatch(
+                            views -> data.computeInitialChecksum(views).equals(entry.checksum())));
+  }
+
+  private Entry replaceEntry(Entry entry, String checksum) {
+    if (entry.checksum() != null && Files.exists(overrideFile)) {
+      // The fence keeps the amendments that the earlier rows accepted from committing.
+      log.putMetadata(
+          FORCED_PREFIX + shard.getName(), Longs.toByteArray(log.commitFence(lifetime)), lifetime);
+    }
+    log.putMetadata(createKey(entry.generation() + 1), checksum.getBytes(UTF_8), lifetime);
+    return readLatestEntry();
+  }
+
+  /** Returns whether the rows of a forced adoption have replaced those of the import. */
+  boolean replacesImport(Commit.Import commit) {
+    return commit.getNumber() <= forcedSnapshot;
+  }
+
+  boolean isForceRequested() {
+    return shard.source().store().getProperties().hasExternalDatabase()
+        && Files.exists(overrideFile);
+  }
+
+  /** Adopts a store that lacks the rows of a commit, if the operator has asked for that. */
+  boolean tryForce() {
+    if (!isForceRequested()) {
+      return false;
+    }
+    // The rows with which the store began are no longer known, and equal no other store's.
+    String checksum = "forced-" + UUID.randomUUID();
+    var _ = replaceEntry(readLatestEntry(), checksum);
+    saveChecksum(checksum);
+    return true;
+  }
+
+  /**
+   * Ends the adoption of a store that has applied every commit. Returns false if it must first
+   * apply another, or wait until the node has read its views.
+   */
+  boolean tryComplete(long lastCommit) throws IOException {
+    // A commit would make the rows of an unattached shard visible.
+    if (isForcedAdoptionPending && !state.hidesRows(lastCommit)) {
+      if (state.showsRows(lastCommit)) {
+        commits.recordForcedAdoption(forcedSnapshot, lifetime);
+      }
+      return false;
+    }
+    Files.deleteIfExists(overrideFile);
+    return true;
+  }
+
+  String describeMissingValues(long commitNumber) {
+    return "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup. To adopt this database instead, stop the mediators and the shard's nodes, and create the file %s"
+        .formatted(shard, commitNumber, overrideFile);
   }
 
   /** Returns whether another replica has recorded its rows since this node's were accepted. */
@@ -164,7 +259,9 @@ final class Adoption {
     if (!data.hasDocuments(lifetime) || (EMPTY_CHECKSUM.equals(saved) && lacksHeaders(data))) {
       return EMPTY_CHECKSUM;
     }
-    return saved == null || saved.equals(EMPTY_CHECKSUM) ? data.initialChecksum.get() : saved;
+    return saved == null || saved.equals(EMPTY_CHECKSUM)
+        ? data.computeInitialChecksum(shard.source().views())
+        : saved;
   }
 
   /** Earlier releases recorded a database as empty if it had only rows without a header. */
@@ -192,7 +289,7 @@ final class Adoption {
       generation++;
     }
     byte[] checksum = metadata.get(createKey(generation));
-    return new Entry(generation, checksum == null ? null : new String(checksum, UTF_8));
+    return new Entry(generation, checksum == null ? null : new String(checksum, UTF_8), metadata);
   }
 
   /** Each generation is write-once, so the log decides between concurrent replicas. */

@@ -45,8 +45,10 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final ShardStorage storage;
   private final PartitionGate partitionGate;
   private final Adoption adoption;
+  private final AdoptionCommits adoptionCommits;
   private final AdoptedVersions adoptedVersions;
   private final ReplicaCopier copier;
+  private final RefusedCommits refusedCommits;
   private final Deadline lifetime = Deadline.createUnlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
   private final Set<String> copyAttemptedImportIds = new HashSet<>();
@@ -76,8 +78,14 @@ final class LogFollower implements Runnable, AutoCloseable {
     this.state = state;
     this.storage = storage;
     this.partitionGate = partitionGate;
+    refusedCommits = new RefusedCommits(shard, log, state, storage);
     copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
-    adoption = new Adoption(shard, log, state, storage, lifetime);
+    adoptionCommits = new AdoptionCommits(storage.getSchema(), shard, log, state, storage);
+    adoption = new Adoption(shard, log, state, storage, adoptionCommits, lifetime);
+  }
+
+  AdoptionCommits getAdoptionCommits() {
+    return adoptionCommits;
   }
 
   /** Opens the store. If its database is unreachable, {@link #run} keeps trying. */
@@ -126,6 +134,7 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   private void handleFailure(DocfedException failure) {
     if (failure instanceof LogDivergedException) {
+      refusedCommits.recordFailure(failure);
       enterRecovery(failure.getMessage());
     } else if (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE
         || failure.getCode() == ErrorCode.TIMEOUT) {
@@ -133,6 +142,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     } else {
       // Whether the write reached the store is unknown, so its state is read again.
       needsReopen = true;
+      refusedCommits.recordFailure(failure);
       enterRecovery(failure.getMessage());
     }
   }
@@ -173,14 +183,27 @@ final class LogFollower implements Runnable, AutoCloseable {
         && !checkAdoption(page.commits().getLast().getNumber(), false)) {
       return;
     }
+    long unloggedImport =
+        state.getAppliedCommit() == 0 && !state.isReady() ? findUnloggedImport(page) : 0;
+    if (unloggedImport != 0) {
+      copyReplica(unloggedImport, "imported by commit " + unloggedImport);
+      return;
+    }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
+      String refusal = refusedCommits.findRefusal(pending.getFirst(), position, lifetime);
+      if (refusal != null) {
+        state.enter(State.RECOVERING, refusal);
+        pause(RETRY_MILLIS);
+        return;
+      }
       // In an external database, a query for the first commit would wait for all others'
       // statements.
-      boolean isBatched = !state.isReady() || shard.source().store().getProperties().isInProcess();
+      boolean isBatched =
+          (!state.isReady() && !refusedCommits.isActive())
+              || shard.source().store().getProperties().isInProcess();
       int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
-        long importNumber = pending.getFirst().getNumber();
-        copyReplica(importNumber, "imported by commit " + importNumber);
+        handleMissingRows((Commit.Import) pending.getFirst());
         return;
       }
       position = pending.get(appliedCount - 1).position();
@@ -198,6 +221,48 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (state.isReady() && adoption.isSuperseded()) {
         enterRecovery("another replica has adopted its database");
       }
+    }
+  }
+
+  /**
+   * Returns the first import from the page on that an empty external database can only copy, or 0.
+   * The database could take no copy once it had applied an earlier commit.
+   */
+  private long findUnloggedImport(CommitPage first) {
+    if (first.commits().isEmpty()
+        || shard.source().replicaCount() == 1
+        || !shard.source().store().getProperties().hasExternalDatabase()
+        || adoption.isForceRequested()
+        || storage.call(
+            data -> data.hasDocuments(lifetime) || data.versions.getPartialCommit() != 0)) {
+      return 0;
+    }
+    for (CommitPage page = first;
+        ;
+        page = log.readCommits(shard.getName(), page.position(), lifetime)) {
+      for (Commit commit : page.commits()) {
+        if (commit instanceof Commit.Import imported
+            && !adoption.replacesImport(imported)
+            && !RowAttachment.isAttachment(imported)
+            && imported.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
+            && storage.call(data -> data.imports.findFinished(imported.importId()) == null)) {
+          return imported.getNumber();
+        }
+      }
+      if (page.position().number() >= page.headNumber()) {
+        return 0;
+      }
+    }
+  }
+
+  private void handleMissingRows(Commit.Import commit) throws IOException, InterruptedException {
+    if (adoption.tryForce()) {
+      enterRecovery("it is adopting its database");
+    } else if (AdoptionCommits.isAdoption(commit)) {
+      enterRecovery(adoption.describeMissingValues(commit.getNumber()));
+      pause(COPY_RETRY_MILLIS);
+    } else {
+      copyReplica(commit.getNumber(), "imported by commit " + commit.getNumber());
     }
   }
 
@@ -238,8 +303,14 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (!adoptedVersions.tryCopy(lifetime)) {
         return;
       }
+      if (!adoption.tryComplete(head.getLastCommit(shard))) {
+        enterRecovery("it is recording the rows that it has adopted");
+        pause(RETRY_MILLIS);
+        return;
+      }
       adoption.reserveFirstCommit(head);
       storage.deletePreviousStore();
+      refusedCommits.recordReady();
       state.enter(State.READY, "");
     } else if (position.number() > 0) {
       state.enter(State.RECOVERING, "it is catching up with the commit log");
@@ -267,7 +338,16 @@ final class LogFollower implements Runnable, AutoCloseable {
   }
 
   private boolean tryApplyImport(ShardData data, Commit.Import committed) {
-    if (RowAttachment.isAttachment(committed)) {
+    boolean isReplaced =
+        adoption.replacesImport(committed) && data.versions.getPartialCommit() == 0;
+    if (AdoptionCommits.isAdoption(committed)
+        && !isReplaced
+        && !adoptionCommits.hasValues(data, committed, lifetime)) {
+      return false;
+    }
+    if (isReplaced
+        || AdoptionCommits.isAdoption(committed)
+        || RowAttachment.isAttachment(committed)) {
       data.versions.apply(
           committed.getNumber(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
       return true;

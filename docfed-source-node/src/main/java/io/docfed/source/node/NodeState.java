@@ -3,6 +3,7 @@ package io.docfed.source.node;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceNodeStatus.State;
 import java.io.IOException;
 import java.util.Locale;
@@ -31,6 +32,7 @@ final class NodeState {
 
   private volatile @Nullable Visibility visibility;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
+  private volatile @Nullable Backlog backlog;
   private volatile long appliedCommit;
   private volatile boolean applying;
 
@@ -119,6 +121,23 @@ final class NodeState {
           "its store failed, so repair or empty its disk and restart it: " + cause.getMessage());
       failure.complete(new IOException("node " + describe(current), cause));
     }
+  }
+
+  void setBacklog(@Nullable Backlog backlog) {
+    this.backlog = backlog;
+  }
+
+  /**
+   * Returns the commit after which the store can answer the subquery, or throws if the node may not
+   * answer it.
+   */
+  long resolveRequiredCommit(Subquery<?> subquery, long lastCommit) {
+    Backlog observed = backlog;
+    if (observed != null && !isStopped() && observed.canAnswer(subquery, lastCommit)) {
+      return Math.min(lastCommit, observed.appliedCommit());
+    }
+    checkReady();
+    return lastCommit;
   }
 
   void checkReady() {

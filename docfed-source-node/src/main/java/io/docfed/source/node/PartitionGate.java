@@ -3,19 +3,22 @@ package io.docfed.source.node;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.wire.SourceViews;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,24 +47,30 @@ final class PartitionGate {
   private final ShardStorage storage;
   private final Path markerFile;
 
+  /** An external source's views, because wider ones can bring in rows. */
+  private final byte[] markerValue;
+
   PartitionGate(PartitionCheck check, ShardStorage storage) {
+    Source source = storage.getShard().source();
+    markerValue =
+        source.store().getProperties().hasExternalDatabase()
+            ? SourceViews.of(source).encode()
+            : new byte[1];
     this.check = check;
     check.skipReadOnlyPartitions();
     this.storage = storage;
     markerFile = storage.getDirectory().resolve(PASSED_MARKER);
   }
 
-  private boolean isCheckPending() {
-    return check.isNeeded() && !storage.call(PartitionGate::hasMarker);
-  }
-
   /** Returns why a managed store that has applied the snapshot may not answer yet, or null. */
   @Nullable String checkAdoptedRows(Snapshot snapshot, Deadline deadline) {
-    if (!isCheckPending()) {
+    byte[] marker = check.isNeeded() ? storage.call(PartitionGate::readMarker) : markerValue;
+    if (Arrays.equals(marker, markerValue)) {
       return null;
     }
     try {
-      String problem = check.findMisplacedId(snapshot, deadline);
+      // An earlier release recorded a pass without its views.
+      String problem = marker.length == 1 ? null : check.findMisplacedId(snapshot, deadline);
       if (problem != null) {
         return problem;
       }
@@ -71,7 +80,7 @@ final class PartitionGate {
     storage.run(
         data -> {
           data.versions.writeJournal(
-              new JournalUpdate(Map.of(PASSED_MARKER, new byte[1]), List.of()));
+              new JournalUpdate(Map.of(PASSED_MARKER, markerValue), List.of()));
           data.store.sync();
         });
     return null;
@@ -86,10 +95,10 @@ final class PartitionGate {
             .getMessage();
   }
 
-  private static boolean hasMarker(ShardData data) {
-    AtomicBoolean isFound = new AtomicBoolean();
-    data.store.scanJournal(PASSED_MARKER, (_, _) -> isFound.set(true));
-    return isFound.get();
+  private static byte[] readMarker(ShardData data) {
+    ByteArrayOutputStream marker = new ByteArrayOutputStream();
+    data.store.scanJournal(PASSED_MARKER, (_, value) -> marker.writeBytes(value));
+    return marker.toByteArray();
   }
 
   /**

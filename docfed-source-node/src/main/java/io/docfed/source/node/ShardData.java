@@ -1,8 +1,8 @@
 package io.docfed.source.node;
 
-import com.google.common.base.Suppliers;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -20,8 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An open store and the wrapper's state that is kept in its journal. */
@@ -34,12 +34,11 @@ final class ShardData implements AutoCloseable {
   final ImportStaging imports;
   final DocumentStaging documents;
 
-  /** Scans the store at most once. Valid only before the store's first commit. */
-  final Supplier<String> initialChecksum;
+  private final Map<List<FragmentView>, String> initialChecksums = new ConcurrentHashMap<>();
 
   private ShardData(Schema schema, Shard shard, Path directory, Store store) {
     this.store = store;
-    initialChecksum = Suppliers.memoize(store::computeChecksum);
+
     versions = new VersionedStore(shard.source(), store, !shard.source().readOnly());
     intents = new Intents(store, versions);
     imports = new ImportStaging(schema, shard, store, versions);
@@ -70,6 +69,11 @@ final class ShardData implements AutoCloseable {
   boolean hasMatch(Selection selection, ReadOptions options) {
     Subquery.Find findAny = new Subquery.Find(selection, Order.IDENTITY_ASCENDING, 1, List.of());
     return !store.find(findAny, options).ids().isEmpty();
+  }
+
+  /** Scans the store at most once for the views. Valid only before the store's first commit. */
+  String computeInitialChecksum(List<FragmentView> views) {
+    return initialChecksums.computeIfAbsent(views, _ -> store.computeChecksum());
   }
 
   @Nullable String readJournalText(String key) {

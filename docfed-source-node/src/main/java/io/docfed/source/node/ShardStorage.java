@@ -58,6 +58,14 @@ public final class ShardStorage implements AutoCloseable {
     transferDirectory = directory.resolve("transfer");
   }
 
+  Schema getSchema() {
+    return schema;
+  }
+
+  Shard getShard() {
+    return shard;
+  }
+
   Path getDirectory() {
     return directory;
   }

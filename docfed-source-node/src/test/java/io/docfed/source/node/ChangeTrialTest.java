@@ -117,6 +117,15 @@ class ChangeTrialTest {
     commit(head, first);
     // This one is abandoned.
     prepare(cluster.readSnapshot(), createDocument(2));
+    ShardCluster.waitUntil(
+        () -> {
+          try {
+            prepare(cluster.readSnapshot(), createDocument(3));
+            return true;
+          } catch (DocfedException _) {
+            return false;
+          }
+        });
   }
 
   @Test

@@ -76,6 +76,12 @@ final class OwnerRules {
    */
   static void checkForeignKeys(Connection connection, PostgresSettings settings, MappedTable table)
       throws SQLException {
+    // Two sources that adopt the tables of one key at once would not see each other's guards.
+    Sql.of(
+            "SELECT pg_advisory_xact_lock({}, k.oid::int) FROM {} JOIN pg_constraint k ON id IN (conrelid, confrelid) WHERE contype = 'f' ORDER BY k.oid",
+            "docfed foreign key".hashCode(),
+            table.getCatalog().selectDescendants())
+        .execute(connection);
     List<String> problems =
         Sql.of(
                 "SELECT format('the foreign key %I joins table %s to table %s, which another source manages; drop it, or map both tables to one source',"

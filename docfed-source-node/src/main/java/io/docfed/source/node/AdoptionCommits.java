@@ -1,0 +1,184 @@
+package io.docfed.source.node;
+
+import com.google.common.hash.Hashing;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.wire.SourceViews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the existing values that an external shard adopts after its first rows: those of an
+ * appended field or collection, and all after a forced adoption. The log holds only their checksum,
+ * in an import that stages nothing, and a store passes that commit only if it has them.
+ * Thread-safe.
+ */
+final class AdoptionCommits {
+  private static final String IMPORT_ID_PREFIX = "adopt-";
+
+  /** Precedes the id of each import that has committed. */
+  private static final String RECORDED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adoption-commits/";
+
+  /**
+   * The checksum that an open store had for an import. Each retry would otherwise scan it again.
+   */
+  private record Scan(ShardData data, String importId, long checksum) {}
+
+  private final Schema schema;
+  private final Shard shard;
+  private final CommitLog log;
+  private final NodeState state;
+  private final ShardStorage storage;
+  private volatile @Nullable Scan lastScan;
+
+  AdoptionCommits(
+      Schema schema, Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
+    this.schema = schema;
+    this.shard = shard;
+    this.log = log;
+    this.state = state;
+    this.storage = storage;
+  }
+
+  static boolean isAdoption(Commit.Import commit) {
+    return commit.importId().startsWith(IMPORT_ID_PREFIX);
+  }
+
+  /** Returns the fields of a managed external source that its registered views lack. */
+  static List<Field> listAppendedFields(Source source, @Nullable SourceViews registered) {
+    if (registered == null
+        || source.readOnly()
+        || !source.store().getProperties().hasExternalDatabase()) {
+      return List.of();
+    }
+    List<Field> fields = new ArrayList<>(listFields(source.views()));
+    fields.removeAll(listFields(registered.views()));
+    return fields;
+  }
+
+  private static List<Field> listFields(List<FragmentView> views) {
+    return views.stream()
+        .flatMap(view -> view.fields().stream())
+        .filter(field -> !field.equals(Schema.VERSION_FIELD))
+        .toList();
+  }
+
+  /**
+   * Records this shard's values of the appended fields, and returns whether all shards of the
+   * source have. Every replica must refuse the changes that {@link Visibility} does.
+   */
+  boolean tryRecordAppendedFields(
+      SourceViews registered, List<Shard> sourceShards, Deadline deadline) {
+    List<Field> fields = listAppendedFields(shard.source(), registered);
+    if (fields.isEmpty()) {
+      return true;
+    }
+    String name =
+        Hashing.farmHashFingerprint64().hashBytes(encodeFields(fields).toByteArray()).toString();
+    if (!isRecorded(shard, name, log.readMetadata(deadline))) {
+      if (!state.isReady()) {
+        return false;
+      }
+      // A change that was prepared before the edit must not commit during the scan.
+      var _ = log.commitFence(deadline);
+      state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
+      commitChecksum(name, fields, deadline);
+    }
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
+    return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
+  }
+
+  /** Returns the source's registered views that lack some of its fields. */
+  List<List<FragmentView>> listEarlierViews(Map<String, byte[]> metadata) {
+    return ViewRegistry.streamDecodedViews(schema, shard.source(), metadata)
+        .filter(views -> !listAppendedFields(shard.source(), views).isEmpty())
+        .map(SourceViews::views)
+        .toList();
+  }
+
+  boolean isForcedAdoptionRecorded(long forcedSnapshot, Map<String, byte[]> metadata) {
+    return isRecorded(shard, "forced-" + forcedSnapshot, metadata);
+  }
+
+  /** Records all values. The store must have applied every commit, and accept no further change. */
+  void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
+    commitChecksum("forced-" + forcedSnapshot, listFields(shard.source().views()), deadline);
+  }
+
+  private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
+    return metadata.containsKey(RECORDED_PREFIX + formatImportId(recorder, name));
+  }
+
+  private static String formatImportId(Shard recorder, String name) {
+    return IMPORT_ID_PREFIX + recorder.getName() + "-" + name;
+  }
+
+  private void commitChecksum(String name, List<Field> fields, Deadline deadline) {
+    String importId = formatImportId(shard, name);
+    ByteWriter manifest = encodeFields(fields);
+    manifest.writeSignedVarLong(storage.call(data -> scanStore(data, importId, fields, deadline)));
+    // The import adds no id, so no commit can conflict with it.
+    var _ =
+        log.commitImport(
+            importId,
+            Long.MAX_VALUE,
+            Map.of(shard.getName(), manifest.toByteArray()),
+            IdRange.empty(schema.identityType()),
+            _ -> false,
+            deadline);
+    log.putMetadata(RECORDED_PREFIX + importId, new byte[1], deadline);
+  }
+
+  private static ByteWriter encodeFields(List<Field> fields) {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(fields.size());
+    for (Field field : fields) {
+      output.writeVarLong(field.fragmentIndex());
+      output.writeVarLong(field.index());
+    }
+    return output;
+  }
+
+  /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
+  boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    List<Field> fields = new ArrayList<>();
+    int fieldCount = manifest.readVarInt();
+    for (int i = 0; i < fieldCount; i++) {
+      int fragmentIndex = manifest.readVarInt();
+      int fieldIndex = manifest.readVarInt();
+      listFields(shard.source().views()).stream()
+          .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
+          .forEach(fields::add);
+    }
+    // An edit can be withdrawn until every shard has recorded it.
+    return fields.size() < fieldCount
+        || scanStore(data, commit.importId(), fields, deadline) == manifest.readSignedVarLong();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.
+  private long scanStore(ShardData data, String importId, List<Field> fields, Deadline deadline) {
+    Scan scan = lastScan;
+    if (scan == null || scan.data() != data || !scan.importId().equals(importId)) {
+      scan =
+          new Scan(
+              data, importId, ValueChecksum.compute(data.store, shard.source(), fields, deadline));
+      lastScan = scan;
+    }
+    return scan.checksum();
+  }
+}

@@ -1,0 +1,126 @@
+package io.docfed.source.node;
+
+import com.google.common.hash.Hashing;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
+import io.docfed.source.store.ReadOptions;
+import io.docfed.source.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums the hashes of a store's non-NULL values in some fields, whatever the store's type and
+ * mapping. No write may insert or delete their rows, or change them, meanwhile.
+ */
+final class ValueChecksum {
+  private static final int PAGE_SIZE = 2048;
+  private static final int FETCH_BYTES = 1 << 20;
+
+  private final Store store;
+  private final ReadOptions options;
+  private final List<Field> fields;
+  private final RowProjection projection;
+  private long sum;
+
+  private ValueChecksum(Store store, Fragment fragment, List<Field> fields, Deadline deadline) {
+    this.store = store;
+    this.fields = fields;
+    options = ReadOptions.createLatest(deadline);
+    projection =
+        RowProjection.of(
+            fragment,
+            fragment.fields().stream()
+                .filter(
+                    field ->
+                        fields.contains(field)
+                            || (!fragment.isHeader() && field.equals(fragment.getKeyField())))
+                .toList());
+  }
+
+  static long compute(Store store, Source source, List<Field> fields, Deadline deadline) {
+    long sum = 0;
+    for (FragmentView view : source.views()) {
+      List<Field> own = view.fields().stream().filter(fields::contains).toList();
+      if (!own.isEmpty()) {
+        sum += new ValueChecksum(store, view.fragment(), own, deadline).sumDocuments();
+      }
+    }
+    return sum;
+  }
+
+  private long sumDocuments() {
+    Selection selection = Selection.of(Atom.of(projection.getFragment()));
+    while (true) {
+      IdList ids =
+          store
+              .find(
+                  new Subquery.Find(selection, Order.IDENTITY_ASCENDING, PAGE_SIZE, List.of()),
+                  options)
+              .ids();
+      if (ids.isEmpty()) {
+        return sum;
+      }
+      for (IdList remaining = ids; !remaining.isEmpty(); ) {
+        FetchResult result = fetch(remaining, null);
+        for (int i = 0; i < result.getIds().size(); i++) {
+          addDocument(result, i);
+        }
+        remaining =
+            result.getIds().isEmpty()
+                ? IdList.EMPTY
+                : remaining.within(IdRange.above(result.getIds().getLast()));
+      }
+      selection = selection.withRange(IdRange.above(ids.getLast()));
+    }
+  }
+
+  private void addDocument(FetchResult first, int documentIndex) {
+    DocumentId id = first.getIds().get(documentIndex);
+    List<Row> rows = first.readRows(documentIndex, 0, projection);
+    int totalCount = first.getTotalCount(documentIndex, 0);
+    while (true) {
+      rows.forEach(row -> addRow(id, row));
+      if (rows.size() >= totalCount) {
+        return;
+      }
+      FetchResult next = fetch(IdList.of(id), rows.isEmpty() ? null : rows.getLast().getKey());
+      rows = next.readRows(0, 0, projection);
+      totalCount = next.getTotalCount(0, 0);
+    }
+  }
+
+  private FetchResult fetch(IdList ids, @Nullable Object afterKey) {
+    return store.fetch(
+        new Subquery.Fetch(ids, List.of(projection), afterKey, FETCH_BYTES), options);
+  }
+
+  private void addRow(DocumentId id, Row row) {
+    for (Field field : fields) {
+      Object value = row.get(field);
+      if (value != null) {
+        ByteWriter output = new ByteWriter(64);
+        id.write(output);
+        output.writeVarLong(field.fragmentIndex());
+        output.writeVarLong(field.index());
+        Values.write(output, projection.getFragment().isHeader() ? null : row.getKey());
+        Values.write(output, value);
+        sum += Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
+      }
+    }
+  }
+}
