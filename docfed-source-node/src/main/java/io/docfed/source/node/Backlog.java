@@ -45,6 +45,7 @@ record Backlog(long appliedCommit, LogPosition end, IdList ids) {
           case Subquery.Bounds(Selection selection) -> excludesIds(selection);
           case Subquery.Fetch fetch -> excludesIds(Selection.of().withIds(fetch.ids()));
           case Subquery.Statistics _ -> true;
+          default -> false;
         };
   }
 

@@ -73,7 +73,7 @@ final class ShardData implements AutoCloseable {
 
   /** Scans the store at most once for the views. Valid only before the store's first commit. */
   String computeInitialChecksum(List<FragmentView> views) {
-    return initialChecksums.computeIfAbsent(views, _ -> store.computeChecksum());
+    return initialChecksums.computeIfAbsent(views, store::computeChecksum);
   }
 
   @Nullable String readJournalText(String key) {

@@ -46,6 +46,10 @@ final class SubqueryService implements AutoCloseable {
   /** What precedes the subquery in a call's payload. */
   private record RequestHeader(
       long snapshot, long lastCommit, boolean bulk, boolean includesHiddenRows) {
+    RequestHeader withLastCommit(long number) {
+      return new RequestHeader(snapshot, number, bulk, includesHiddenRows);
+    }
+
     static RequestHeader read(ByteReader input, boolean includesHiddenRows) {
       return new RequestHeader(
           input.readVarLong(), input.readVarLong(), input.readBoolean(), includesHiddenRows);
@@ -117,10 +121,10 @@ final class SubqueryService implements AutoCloseable {
           SubqueryCodec.encodeResult(createEmptyResult(SubqueryCodec.read(schema, input))));
       return;
     }
-    state.checkReady();
     Subquery<?> subquery = SubqueryCodec.read(schema, input);
+    long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
     visibility.checkReadable(subquery);
-    scheduleSubquery(call, header, subquery, state.getIdConflicts());
+    scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */

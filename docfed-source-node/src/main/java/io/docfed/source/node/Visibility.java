@@ -6,12 +6,14 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
 import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +79,11 @@ record Visibility(
     if (inEffect == null || isBecomingManaged()) {
       throw createRefusal();
     }
+    List<Field> appendedFields = AdoptionCommits.listAppendedFields(source, narrowerViews);
     for (RowChange row : change.rows()) {
+      if (!appendedFields.isEmpty() && mayChangeValues(row, appendedFields)) {
+        throw createRefusal();
+      }
       Row after = row.after();
       if (after != null
           && ((narrowerViews != null && !narrowerViews.coversRow(row.fragmentIndex(), after))
@@ -85,6 +91,20 @@ record Visibility(
         throw createRefusal();
       }
     }
+  }
+
+  /**
+   * The database may have values for the appended fields, of which an outdated mediator would lose
+   * those of a document that it moves. {@link AdoptionCommits} needs them to be constant too.
+   */
+  private static boolean mayChangeValues(RowChange row, List<Field> appendedFields) {
+    boolean isUpdate = row.before() != null && row.after() != null;
+    return appendedFields.stream()
+        .anyMatch(
+            field ->
+                field.fragmentIndex() == row.fragmentIndex()
+                    ? !isUpdate || row.setsField(field)
+                    : !isUpdate && row.fragmentIndex() == Schema.HEADER_INDEX);
   }
 
   private static boolean exceedsPrecision(Source definition, RowChange row, Row after) {

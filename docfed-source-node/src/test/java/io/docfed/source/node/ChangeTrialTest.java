@@ -14,6 +14,9 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.testing.MemoryStore;
@@ -151,5 +154,43 @@ class ChangeTrialTest {
     cluster.startNode(0);
     ShardCluster.waitUntil(cluster.nodes[0]::isReady);
     assertThat(positions).contains(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void answersForOtherDocumentsWhileTheStoreRefusesACommit() throws Exception {
+    commit(cluster.log.readHead(deadline), createDocument(1));
+    cluster.assertServesExpectedData();
+    store.trialHook =
+        _ -> {
+          throw new DocfedException(ErrorCode.INVALID_REQUEST, "new constraint");
+        };
+    store.writeHook =
+        () -> {
+          throw new DocfedException(ErrorCode.SOURCE_ERROR, "new constraint");
+        };
+    commit(cluster.log.readHead(deadline), createDocument(2));
+    commit(cluster.log.readHead(deadline), createDocument(3));
+    ShardCluster.waitUntil(() -> canCountDocument(1));
+    assertThat(canCountDocument(2)).isFalse();
+    assertThat(canCountDocument(3)).isFalse();
+    assertThatThrownBy(() -> cluster.execute(new Subquery.Count(Selection.of())))
+        .hasMessageContaining("shop");
+
+    store.writeHook = () -> {};
+    store.trialHook = _ -> {};
+    ShardCluster.waitUntil(() -> canCountDocument(3) && cluster.nodes[0].isReady());
+    cluster.assertServesExpectedData();
+  }
+
+  private boolean canCountDocument(long id) {
+    try {
+      assertThat(
+              cluster.execute(
+                  new Subquery.Count(Selection.of().withIds(IdList.of(DocumentId.of(id))))))
+          .isEqualTo(1);
+      return true;
+    } catch (DocfedException _) {
+      return false;
+    }
   }
 }

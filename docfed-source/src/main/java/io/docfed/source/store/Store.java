@@ -2,6 +2,7 @@ package io.docfed.source.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
@@ -54,6 +55,14 @@ public interface Store extends AutoCloseable {
    */
   default String computeChecksum() {
     return "unknown";
+  }
+
+  /**
+   * Returns what {@link #computeChecksum()} did under the views, which are the current or earlier
+   * ones.
+   */
+  default String computeChecksum(List<FragmentView> views) {
+    return computeChecksum();
   }
 
   /** Applies the whole write in one local transaction. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
@@ -433,9 +434,17 @@ final class ManagedStore extends PostgresStore {
 
   @Override
   public String computeChecksum() {
+    return computeChecksum(settings.getSource().views());
+  }
+
+  @Override
+  public String computeChecksum(List<FragmentView> views) {
     return tables.callWithBinding(
         binding ->
-            writer.commit(connection -> AdoptedRows.computeChecksum(connection, binding.tables())));
+            writer.commit(
+                connection ->
+                    AdoptedRows.computeChecksum(
+                        connection, binding.tables(), AdoptedRows.listFieldNames(views))));
   }
 
   @Override

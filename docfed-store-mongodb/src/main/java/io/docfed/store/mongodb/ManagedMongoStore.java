@@ -12,6 +12,7 @@ import com.mongodb.client.model.Sorts;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.WriteModel;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
@@ -209,24 +210,35 @@ final class ManagedMongoStore extends MongoStore {
 
   @Override
   public String computeChecksum() {
+    return computeChecksum(database.getSource().views());
+  }
+
+  @Override
+  public String computeChecksum(List<FragmentView> views) {
     LongAdder sum = new LongAdder();
     for (MappedFragment fragment : fragments) {
-      database.run(
-          () ->
-              database
-                  .getCollectionWithoutTimeout(fragment.collectionName())
-                  .find()
-                  .forEach(document -> sum.add(hashRow(fragment, document))));
+      for (FragmentView view : views) {
+        if (view.fragment().index() == fragment.getFragment().index()) {
+          List<BsonField> fields = fragment.selectFields(view.fields());
+          database.run(
+              () ->
+                  database
+                      .getCollectionWithoutTimeout(fragment.collectionName())
+                      .find()
+                      .forEach(document -> sum.add(hashRow(fragment, fields, document))));
+        }
+      }
     }
     return Long.toHexString(sum.sum());
   }
 
-  private static long hashRow(MappedFragment fragment, BsonDocument document) {
-    ScannedRow row = fragment.readRows(document, fragment.fields()).getFirst();
+  private static long hashRow(
+      MappedFragment fragment, List<BsonField> fields, BsonDocument document) {
+    ScannedRow row = fragment.readRows(document, fields).getFirst();
     ByteWriter output = new ByteWriter(64);
     output.writeVarLong(fragment.getFragment().index());
     Values.write(output, row.id().getStoredValue());
-    fragment.fields().forEach(field -> Values.write(output, row.row().get(field.getField())));
+    fields.forEach(field -> Values.write(output, row.row().get(field.getField())));
     return Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
   }
 
