@@ -120,7 +120,7 @@ class PostgresJdbcTest extends JdbcTestBase {
     assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("3");
     execute("SET TIME ZONE -2");
     assertThat(readColumn(sql)).containsExactly("2026-01-04 06:30:00-02");
-    assertFails("SET TIME ZONE 'Nowhere/Else'", "22000", "Nowhere/Else");
+    assertFails("SET TIME ZONE 'Nowhere/Else'", "22023", "Nowhere/Else");
   }
 
   @Test
@@ -258,7 +258,7 @@ class PostgresJdbcTest extends JdbcTestBase {
     assertFails("SET allow_partial = maybe", "22023", "maybe");
     connection.setAutoCommit(false);
     execute("SET allow_partial = on");
-    assertFails("SELECT nope FROM orders", "42601", "Position: 8");
+    assertFails("SELECT nope FROM orders", "42703", "Position: 8");
     assertFails("SELECT 1", "25P02", "aborted");
     connection.rollback();
     assertThat(readColumn(connection, "SHOW allow_partial", 1)).containsExactly("off");

@@ -124,7 +124,7 @@ class PostgresSessionTest extends JdbcTestBase {
     assertFails("SAVEPOINT a", "25P01", "transaction blocks");
     execute("BEGIN; SET use_views = off; DECLARE early CURSOR FOR SELECT 1; SAVEPOINT a");
     execute("SET use_views = on; DECLARE late CURSOR FOR SELECT 2; SAVEPOINT b");
-    assertFails("SELECT absent", "42601", "absent");
+    assertFails("SELECT absent", "42703", "absent");
     assertFails("RELEASE b", "25P02", "aborted");
     assertThat(runScript(connection, "ROLLBACK TO a; SHOW use_views; FETCH early"))
         .containsExactly("off", "1");

@@ -7,8 +7,9 @@ import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
+import io.docfed.model.StatementException;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
@@ -520,8 +521,10 @@ final class Pipeline {
             ? value
             : defaultCount;
     if (count < 0) {
-      throw new DocfedException(
-          ErrorCode.INVALID_QUERY, clause + " must not be negative, but is " + count);
+      throw new StatementException(
+          ErrorCode.INVALID_QUERY,
+          clause.equals("LIMIT") ? SqlState.INVALID_LIMIT : SqlState.INVALID_OFFSET,
+          clause + " must not be negative, but is " + count);
     }
     return count;
   }

@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Accumulator {
 
   public static DocfedException createCardinalityError() {
     return SqlValues.createDataError(
+        SqlState.CARDINALITY_VIOLATION,
         "a subquery used as a value returned more than one row; add ORDER BY and LIMIT 1");
   }
 

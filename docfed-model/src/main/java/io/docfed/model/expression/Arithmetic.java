@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -19,7 +20,7 @@ final class Arithmetic {
   static Object apply(ScalarFunction operator, Object left, Object right, DataType type) {
     if ((operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO)
         && SqlValues.compare(right, 0L) == 0) {
-      throw SqlValues.createDataError("division by zero");
+      throw SqlValues.createDataError(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
     if (type.kind() == DataType.Kind.DECIMAL) {
       return checkDigits(applyToDecimals(operator, toDecimal(left), toDecimal(right)));
@@ -98,6 +99,7 @@ final class Arithmetic {
   static BigDecimal checkDigits(BigDecimal value) {
     if (value.scale() > MAX_DIGITS || (long) value.precision() - value.scale() > MAX_DIGITS) {
       throw SqlValues.createDataError(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "a DECIMAL value exceeds " + MAX_DIGITS + " digits before or after its point");
     }
     return value.scale() < 0 ? value.setScale(0) : value;
@@ -177,6 +179,7 @@ final class Arithmetic {
   }
 
   static DocfedException createRangeError(DataType type) {
-    return SqlValues.createDataError("value out of range for type " + type);
+    return SqlValues.createDataError(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range for type " + type);
   }
 }

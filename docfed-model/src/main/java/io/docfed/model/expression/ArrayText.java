@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import com.google.common.base.CharMatcher;
+import io.docfed.model.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -87,6 +88,7 @@ public final class ArrayText {
   private void check(boolean isValid) {
     if (!isValid) {
       throw SqlValues.createDataError(
+          SqlState.INVALID_TEXT_REPRESENTATION,
           "invalid array " + SqlValues.quote(text) + "; expected one dimension, as in {a,\"b c\"}");
     }
   }

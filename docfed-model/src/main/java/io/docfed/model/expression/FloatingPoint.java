@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import com.google.common.base.Ascii;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -53,7 +54,8 @@ final class FloatingPoint {
   /** Rounds to the digits that the value's type preserves, as a cast to DECIMAL does. */
   static BigDecimal toDecimal(Number number) {
     if (!Double.isFinite(number.doubleValue())) {
-      throw SqlValues.createDataError("cannot convert " + number + " to an exact number");
+      throw SqlValues.createDataError(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "cannot convert " + number + " to an exact number");
     }
     return new BigDecimal(number.doubleValue())
         .round(new MathContext(getDigitCount(number), RoundingMode.HALF_EVEN))

@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import com.google.common.base.CharMatcher;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,7 +85,9 @@ final class LikePattern implements CompiledPattern {
     while (index < symbols.length) {
       int symbol = symbols[index++];
       if (symbol == '\\' && index == symbols.length) {
-        throw SqlValues.createDataError("LIKE pattern must not end with the escape character");
+        throw SqlValues.createDataError(
+            SqlState.INVALID_ESCAPE_SEQUENCE,
+            "LIKE pattern must not end with the escape character");
       } else if (symbol != '%') {
         symbols[length++] = symbol == '\\' ? symbols[index++] : symbol == '_' ? ANY : symbol;
       } else if (length > 0 || segments.isEmpty()) {

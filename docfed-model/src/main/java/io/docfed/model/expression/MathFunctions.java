@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -29,7 +30,9 @@ final class MathFunctions {
 
   static Object computeSquareRoot(Object number) {
     if (SqlValues.compare(number, 0L) < 0) {
-      throw SqlValues.createDataError("cannot take the square root of a negative number");
+      throw SqlValues.createDataError(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "cannot take the square root of a negative number");
     }
     if (number instanceof Double value) {
       return Math.sqrt(value);
@@ -50,10 +53,14 @@ final class MathFunctions {
   static Object computePower(Object base, Object exponent, WorkMeter meter) {
     int baseSign = SqlValues.compare(base, 0L);
     if (baseSign == 0 && SqlValues.compare(exponent, 0L) < 0) {
-      throw SqlValues.createDataError("zero raised to a negative power is undefined");
+      throw SqlValues.createDataError(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "zero raised to a negative power is undefined");
     }
     if (baseSign < 0 && SqlValues.compare(exponent, round(exponent, 0, RoundingMode.FLOOR)) != 0) {
-      throw SqlValues.createDataError("a negative number raised to a fraction is not real");
+      throw SqlValues.createDataError(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "a negative number raised to a fraction is not real");
     }
     return base instanceof Double value
         ? FloatingPoint.apply(ScalarFunction.POWER, value, (Double) exponent, DataType.DOUBLE)

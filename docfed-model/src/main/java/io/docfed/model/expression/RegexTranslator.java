@@ -2,6 +2,7 @@ package io.docfed.model.expression;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -82,6 +83,7 @@ final class RegexTranslator {
 
   static DocfedException createSyntaxError(String expression, String problem) {
     return SqlValues.createDataError(
+        SqlState.INVALID_REGULAR_EXPRESSION,
         "invalid regular expression " + SqlValues.quote(expression) + ": " + problem);
   }
 

@@ -3,6 +3,8 @@ package io.docfed.model.expression;
 import com.google.common.base.Ascii;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
+import io.docfed.model.StatementException;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.value.Values;
 import java.math.BigDecimal;
@@ -86,7 +88,7 @@ public final class SqlValues {
     if (value instanceof String text) {
       Object parsed = parse(text.strip(), type);
       if (parsed == null) {
-        throw createDataError("invalid input for type " + type + ": " + quote(text));
+        throw createInputError(getInputState(type), text, type);
       }
       return parsed;
     }
@@ -99,7 +101,9 @@ public final class SqlValues {
           toTimestamp(value).toLocalDate();
       case LocalDate _, LocalDateTime _ when type.isTimestamp() -> toTimestamp(value);
       case Interval _ when type.equals(DataType.INTERVAL) -> value;
-      default -> throw createDataError("cannot convert " + formatLiteral(value) + " to " + type);
+      default ->
+          throw createDataError(
+              SqlState.CANNOT_COERCE, "cannot convert " + formatLiteral(value) + " to " + type);
     };
   }
 
@@ -137,8 +141,18 @@ public final class SqlValues {
     return '"' + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...") + '"';
   }
 
-  static DocfedException createDataError(String message) {
-    return new DocfedException(ErrorCode.INVALID_QUERY, message);
+  static DocfedException createDataError(SqlState state, String message) {
+    return new StatementException(ErrorCode.INVALID_QUERY, state, message);
+  }
+
+  static DocfedException createInputError(SqlState state, String text, DataType type) {
+    return createDataError(state, "invalid input for type " + type + ": " + quote(text));
+  }
+
+  private static SqlState getInputState(DataType type) {
+    return type.isNumeric() || type.equals(DataType.BOOLEAN)
+        ? SqlState.INVALID_TEXT_REPRESENTATION
+        : SqlState.INVALID_DATETIME_FORMAT;
   }
 
   static DocfedException createUnsupportedError(String construct) {

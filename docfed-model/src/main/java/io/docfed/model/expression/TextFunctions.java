@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import com.google.common.primitives.ImmutableIntArray;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import io.docfed.model.value.Values;
 import java.util.List;
 import java.util.Set;
@@ -74,7 +75,8 @@ final class TextFunctions {
   /** The start is numbered from 1, and positions before 1 count toward the length. */
   static String substring(String text, long start, @Nullable Long length) {
     if (length != null && length < 0) {
-      throw SqlValues.createDataError("negative substring length not allowed");
+      throw SqlValues.createDataError(
+          SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
     }
     int size = (int) countCodePoints(text);
     int first = Math.clamp(start - 1, 0, size);
@@ -113,7 +115,8 @@ final class TextFunctions {
   /** Parts are numbered from 1, or from -1 at the end. */
   static String getPart(String text, String delimiter, long number) {
     if (number == 0) {
-      throw SqlValues.createDataError("the part number of split_part must not be zero");
+      throw SqlValues.createDataError(
+          SqlState.INVALID_PARAMETER_VALUE, "the part number of split_part must not be zero");
     }
     ImmutableIntArray starts = findOccurrences(text, delimiter);
     long index = number > 0 ? number - 1 : starts.length() + 1L + number;

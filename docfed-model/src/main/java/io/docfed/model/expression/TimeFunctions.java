@@ -1,6 +1,7 @@
 package io.docfed.model.expression;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.value.TimestampText;
 import java.math.BigDecimal;
@@ -23,7 +24,7 @@ final class TimeFunctions {
 
   /**
    * Parses ISO 8601 text as a DATE or TIMESTAMP. An offset converts a TIMESTAMP to UTC, and a DATE
-   * ignores the time of day. Returns null for any other text.
+   * ignores the time of day. Returns null for text of another form.
    */
   static @Nullable Object parse(String text, DataType type) {
     try {
@@ -35,7 +36,7 @@ final class TimeFunctions {
           ? parsed.localTime().toLocalDate()
           : checkYear(parsed.toUtc());
     } catch (DateTimeException _) {
-      return null;
+      throw SqlValues.createInputError(SqlState.DATETIME_FIELD_OVERFLOW, text, type);
     }
   }
 
@@ -132,6 +133,7 @@ final class TimeFunctions {
 
   private static DocfedException createUnitError(String function, String unit) {
     return SqlValues.createDataError(
+        SqlState.INVALID_PARAMETER_VALUE,
         function + " does not support the unit " + SqlValues.quote(unit));
   }
 
@@ -143,6 +145,7 @@ final class TimeFunctions {
   }
 
   private static DocfedException createYearError() {
-    return SqlValues.createDataError("date out of range: the year must be in 1.." + MAX_YEAR);
+    return SqlValues.createDataError(
+        SqlState.DATETIME_FIELD_OVERFLOW, "date out of range: the year must be in 1.." + MAX_YEAR);
   }
 }

@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import io.docfed.model.SqlState;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
@@ -82,7 +83,8 @@ final class TimeTemplate implements CompiledPattern {
 
   TimeTemplate(String template) {
     if (template.length() > MAX_LENGTH) {
-      throw SqlValues.createDataError("a template has at most " + MAX_LENGTH + " characters");
+      throw SqlValues.createDataError(
+          SqlState.INVALID_PARAMETER_VALUE, "a template has at most " + MAX_LENGTH + " characters");
     }
     Matcher match = TOKEN.matcher(template);
     while (match.find()) {

@@ -2,6 +2,7 @@ package io.docfed.model.expression;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.TimeTemplate.Token;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
@@ -36,15 +37,19 @@ final class TimeTemplateParser {
   }
 
   static LocalDateTime parse(String text, TimeTemplate template) {
+    TimeTemplateParser parser = new TimeTemplateParser(text);
+    SqlState state = SqlState.INVALID_DATETIME_FORMAT;
     try {
-      return new TimeTemplateParser(text).readTokens(template.getTokens());
+      parser.readTokens(template.getTokens());
+      state = SqlState.DATETIME_FIELD_OVERFLOW;
+      return parser.toTime();
     } catch (DateTimeException e) {
       throw SqlValues.createDataError(
-          SqlValues.quote(text) + " does not fit its template: " + e.getMessage());
+          state, SqlValues.quote(text) + " does not fit its template: " + e.getMessage());
     }
   }
 
-  private LocalDateTime readTokens(List<Token> tokens) {
+  private void readTokens(List<Token> tokens) {
     for (int i = 0; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       skipSpaces();
@@ -59,6 +64,9 @@ final class TimeTemplateParser {
     if (isTwelveHourClock && (hour < 1 || hour > 12)) {
       throw new DateTimeException("hour " + hour + " is invalid for the 12-hour clock");
     }
+  }
+
+  private LocalDateTime toTime() {
     int hourOfDay = isTwelveHourClock ? hour % 12 + (isAfternoon ? 12 : 0) : hour;
     return TimeFunctions.checkYear(
         LocalDateTime.of(year, month, day, hourOfDay, minute, second)

@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.value.ValueParser;
 import java.time.DateTimeException;
@@ -74,6 +75,7 @@ public final class TimeZones {
       // An offset beyond 18 hours is reported as an unknown zone.
     }
     throw SqlValues.createDataError(
+        SqlState.INVALID_PARAMETER_VALUE,
         "the time zone " + SqlValues.quote(name) + " is not known; use a name like Europe/Berlin");
   }
 

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import com.google.common.collect.ImmutableMap;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
@@ -80,6 +81,7 @@ final class AggregateAnalyzer {
     AggregateHandler handler = enclosing.getAggregates();
     if (handler == null) {
       throw SqlException.createInvalid(
+          SqlState.GROUPING_ERROR,
           call,
           "the aggregate "
               + arguments.getName()
@@ -143,7 +145,9 @@ final class AggregateAnalyzer {
     }
     if (!order.stream().allMatch(key -> values.contains(key.expression()))) {
       throw SqlException.createInvalid(
-          call, "with DISTINCT, an aggregate's ORDER BY must be an argument");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          call,
+          "with DISTINCT, an aggregate's ORDER BY must be an argument");
     }
     List<SortKey> completeOrder = new ArrayList<>(order);
     for (Expression value : values) {

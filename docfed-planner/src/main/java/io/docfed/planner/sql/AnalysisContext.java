@@ -2,6 +2,7 @@ package io.docfed.planner.sql;
 
 import com.google.common.primitives.Ints;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
@@ -241,7 +242,9 @@ final class AnalysisContext {
     Integer number = Ints.tryParse(node.getText().substring(1));
     if (number == null || number < 1 || number > MAX_PARAMETER_COUNT) {
       throw SqlException.createInvalid(
-          node, "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
+          SqlState.UNDEFINED_PARAMETER,
+          node,
+          "a parameter's number must be in 1.." + MAX_PARAMETER_COUNT);
     }
     parameterCount = Math.max(parameterCount, number);
     return number - 1;

@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
@@ -50,7 +51,8 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
 
   Expression checkNumber(Expression value) {
     if (!value.type().isNumeric()) {
-      throw SqlException.createInvalid(call, getName() + " needs a number, not " + value.type());
+      throw SqlException.createInvalid(
+          SqlState.UNDEFINED_FUNCTION, call, getName() + " needs a number, not " + value.type());
     }
     return value;
   }
@@ -62,7 +64,9 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
               ? "" + minimum
               : maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " or " + maximum;
       throw SqlException.createInvalid(
-          call, getName() + " takes " + expected + " argument(s), not " + size());
+          SqlState.UNDEFINED_FUNCTION,
+          call,
+          getName() + " takes " + expected + " argument(s), not " + size());
     }
   }
 }

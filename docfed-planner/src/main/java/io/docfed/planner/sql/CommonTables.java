@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.sql.grammar.SqlParser.CommonTableContext;
@@ -29,7 +30,9 @@ final class CommonTables {
         String name = Syntax.getName(table.identifier());
         if (definitions.put(name, new Definition(table, current)) != null) {
           throw SqlException.createInvalid(
-              table, "WITH defines " + SqlValues.quote(name) + " more than once");
+              SqlState.DUPLICATE_ALIAS,
+              table,
+              "WITH defines " + SqlValues.quote(name) + " more than once");
         }
         enclosing.getContext().countTable(table);
         current = current.defineTable(name, () -> analyze(name));

@@ -156,7 +156,7 @@ final class ExpressionAnalyzer {
             default -> null;
           };
     } catch (DocfedException e) {
-      throw SqlException.createInvalid(node, e.getMessage());
+      throw SqlException.locate(node, e);
     }
     return createLiteral(value);
   }

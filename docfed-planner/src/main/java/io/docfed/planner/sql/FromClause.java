@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Variable;
@@ -158,7 +159,8 @@ final class FromClause {
       IdentifierContext name = usingNames.get(i);
       Scope.Reference right = scope.resolveLocal(relation, name);
       if (sides.contains(right)) {
-        throw SqlException.createInvalid(name, "USING names " + name.getText() + " twice");
+        throw SqlException.createInvalid(
+            SqlState.DUPLICATE_COLUMN, name, "USING names " + name.getText() + " twice");
       }
       joinConditions.add(analyzeUsing(usingColumns.get(i), right, name, linked));
       sides.add(right);

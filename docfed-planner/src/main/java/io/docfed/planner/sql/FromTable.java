@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
@@ -201,7 +202,8 @@ record FromTable(
         }
       }
       throw collections.isEmpty()
-          ? SqlException.createInvalid(node, parent.getAlias() + " holds no collections")
+          ? SqlException.createInvalid(
+              SqlState.UNDEFINED_TABLE, node, parent.getAlias() + " holds no collections")
           : createNameError(
               "collection", node, collections.stream().map(OutputColumn::name).toList());
     }
@@ -228,6 +230,7 @@ record FromTable(
         String subject, IdentifierContext node, List<String> candidates) {
       String name = Syntax.getName(node);
       return SqlException.createInvalid(
+          SqlState.UNDEFINED_TABLE,
           node,
           "the %s %s does not exist%s"
               .formatted(

@@ -6,6 +6,7 @@ import static io.docfed.model.schema.DataType.NUMERIC;
 import static io.docfed.model.schema.DataType.VARCHAR;
 
 import com.google.common.collect.ImmutableMap;
+import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
@@ -100,7 +101,9 @@ final class FunctionAnalyzer {
         || call.filter != null
         || call.star != null) {
       throw SqlException.createInvalid(
-          call, "*, DISTINCT, ORDER BY and FILTER need an aggregate, which " + name + " is not");
+          SqlState.WRONG_OBJECT_TYPE,
+          call,
+          "*, DISTINCT, ORDER BY and FILTER need an aggregate, which " + name + " is not");
     }
     return function.apply(arguments);
   }

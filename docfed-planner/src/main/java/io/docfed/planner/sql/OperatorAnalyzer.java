@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.ScalarFunction;
@@ -26,7 +27,8 @@ final class OperatorAnalyzer {
   Expression analyzeSign(SignContext node) {
     Expression operand = types.resolve(analyzer.analyze(node.value()), DataType.NUMERIC, node);
     if (!operand.type().isNumeric() && !operand.type().equals(DataType.INTERVAL)) {
-      throw SqlException.createInvalid(node, "a sign needs a number, not " + operand.type());
+      throw SqlException.createInvalid(
+          SqlState.UNDEFINED_FUNCTION, node, "a sign needs a number, not " + operand.type());
     }
     if (node.operator.getText().equals("+")) {
       return operand;
@@ -177,6 +179,7 @@ final class OperatorAnalyzer {
       String operator, Expression left, Expression right, ParserRuleContext node) {
     return new SqlException(
         ErrorCode.INVALID_QUERY,
+        SqlState.UNDEFINED_FUNCTION,
         node instanceof BinaryContext binary ? binary.operator : node.getStart(),
         "the operator does not exist: " + left.type() + " " + operator + " " + right.type());
   }

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.ArrayText;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.InList;
@@ -155,7 +156,8 @@ final class PredicateAnalyzer {
             ? cast.type()
             : node instanceof PostfixCastContext cast ? cast.type() : null;
     if (typeNode != null && typeNode.array == null) {
-      throw SqlException.createInvalid(node, "ANY and ALL need an array or a subquery");
+      throw SqlException.createInvalid(
+          SqlState.WRONG_OBJECT_TYPE, node, "ANY and ALL need an array or a subquery");
     }
     ParserRuleContext array =
         typeNode == null ? node : Syntax.unwrap(node.getRuleContext(ParserRuleContext.class, 0));
@@ -189,7 +191,7 @@ final class PredicateAnalyzer {
           .forEach(text -> elements.add(ExpressionAnalyzer.createLiteral(text)));
       return elements;
     } catch (DocfedException e) {
-      throw SqlException.createInvalid(array, e.getMessage());
+      throw SqlException.locate(array, e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.QueryBlock;
@@ -52,7 +53,9 @@ final class QueryAnalyzer {
     List<OutputColumn> columns = new ArrayList<>(block.getColumns());
     if (names.identifier().size() > columns.size()) {
       throw SqlException.createInvalid(
-          names, "the table has " + columns.size() + " column(s), but more names are given");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          names,
+          "the table has " + columns.size() + " column(s), but more names are given");
     }
     for (int i = 0; i < names.identifier().size(); i++) {
       String name = Syntax.getName(names.identifier(i));

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
@@ -92,6 +93,7 @@ final class Scope {
   void add(Relation relation, ParserRuleContext node) {
     if (relations.stream().anyMatch(other -> other.getAlias().equals(relation.getAlias()))) {
       throw SqlException.createInvalid(
+          SqlState.DUPLICATE_ALIAS,
           node,
           "the table name "
               + SqlValues.quote(relation.getAlias())
@@ -200,6 +202,7 @@ final class Scope {
     Relation relation = findRelation(alias);
     if (relation == null) {
       throw SqlException.createInvalid(
+          SqlState.UNDEFINED_TABLE,
           names.getLast(),
           "the table "
               + SqlValues.quote(alias)
@@ -290,6 +293,7 @@ final class Scope {
   private static SqlException createColumnError(
       ParserRuleContext node, String name, Stream<Relation> candidates) {
     return SqlException.createInvalid(
+        SqlState.UNDEFINED_COLUMN,
         node,
         "the column "
             + SqlValues.quote(node.getText())
@@ -333,6 +337,7 @@ final class Scope {
         candidates.stream().filter(reference -> reference.column().name().equals(name)).toList();
     if (matches.size() > 1) {
       throw SqlException.createInvalid(
+          SqlState.AMBIGUOUS_COLUMN,
           node,
           "the column %s is ambiguous: both %s and %s have it"
               .formatted(

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import com.google.common.primitives.Ints;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Literal;
@@ -99,6 +100,7 @@ final class SelectAnalyzer {
 
   static SqlException createUngroupedError(ParserRuleContext node) {
     return SqlException.createInvalid(
+        SqlState.GROUPING_ERROR,
         node,
         SqlValues.quote(Syntax.getSourceText(node))
             + " reads a column that must appear in GROUP BY or in an aggregate");
@@ -203,7 +205,8 @@ final class SelectAnalyzer {
     for (ExpressionContext keyNode : select.groupBy) {
       Expression key = findOutputReference(keyNode, false);
       if (key != null && Expressions.contains(key, groupBy::isAggregateSlot)) {
-        throw SqlException.createInvalid(keyNode, "aggregates are not allowed in GROUP BY");
+        throw SqlException.createInvalid(
+            SqlState.GROUPING_ERROR, keyNode, "aggregates are not allowed in GROUP BY");
       }
       groupBy.addKey(key != null ? key : new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
     }
@@ -289,7 +292,9 @@ final class SelectAnalyzer {
       Integer position = Ints.tryParse(constant);
       if (position == null || position < 1 || position > columns.size()) {
         throw SqlException.createInvalid(
-            key, "a constant key must be a column position in 1.." + columns.size());
+            SqlState.INVALID_COLUMN_REFERENCE,
+            key,
+            "a constant key must be a column position in 1.." + columns.size());
       }
       matches = List.of(columns.get(position - 1));
     } else if (inner instanceof ColumnContext column && column.qualifier() == null) {
@@ -300,7 +305,9 @@ final class SelectAnalyzer {
     }
     if (matches.size() > 1) {
       throw SqlException.createInvalid(
-          key, "the output column " + SqlValues.quote(key.getText()) + " is ambiguous");
+          SqlState.AMBIGUOUS_COLUMN,
+          key,
+          "the output column " + SqlValues.quote(key.getText()) + " is ambiguous");
     }
     if (matches.isEmpty()) {
       return null;
@@ -338,7 +345,9 @@ final class SelectAnalyzer {
         (expression, item) -> {
           if (!outputs.contains(expression)) {
             throw SqlException.createInvalid(
-                item, "with SELECT DISTINCT, an ORDER BY key must be in the select list");
+                SqlState.INVALID_COLUMN_REFERENCE,
+                item,
+                "with SELECT DISTINCT, an ORDER BY key must be in the select list");
           }
           return distinct.addKey(expression);
         });
@@ -362,7 +371,8 @@ final class SelectAnalyzer {
     ExpressionAnalyzer constants = new ExpressionAnalyzer(new Scope(context), null);
     Expression count = constants.getTypes().resolve(constants.analyze(item), DataType.BIGINT, item);
     if (!count.type().isNumeric()) {
-      throw SqlException.createInvalid(item, "LIMIT and OFFSET need a number, not " + count.type());
+      throw SqlException.createInvalid(
+          SqlState.DATATYPE_MISMATCH, item, "LIMIT and OFFSET need a number, not " + count.type());
     }
     return constants.getTypes().cast(count, DataType.BIGINT, item);
   }

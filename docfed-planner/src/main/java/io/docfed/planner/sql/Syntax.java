@@ -2,6 +2,7 @@ package io.docfed.planner.sql;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
@@ -36,6 +37,9 @@ final class Syntax {
     if (!List.of(List.of(), List.of(SCHEMA_NAME), List.of(DATABASE_NAME, SCHEMA_NAME))
         .contains(actual)) {
       throw SqlException.createInvalid(
+          actual.size() == 2 && !actual.getFirst().equals(DATABASE_NAME)
+              ? SqlState.FEATURE_NOT_SUPPORTED
+              : SqlState.UNDEFINED_TABLE,
           names.getFirst(),
           "the schema %s does not exist; all tables are in %s.%s"
               .formatted(SqlValues.quote(String.join(".", actual)), DATABASE_NAME, SCHEMA_NAME));

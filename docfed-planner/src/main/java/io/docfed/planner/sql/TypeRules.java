@@ -2,6 +2,7 @@ package io.docfed.planner.sql;
 
 import com.google.common.primitives.Ints;
 import io.docfed.model.DocfedException;
+import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Literal;
@@ -49,6 +50,11 @@ final class TypeRules {
   /** Returns the widest type of the operands, which is VARCHAR if all are untyped. */
   static DataType getCommonType(
       List<Expression> operands, String construct, ParserRuleContext node) {
+    return getCommonType(operands, construct, SqlState.DATATYPE_MISMATCH, node);
+  }
+
+  private static DataType getCommonType(
+      List<Expression> operands, String construct, SqlState mismatchState, ParserRuleContext node) {
     DataType common = null;
     for (Expression operand : operands) {
       DataType type = unconstrain(operand.type());
@@ -57,6 +63,7 @@ final class TypeRules {
       }
       if (common != null && !isComparable(common, type)) {
         throw SqlException.createInvalid(
+            mismatchState,
             node,
             construct + " cannot combine the types " + common + " and " + type + "; add a CAST");
       }
@@ -81,7 +88,7 @@ final class TypeRules {
    * wherever that is exact, for the view rewriter.
    */
   List<Expression> resolveAll(List<Expression> operands, String construct, ParserRuleContext node) {
-    DataType type = getCommonType(operands, construct, node);
+    DataType type = getCommonType(operands, construct, SqlState.UNDEFINED_FUNCTION, node);
     // The first operand is compared with each of the others.
     boolean hasVariableDate =
         operands.stream()
@@ -149,7 +156,9 @@ final class TypeRules {
     DataType actual = unconstrain(resolved.type());
     if (!isComparable(actual, type) || actual.kind().compareTo(type.kind()) > 0) {
       throw SqlException.createInvalid(
-          node, usage + " must be of type " + type + ", not " + actual);
+          type.equals(DataType.BOOLEAN) ? SqlState.DATATYPE_MISMATCH : SqlState.UNDEFINED_FUNCTION,
+          node,
+          usage + " must be of type " + type + ", not " + actual);
     }
     return actual.equals(type) || type.equals(DataType.BIGINT)
         ? resolved
@@ -176,7 +185,8 @@ final class TypeRules {
     boolean isBooleanAndInteger =
         Set.of(DataType.BOOLEAN, DataType.INTEGER).containsAll(List.of(actual, type));
     if (!(actual.isText() || type.isText() || isComparable(actual, type) || isBooleanAndInteger)) {
-      throw SqlException.createInvalid(node, "cannot cast type " + actual + " to " + type);
+      throw SqlException.createInvalid(
+          SqlState.CANNOT_COERCE, node, "cannot cast type " + actual + " to " + type);
     }
     if (actual.equals(type)) {
       return resolved;
@@ -216,7 +226,7 @@ final class TypeRules {
           ? castInZone(result, type)
           : result;
     } catch (DocfedException e) {
-      throw SqlException.createInvalid(node, e.getMessage());
+      throw SqlException.locate(node, e);
     }
   }
 
@@ -264,6 +274,7 @@ final class TypeRules {
     int scale = node.NUMBER().size() > 1 ? getModifier(node, 1) : 0;
     if (precision < 1 || precision > MAX_DECIMAL_PRECISION || scale > precision) {
       throw SqlException.createInvalid(
+          SqlState.INVALID_PARAMETER_VALUE,
           node,
           "DECIMAL needs a precision in 1.." + MAX_DECIMAL_PRECISION + " and a scale up to it");
     }

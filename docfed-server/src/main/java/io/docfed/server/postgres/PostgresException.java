@@ -2,6 +2,8 @@ package io.docfed.server.postgres;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
+import io.docfed.model.StatementException;
 import io.docfed.planner.sql.SqlException;
 
 /** An error with a SQLSTATE that has no counterpart among the engine's error codes. */
@@ -41,6 +43,10 @@ public final class PostgresException extends DocfedException {
   static String getSqlState(DocfedException failure) {
     if (failure instanceof PostgresException specific) {
       return specific.sqlState;
+    }
+    SqlState state = StatementException.findSqlState(failure);
+    if (state != null) {
+      return state.getCode();
     }
     return switch (failure.getCode()) {
       case INVALID_QUERY -> failure instanceof SqlException ? SYNTAX_ERROR : "22000";

@@ -18,6 +18,7 @@ import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.PostgresServer;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -212,10 +213,24 @@ class PostgresConformanceTest {
         "SELECT 1 FROM dossiers JOIN parties USING (dossier_id, dossier_id)",
         "SELECT count(*) FROM dossiers d WHERE (SELECT amount FROM payments p WHERE p.dossier_id = d.dossier_id) = 99"
       })
-  void bothRefuseInvalidStatements(String sql) {
+  void bothRefuseInvalidStatements(String sql) throws SQLException {
     assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION))
         .isInstanceOf(SQLException.class);
     federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
+    ApiClient client = federation.getClient(0);
+    String url = "jdbc:postgresql://127.0.0.1:" + (client.address().getPort() + 1) + "/docfed";
+    try (Connection docfed = DriverManager.getConnection(url, "admin", client.token())) {
+      assertThat(findSqlState(docfed, sql)).isEqualTo(findSqlState(postgres, sql));
+    }
+  }
+
+  private static String findSqlState(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return null;
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
   }
 
   static Stream<Arguments> listCombinations() {
