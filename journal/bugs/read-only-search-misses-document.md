@@ -10,8 +10,10 @@
 
 **Fix.** `ReadOnlyUnionOperator` lists the candidates of all operands with one `Subquery.FindAny`, which a store runs in one transaction, and decides each candidate on one fetch.
 
-Pages are not fixed. A cursor keeps no state in the cluster, and a read-only source cannot be read at an earlier state. If a document's sort key moves from after the cursor to before it, the next page can omit it, return it out of order, or fail. To notice the move, each page would have to read all earlier rows again, and it could not tell the move from an insert. Paging through a table that receives inserts would then always fail. Pages in identity order, and one large page, have no such gap.
+A cursor keeps no state in the cluster, and a read-only source cannot be read at an earlier state. So if each row is a document, and its sort key is read-only, the cursor carries the ids of the next 10,000 rows in the order of one read (`PlannedOrder`). Later pages fetch those ids, and apply the filter again. Each document comes once, at the page that its earlier key gave it.
 
-**Test.** `ReadOnlyDifferentialTest`, and `OwnerTransactionTest.findsAlternativesInOneSnapshot` of the JDBC store.
+A changed document can still be repeated or omitted where one such list ends and the next begins, after an `OFFSET`, and in pages of joined rows or groups. Two other designs were rejected without being built. Verifying the earlier rows on each page cannot tell a moved document from an inserted one, so paging through a table that receives inserts would always fail. Carrying the returned ids would put inserted documents on later pages, out of order.
 
-**Cost.** A disjunction over one read-only source fetches the tested fields of its candidates.
+**Test.** `ReadOnlyDifferentialTest`, `ReadOnlyPagesTest`, and `OwnerTransactionTest.findsAlternativesInOneSnapshot` of the JDBC store.
+
+**Cost.** A disjunction over one read-only source fetches the tested fields of its candidates. The first page of such an order sorts 10,000 further keys, and its cursor is larger. Not measured.

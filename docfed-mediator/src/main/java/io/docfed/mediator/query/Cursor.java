@@ -41,8 +41,14 @@ record Cursor(
    * @param lastSortKey null if it is too large to keep, or depends on which sources answer. The
    *     next page then skips rowCount rows
    * @param rowsHash of the rows of all pages so far, if a later page may have to verify them
+   * @param plannedOrder if not null, the next pages show its documents, and lastSortKey follows
+   *     them
    */
-  record Position(long rowCount, @Nullable Object @Nullable [] lastSortKey, long rowsHash) {
+  record Position(
+      long rowCount,
+      @Nullable Object @Nullable [] lastSortKey,
+      long rowsHash,
+      @Nullable PlannedOrder plannedOrder) {
     private static final int MAX_KEY_BYTES = 128 << 10;
 
     static boolean canKeep(@Nullable Object[] sortKey) {
@@ -59,6 +65,11 @@ record Cursor(
     SqlValueCodec.write(
         output, position.lastSortKey() == null ? null : Arrays.asList(position.lastSortKey()));
     output.writeSignedVarLong(position.rowsHash());
+    PlannedOrder plannedOrder = position.plannedOrder();
+    output.writeBoolean(plannedOrder != null);
+    if (plannedOrder != null) {
+      plannedOrder.write(output);
+    }
     SqlValueCodec.writeAll(output, unreachableSources.toArray());
     SqlValueCodec.writeAll(output, excludedShards.toArray());
     output.writeVarLong(fieldCount);
@@ -73,7 +84,8 @@ record Cursor(
         new Position(
             input.readVarLong(),
             SqlValueCodec.read(input) instanceof List<?> key ? key.toArray() : null,
-            input.readSignedVarLong()),
+            input.readSignedVarLong(),
+            input.readBoolean() ? PlannedOrder.read(input) : null),
         SqlValueCodec.readStrings(input),
         SqlValueCodec.readStrings(input),
         input.readVarInt(),

@@ -14,15 +14,20 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.logical.SelectPlan;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a page to the earlier ones. A sort key resumes a result only if rows keep their keys when
  * others appear or disappear. Where they do not, a page that may be partial computes the earlier
- * rows again, and is refused unless they are those that were returned.
+ * rows again, and is refused unless they are those that were returned. An order that a read-only
+ * source can change is continued by a {@link PlannedOrder}.
  */
 final class PageSequence {
   private final PreparedQuery query;
@@ -31,6 +36,12 @@ final class PageSequence {
   private final QueryContext context;
   private final boolean isVerified;
   private final ByteWriter encodedRow = new ByteWriter();
+  private final Pipeline.Environment environment;
+
+  /** The index of the identity among the sort keys if this page plans the next ones, or -1. */
+  private final int identityIndex;
+
+  private final Set<Object> returnedIds = new HashSet<>();
   private long rowsHash;
 
   /** The previous position is null for the first page. */
@@ -38,23 +49,40 @@ final class PageSequence {
       PreparedQuery query,
       QueryRequest request,
       Cursor.@Nullable Position previous,
-      QueryContext context) {
+      QueryContext context,
+      Pipeline.Environment environment) {
+    this.environment = environment;
     this.query = query;
     this.request = request;
     this.previous = previous;
     this.context = context;
     isVerified = request.allowPartial() && request.pageSize() != QueryRequest.UNPAGED;
+    identityIndex =
+        findPlannedOrder() == null && request.pageSize() <= PlannedOrder.MAX_ID_COUNT
+            ? PlannedOrder.findIdentityKey(query, environment.reader())
+            : -1;
     rowsHash = previous == null || getReplayedCount() > 0 ? 0 : previous.rowsHash();
   }
 
+  private @Nullable PlannedOrder findPlannedOrder() {
+    return previous == null ? null : previous.plannedOrder();
+  }
+
   private long getReplayedCount() {
-    return isVerified && previous != null && previous.lastSortKey() == null
+    return isVerified
+            && previous != null
+            && previous.lastSortKey() == null
+            && findPlannedOrder() == null
         ? previous.rowCount()
         : 0;
   }
 
   /** Returns the pipeline whose tuples {@link #skipReturnedRows} takes. */
-  Pipeline createPipeline(Pipeline.Environment environment) {
+  Pipeline createPipeline() {
+    PlannedOrder planned = findPlannedOrder();
+    if (planned != null) {
+      return new Pipeline(planned.restrict(query, request.pageSize()), request, null, environment);
+    }
     long replayedCount = getReplayedCount();
     return replayedCount == 0
         ? new Pipeline(query, request, previous, environment)
@@ -71,7 +99,7 @@ final class PageSequence {
     if (replayedCount == 0) {
       return;
     }
-    Iterators.limit(tuples, Ints.saturatedCast(replayedCount)).forEachRemaining(this::addRow);
+    Iterators.limit(tuples, Ints.saturatedCast(replayedCount)).forEachRemaining(this::hashRow);
     if (rowsHash == Objects.requireNonNull(previous).rowsHash()) {
       return;
     }
@@ -89,8 +117,17 @@ final class PageSequence {
             failedSources, "the order of the earlier pages depends on their data");
   }
 
-  /** Adds what the client sees of a row to the hash. */
+  /** Records a row of this page. */
   void addRow(@Nullable Object[] tuple) {
+    // The last page of whole documents has no sort keys.
+    if (identityIndex >= 0 && identityIndex < tuple.length) {
+      returnedIds.add(Objects.requireNonNull(tuple[identityIndex]));
+    }
+    hashRow(tuple);
+  }
+
+  /** Adds what the client sees of a row to the hash. */
+  private void hashRow(@Nullable Object[] tuple) {
     if (!isVerified) {
       return;
     }
@@ -111,20 +148,67 @@ final class PageSequence {
             .asLong();
   }
 
-  /** Returns the cursor that follows this page's rowCount rows. */
-  Cursor createCursor(
-      long rowCount, @Nullable Object[] lastSortKey, Snapshot snapshot, LogPosition logPosition) {
+  /**
+   * Returns the cursor that follows this page's rowCount rows, or null if it is the last.
+   *
+   * @param lastSortKey that of the last row, if the pipeline had a further one
+   */
+  @Nullable Cursor createCursor(
+      long rowCount,
+      @Nullable Object @Nullable [] lastSortKey,
+      Snapshot snapshot,
+      Supplier<LogPosition> logPosition) {
+    PlannedOrder planned = findPlannedOrder();
+    @Nullable Object[] nextKey = lastSortKey;
+    if (planned != null) {
+      if (!planned.hasMore() && planned.ids().size() <= request.pageSize()) {
+        return null;
+      }
+      nextKey = Objects.requireNonNull(previous).lastSortKey();
+      planned = planned.skipPage(request.pageSize());
+    } else if (lastSortKey == null) {
+      return null;
+    } else if (identityIndex >= 0) {
+      PlannedOrder.Planned next =
+          environment
+              .context()
+              .getMeter()
+              .runMetered(() -> Optional.ofNullable(planNextPages(rowCount)))
+              .orElse(null);
+      if (next == null) {
+        return null;
+      }
+      nextKey = next.lastSortKey();
+      planned = next.order();
+    }
     boolean keepsKey =
-        Cursor.Position.canKeep(lastSortKey) && !(isVerified && query.hasDependentSortKey());
+        nextKey != null
+            && Cursor.Position.canKeep(nextKey)
+            && !(isVerified && query.hasDependentSortKey());
     return new Cursor(
         request.withSnapshot(snapshot.number()),
         new Cursor.Position(
             rowCount + (previous == null ? 0 : previous.rowCount()),
-            keepsKey ? lastSortKey : null,
-            rowsHash),
+            keepsKey ? nextKey : null,
+            rowsHash,
+            planned),
         context.getUnreachableSources(),
         keepsKey ? List.of() : context.listMissingShards().stream().map(Shard::getName).toList(),
         Cursor.countFields(query.getAccess().getSchema()),
-        logPosition);
+        logPosition.get());
+  }
+
+  /** Reads the order again from this page's start, so that a document may have moved either way. */
+  private PlannedOrder.@Nullable Planned planNextPages(long rowCount) {
+    Pipeline keys =
+        new Pipeline(
+            PlannedOrder.selectSortKeys(query),
+            request.withPageSize(rowCount + PlannedOrder.MAX_ID_COUNT),
+            previous,
+            environment);
+    return PlannedOrder.collect(
+        Iterators.filter(keys.open(), key -> !returnedIds.contains(key[identityIndex])),
+        identityIndex,
+        keys.getRemainingCount() - rowCount);
   }
 }

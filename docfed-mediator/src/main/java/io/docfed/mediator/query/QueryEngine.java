@@ -182,17 +182,15 @@ public final class QueryEngine implements QueryService {
     StatementBinder binder = new StatementBinder(statement, request, pageReaders, operators, slots);
     PreparedQuery query = binder.bind();
     DocumentReader reader = pageReaders.open(query, slots, request.allowPartial());
-    PageSequence pages = new PageSequence(query, request, position, context);
-    Pipeline pipeline = pages.createPipeline(new Pipeline.Environment(reader, operators, slots));
+    PageSequence pages =
+        new PageSequence(
+            query, request, position, context, new Pipeline.Environment(reader, operators, slots));
+    Pipeline pipeline = pages.createPipeline();
     PageResult.Summarizer summarizer =
         (rowCount, lastSortKey) -> {
-          String nextCursor =
-              lastSortKey == null
-                  ? null
-                  : cursors.encode(
-                      pages.createCursor(
-                          rowCount, lastSortKey, snapshot, snapshots.getKnownPosition()),
-                      user);
+          Cursor next =
+              pages.createCursor(rowCount, lastSortKey, snapshot, snapshots::getKnownPosition);
+          String nextCursor = next == null ? null : cursors.encode(next, user);
           return summarize(snapshot, nextCursor, query.getAccess(), context);
         };
     PageResult page = new PageResult(query, request, pipeline, pages, operators, summarizer);
