@@ -6,7 +6,7 @@
 
 **Cause.** The mediator assumes that a partition holds items only of its own headers. Read-only PostgreSQL and MongoDB enforce that, but managed PostgreSQL did not.
 
-**Fix.** Managed PostgreSQL partitions now hide items without a header too, which also repairs clusters that already have such a document. The create is refused. Hiding has a trap, which MongoDB already had: a large drop deletes the header before the items, so a read at an older snapshot missed the items that were still stored. `SnapshotRead` therefore reads changed documents with their hidden rows.
+**Fix.** Managed PostgreSQL partitions now hide items without a header too, which also repairs clusters that already have such a document. The create is refused. So is the adoption of such items, but not the start of a partition that has applied a commit, or a restore of such a cluster would never become ready. Hiding has a trap, which MongoDB already had: a large drop deletes the header before the items, so a read at an older snapshot missed the items that were still stored. `SnapshotRead` therefore reads changed documents with their hidden rows.
 
 **Test.** `HiddenRowsTest` of both stores, and `OrphanRowsWriteTest`.
 

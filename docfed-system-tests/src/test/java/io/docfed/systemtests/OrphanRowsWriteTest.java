@@ -86,6 +86,23 @@ class OrphanRowsWriteTest {
         .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(name)));
   }
 
+  /** Earlier releases let a create leave such rows, and a restore repeats the check of the ids. */
+  @Test
+  void partitionInUseStartsWithHiddenItemsOfAnotherPartitionsDocument() throws Exception {
+    create(50, "S", "").requireSuccess();
+    assertAnswer("SELECT count(*) AS value FROM orders WHERE id = 50", "1");
+    federation.stopSource("south");
+    fixture
+        .getServer()
+        .execute(
+            "south",
+            "SET docfed.writer = on; INSERT INTO lines VALUES (4, 9); DELETE FROM docfed.journal WHERE key LIKE 'partition-checked%'");
+
+    federation.startStoppedSources();
+
+    assertAnswer("SELECT count(*) AS value FROM lines WHERE id = 4", "0");
+  }
+
   @Test
   void createJoinsStoredItemsOnlyInTheirPartitionAndWithoutItemsOfItsOwn() {
     assertThat(create(10, "N", "").requireError(409, "ALREADY_EXISTS"))

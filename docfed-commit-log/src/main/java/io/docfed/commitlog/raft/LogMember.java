@@ -167,6 +167,8 @@ final class LogMember {
     Command decoded = Command.read(new ByteReader(command));
     if (decoded instanceof Command.UploadImport upload) {
       checkFreeSpace((upload.id().index() + 1) * upload.bytes().length);
+    } else if (decoded instanceof Command.Upload) {
+      checkFreeSpace(MIN_FREE_BYTES);
     }
     Task task =
         getLeadership()
@@ -183,15 +185,15 @@ final class LogMember {
   }
 
   /**
-   * A full disk would stop all members. An import also needs room in the Raft log, and to compact.
+   * A full disk would stop all members. An upload also needs room in the Raft log, and to compact.
    */
-  private void checkFreeSpace(long importBytes) {
-    long requiredBytes = Math.min(MIN_FREE_BYTES + importBytes, MAX_REQUIRED_FREE_BYTES);
+  private void checkFreeSpace(long uploadBytes) {
+    long requiredBytes = Math.min(MIN_FREE_BYTES + uploadBytes, MAX_REQUIRED_FREE_BYTES);
     long freeBytes = directory.toFile().getUsableSpace();
     if (freeBytes < requiredBytes) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the commit log's disk is too full to keep this import: %d bytes are free, and it needs %d"
+          "the commit log's disk is too full to keep this upload: %d bytes are free, and it needs %d"
               .formatted(freeBytes, requiredBytes));
     }
   }

@@ -83,7 +83,7 @@ final class OrphanRowCheck {
       } else if (collections.contains(rows.fragment())) {
         throw createRefusal(
             rows,
-            "create has others; create the document without %s, and then amend it"
+            "create has items of their collection; create the document without %s, and then amend it"
                 .formatted(rows.fragment()));
       } else if (headerRow != null) {
         if (source.readOnly() || !hasSuppliedValues(source, headerRow, header)) {
@@ -188,8 +188,7 @@ final class OrphanRowCheck {
   private DocfedException createRefusal(StoredRows rows, String reason) {
     return new DocfedException(
         ErrorCode.ALREADY_EXISTS,
-        "source %s already has rows of %s with %s %s, and %s"
-            .formatted(
-                rows.source(), rows.fragment(), federation.getSchema().identityName(), id, reason));
+        "source %s already has rows with %s %s, and %s"
+            .formatted(rows.source(), federation.getSchema().identityName(), id, reason));
   }
 }

@@ -108,8 +108,10 @@ final class PartitionCheck {
       while (viewIndex < views.size()) {
         Fragment fragment = views.get(viewIndex).fragment();
         Selection page = Selection.of(Atom.of(fragment)).withRange(remainingRange);
+        // Hidden items do no harm, so only a database that its owner can still correct is refused.
         boolean includesOrphans =
-            !fragment.isHeader()
+            storage.call(data -> data.versions.getPosition()) == 0
+                && !fragment.isHeader()
                 && !shard.source().readOnly()
                 && !shard.source().getHeaderSelection().isEmpty();
         IdList ids =
