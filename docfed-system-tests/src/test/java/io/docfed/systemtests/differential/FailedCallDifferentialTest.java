@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FailedCallDifferentialTest {
   private static final int QUERY_COUNT = 60;
 
+  /** Later seeds have read-only sources too. */
+  private static final int MANAGED_SEED_COUNT = 6;
+
   /** Of a query with more calls, this many are drawn. */
   private static final int MAX_FAILED_CALL_COUNT = 16;
 
@@ -60,7 +63,7 @@ class FailedCallDifferentialTest {
   }
 
   static LongStream listSeeds() {
-    return DifferentialTest.listSeeds(1, 6);
+    return DifferentialTest.listSeeds(1, MANAGED_SEED_COUNT + 3);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -73,6 +76,7 @@ class FailedCallDifferentialTest {
     config.putObject("materialized_views");
     for (JsonNode source : config.get("sources")) {
       source.withObjectProperty("capabilities").put("max_bound_ids", draws.drawOneOf(3, 7, 20));
+      ((ObjectNode) source).put("read_only", seed > MANAGED_SEED_COUNT && draws.drawBernoulli(50));
     }
     List<JsonNode> documents =
         draws.drawSubset(schema.identity().values(), 85).stream()
