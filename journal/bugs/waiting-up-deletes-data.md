@@ -8,7 +8,7 @@
 
 **Cause.** `ClusterStartup` took an unavailable commit log for an empty one unless every node had been ready.
 
-**Fix.** The directory is deleted only on proof. Either no commit-log node, or no other node, ever started; or, after the mediators and sources have stopped, the log has no commit and no user, and the command itself takes commit 1, so that a staged import cannot commit after the check. A log whose processes all run gets 30 s to elect a leader.
+**Fix.** The directory is deleted only on proof. Either no commit-log node, or no other node, ever started; or, after the mediators and sources have stopped, no commit touches a shard, the log has no user, and the command itself takes the next commit, so that a staged import cannot commit after the check. A log whose processes all run gets 30 s to elect a leader.
 
 **Test.** `FirstStartTest.stopDuringTheFirstStartKeepsAnImport`.
 

@@ -107,7 +107,8 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     CustomsDataSet.createGenerator(CustomsDataSet.createParameters(seed, dossierCount));
-    ClusterConfig previous = new ClusterDirectory(path).findConfig();
+    ClusterConfig previous =
+        new ClusterDirectory(path).holdsCluster() ? ClusterDirectory.open(path).loadConfig() : null;
     boolean isNew = previous == null;
     int port = LocalLayout.choosePort(requestedPort, previous);
     try (DemoDatabases databases = new DemoDatabases(path, port + LocalLayout.DATABASE_OFFSET);

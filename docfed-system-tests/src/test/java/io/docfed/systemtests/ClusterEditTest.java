@@ -57,7 +57,10 @@ class ClusterEditTest {
         .put("view", "SELECT id, * FROM orders WHERE region = 'S'")
         .withObject("/store/options")
         .put("unknown", true);
-    assertThat(runUp(added).standardError()).contains("node south exited");
+    // This edit is made in the deployed file, which then no longer fits the cluster file.
+    ClusterFile.writeYaml(cluster.getDataDirectory().resolve("federation.yaml"), added);
+    cluster.runCommand("cluster", "down").requireSuccess();
+    assertThat(cluster.runCommand("cluster", "up").standardError()).contains("node south exited");
 
     runUp(original).requireSuccess();
     assertThat(listIds()).containsExactly("100", "1");

@@ -81,7 +81,12 @@ class DefinitionTest {
     Polling.waitUntil(
         "the node names the field",
         () -> client.listUnreadySourceNodes().toString().contains("field number of items"));
-    federation.eraseNode("warehouse-s0-r0");
+    federation.startNode(
+        "warehouse-s0-r0",
+        parseEdited("shards: 3", "shards: [{shards: 2}, {from: 5000, shards: 1}]"));
+    Polling.waitUntil(
+        "the node names the shard count",
+        () -> client.listUnreadySourceNodes().toString().contains("changed from 3 to 2"));
     federation.restartNodes(parseEdited(), "warehouse-s0-r0");
     client.waitUntilSourcesAreReachable();
     assertThat(client.sendQuery(SEARCH).requireSuccess().get("rows")).isEqualTo(expectedRows);

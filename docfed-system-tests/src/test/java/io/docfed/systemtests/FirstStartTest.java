@@ -10,7 +10,9 @@ import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
+import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.ProcessCluster;
+import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,23 @@ class FirstStartTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.standardError()).contains(fileName);
     assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void failedImportCanBeRepeatedOverAdoptedRows() throws Exception {
+    try (PostgresServer postgres = PostgresServer.start()) {
+      ObjectNode federation = RegionDatabases.createDatabases(postgres.getServer());
+      federation.withObjectProperty("sources").remove("south");
+      ClusterFile.writeYaml(cluster.resolvePath("federation.yaml"), federation);
+      Path file = Files.writeString(cluster.resolvePath("orders.jsonl"), "malformed\n");
+      assertThat(cluster.runUp("--import", file.toString()).standardError()).contains("line 1");
+
+      Files.writeString(file, "{\"id\": 5, \"region\": \"N\", \"reference\": \"5\"}");
+      cluster.runUp("--no-warm-up", "--import", file.toString()).requireSuccess();
+
+      assertThat(cluster.createClient(0).sendQuery("SELECT id FROM orders").getColumn("id"))
+          .hasSize(5);
+    }
   }
 
   @Test

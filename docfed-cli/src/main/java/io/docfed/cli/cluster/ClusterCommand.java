@@ -39,7 +39,7 @@ public final class ClusterCommand {
       @Mixin DataDirectoryOption dataDirectory,
       @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names)
       throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       cluster.getProcesses().stopNodes(selectNodes(cluster, names));
     }
   }
@@ -71,7 +71,7 @@ public final class ClusterCommand {
   @Command(name = "down", description = "Stop all nodes of this machine. Their data stays.")
   void stopCluster(@Mixin DataDirectoryOption dataDirectory)
       throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       Progress progress = new Progress("Stopping");
       cluster.stopAllNodes();
       progress.finish(cluster.getLocalNodes().size() + " nodes down");

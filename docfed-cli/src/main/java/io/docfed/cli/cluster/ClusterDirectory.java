@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.model.config.ConfigException;
 import io.docfed.source.node.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -103,9 +104,32 @@ public record ClusterDirectory(Path path) {
         getAdminTokenFile());
   }
 
-  /** Returns the configuration, or null if the directory holds no cluster. */
+  /**
+   * Returns the configuration that a command last wrote, or null if the directory holds no cluster.
+   * The federation file may have been edited since, and need not fit the cluster file.
+   */
   public @Nullable ClusterConfig findConfig() throws IOException {
-    return holdsCluster() ? open(path).loadConfig() : null;
+    return holdsCluster() ? open(path).loadWrittenConfig() : null;
+  }
+
+  ClusterConfig loadWrittenConfig() throws IOException {
+    try {
+      return ClusterConfig.load(
+          getClusterFile(),
+          Files.exists(getWrittenFederationFile()) ? getWrittenFederationFile() : null);
+    } catch (ConfigException _) {
+      // The operator has edited both files.
+      return loadConfig();
+    }
+  }
+
+  /** Returns the copy of the federation file for which the cluster file was written. */
+  private Path getWrittenFederationFile() {
+    return getRunDirectory().resolve(FEDERATION_FILE);
+  }
+
+  void saveWrittenFederation(String federationText) throws IOException {
+    DurableFiles.writeString(getWrittenFederationFile(), federationText);
   }
 
   public ClusterConfig loadConfig() throws IOException {

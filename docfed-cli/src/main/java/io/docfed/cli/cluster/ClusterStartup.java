@@ -3,7 +3,10 @@ package io.docfed.cli.cluster;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -95,7 +98,7 @@ public final class ClusterStartup implements AutoCloseable {
       cluster
           .getProcesses()
           .stopNodes(
-              directory.listLocalNodes(directory.loadConfig()).stream()
+              directory.listLocalNodes(directory.loadWrittenConfig()).stream()
                   .filter(node -> !initiallyRunningNames.contains(node.getName()))
                   .toList());
       if (isDisposable) {
@@ -144,11 +147,23 @@ public final class ClusterStartup implements AutoCloseable {
     }
   }
 
-  /** Takes commit 1, so that an import that is already staged cannot commit after the check. */
+  /**
+   * Takes the next commit, so that an import that is already staged cannot commit after the check.
+   * An earlier commit without a shard, such as that of an adoption, has stored nothing.
+   */
   private static boolean trySealEmptyLog(CommitLog log, Deadline deadline) {
-    return log.readSnapshot(deadline).number() == 0
-        && Accounts.decode(log.readMetadata(deadline)).usersByName().isEmpty()
-        && log.commitImport("discard", 0, Map.of(), _ -> true, deadline) == 1;
+    long head = log.readSnapshot(deadline).number();
+    for (LogPosition position = LogPosition.START; position.number() < head; ) {
+      CommitPage page = log.readCommits(null, position, deadline);
+      for (Commit commit : page.commits()) {
+        if (!(commit instanceof Commit.Import empty && empty.manifestsByShard().isEmpty())) {
+          return false;
+        }
+      }
+      position = page.position();
+    }
+    return Accounts.decode(log.readMetadata(deadline)).usersByName().isEmpty()
+        && log.commitImport("discard", head, Map.of(), _ -> true, deadline) == head + 1;
   }
 
   private boolean hasAnyStarted(List<NodeConfig> nodes) {

@@ -50,17 +50,27 @@ public final class LocalCluster implements AutoCloseable {
   /** What {@link #configure} and the nodes create for a new cluster. Empty for an existing one. */
   private final List<Path> createdPaths;
 
-  private LocalCluster(ClusterDirectory directory, List<Path> createdPaths) throws IOException {
+  private LocalCluster(ClusterDirectory directory, ClusterConfig config, List<Path> createdPaths)
+      throws IOException {
     this.createdPaths = createdPaths;
     this.directory = directory;
-    config = directory.loadConfig();
+    this.config = config;
     localNodes = directory.listLocalNodes(config);
     processes = new NodeProcesses(directory, config);
     connection = new ClusterConnection(config);
   }
 
   public static LocalCluster open(Path path) throws IOException {
-    return new LocalCluster(ClusterDirectory.open(path), List.of());
+    ClusterDirectory directory = ClusterDirectory.open(path);
+    return new LocalCluster(directory, directory.loadConfig(), List.of());
+  }
+
+  /**
+   * Opens the cluster to inspect or stop its nodes, also while its federation file is being edited.
+   */
+  static LocalCluster openAsWritten(Path path) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(path);
+    return new LocalCluster(directory, directory.loadWrittenConfig(), List.of());
   }
 
   /**
@@ -88,6 +98,8 @@ public final class LocalCluster implements AutoCloseable {
       preamble = ClusterDirectory.formatPreamble(Tokens.hashToken(token));
     } else {
       checkUpdate(directory, previous, federation, nodes);
+      // The command can then be repeated if it stops between the writes of the two files.
+      directory.saveWrittenFederation(previous.federationText());
       // Keeps the sections that an operator added, such as the mediator's settings.
       preamble =
           Files.readString(directory.getClusterFile())
@@ -97,7 +109,8 @@ public final class LocalCluster implements AutoCloseable {
     }
     directory.writeConfig(
         preamble + ClusterConfig.formatPlacement(federation, nodes), federationText);
-    return new LocalCluster(directory, createdPaths);
+    directory.saveWrittenFederation(federationText);
+    return new LocalCluster(directory, directory.loadConfig(), createdPaths);
   }
 
   /** Returns whether {@link #configure} created this cluster. */

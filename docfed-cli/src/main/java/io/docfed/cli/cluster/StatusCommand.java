@@ -27,7 +27,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       if (shouldWait) {
         cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));
       }

@@ -53,6 +53,11 @@ public record ClusterConfig(
 
   /** Loads and validates a cluster file. Relative paths in it start at its directory. */
   public static ClusterConfig load(Path file) throws IOException {
+    return load(file, null);
+  }
+
+  /** Uses {@code replacement}, unless it is null, instead of the federation file that is named. */
+  public static ClusterConfig load(Path file, @Nullable Path replacement) throws IOException {
     ConfigNode root = ConfigNode.load(file);
     if (root.find("document").isPresent()) {
       throw root.createError(
@@ -60,7 +65,9 @@ public record ClusterConfig(
     }
     root.checkKeys(
         "federation", "secret_file", "admin_token_sha256", "tls", "mediator", "shards", "nodes");
-    Path federationFile = file.resolveSibling(root.get("federation").asString());
+    Path federationFile =
+        Objects.requireNonNullElse(
+            replacement, file.resolveSibling(root.get("federation").asString()));
     Federation declared = FederationLoader.load(federationFile);
     Map<String, ConfigNode> shards = root.getMap("shards");
     shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
+import io.docfed.source.node.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -97,8 +98,9 @@ public final class NodeDirectory implements AutoCloseable {
     // Mediators and view nodes keep nothing whose meaning depends on the node's name.
     boolean holdsData =
         (node.getRole() == Topology.Role.SOURCE || node.getRole() == Topology.Role.COMMIT_LOG)
-            && Files.exists(file.resolveSibling(DATA_DIRECTORY));
-    if (!stored.isEmpty()) {
+            && new DefinitionFile(file.resolveSibling(DATA_DIRECTORY)).isDirectoryUsed();
+    // A source node that was refused at its first start has stored nothing under its identity.
+    if (!stored.isEmpty() && (holdsData || source == null)) {
       throw new CommandException(
           "%s holds \"%s\", but this node is \"%s\"".formatted(file.getParent(), stored, identity));
     }

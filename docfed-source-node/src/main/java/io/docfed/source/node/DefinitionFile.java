@@ -1,6 +1,7 @@
 package io.docfed.source.node;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
@@ -90,6 +91,12 @@ public record DefinitionFile(Path directory) {
   /** Returns the file with which an operator lets the node adopt rows that have changed. */
   public Path getForceAdoptionFile() {
     return directory.resolve("force-adoption");
+  }
+
+  /** Returns whether the directory has any entry that a node or a restore has written. */
+  public boolean isDirectoryUsed() throws IOException {
+    return Files.exists(directory)
+        && !MoreFiles.listFiles(directory).stream().allMatch(getForceAdoptionFile()::equals);
   }
 
   private static byte[] appendChecksum(byte[] encoded) {

@@ -139,7 +139,7 @@ final class RangeActivation {
     }
     if (usedId != null) {
       status =
-          "its range starts at id %d, but id %s is in use: choose a larger start, and empty this node's directory"
+          "its range starts at id %d, but id %s is in use: choose a larger start"
               .formatted(range.startId(), usedId);
     }
     return usedId == null;

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Credentials;
@@ -41,6 +42,7 @@ public final class SourceNode implements AutoCloseable {
   private final Thread activationThread;
   private final Thread prepareThread;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private boolean isOpenDeferred;
 
   private SourceNode(
       Federation federation,
@@ -89,7 +91,7 @@ public final class SourceNode implements AutoCloseable {
                     log,
                     new PartitionCheck(federation, shard, topology, transport, storage)),
                 adoptedVersions,
-                followerThread::start),
+                this::startFollower),
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
@@ -135,7 +137,7 @@ public final class SourceNode implements AutoCloseable {
         new SourceNode(
             federation, shard, topology, node, storage, transport, logFactory.apply(transport));
     try {
-      sourceNode.open(node);
+      sourceNode.open(shard, node);
     } catch (IOException | RuntimeException e) {
       sourceNode.close();
       throw e;
@@ -156,9 +158,15 @@ public final class SourceNode implements AutoCloseable {
                     "node " + node.name() + " holds no shard of the federation"));
   }
 
-  private void open(Topology.Node node) throws IOException {
+  private void open(Shard shard, Topology.Node node) throws IOException {
     storage.deleteTransfers();
-    follower.openStore();
+    // A store that is created under a refused definition would not open under the corrected one.
+    isOpenDeferred =
+        !shard.source().store().getProperties().hasExternalDatabase()
+            && !new DefinitionFile(storage.getDirectory()).isDirectoryUsed();
+    if (!isOpenDeferred) {
+      follower.openStore();
+    }
     Routes routes =
         new Routes()
             .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
@@ -173,6 +181,17 @@ public final class SourceNode implements AutoCloseable {
     prepareThread.start();
     // It starts the follower, which must not apply a commit under a wrong definition.
     activationThread.start();
+  }
+
+  private void startFollower() {
+    try {
+      if (isOpenDeferred) {
+        follower.openStore();
+      }
+      followerThread.start();
+    } catch (DocfedException e) {
+      state.fail(e);
+    }
   }
 
   public boolean isReady() {

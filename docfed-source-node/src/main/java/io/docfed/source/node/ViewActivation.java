@@ -82,10 +82,10 @@ final class ViewActivation implements Runnable, AutoCloseable {
         }
       } catch (ConfigException e) {
         state.setVisibility(null);
-        reportRecovery(e);
+        reportRecovery(String.valueOf(e.getMessage()));
       } catch (DocfedException e) {
         if (!isFollowing && e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
-          reportRecovery(e);
+          reportRecovery(String.valueOf(e.getMessage()));
         }
         LOG.debug(
             "Activating the views of {} failed, and will be retried: {}", shard, e.getMessage());
@@ -96,8 +96,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
     }
   }
 
-  private void reportRecovery(DocfedException cause) {
-    String reason = String.valueOf(cause.getMessage());
+  private void reportRecovery(String reason) {
     if (isFollowing) {
       state.reportActivation(State.RECOVERING, reason);
     } else {
@@ -131,14 +130,14 @@ final class ViewActivation implements Runnable, AutoCloseable {
     } else {
       steps.versions().markManaged(snapshot);
     }
+    String rangeStatus = steps.range().tryActivate(metadata, lifetime);
+    if (rangeStatus != null) {
+      reportRecovery(rangeStatus);
+      return false;
+    }
     if (!isFollowing) {
       isFollowing = true;
       steps.followerStart().run();
-    }
-    String rangeStatus = steps.range().tryActivate(metadata, lifetime);
-    if (rangeStatus != null) {
-      state.reportActivation(State.RECOVERING, rangeStatus);
-      return false;
     }
     List<String> initialNames =
         ViewRegistry.resolveInitialSources(log, federation, metadata, lifetime);
