@@ -71,6 +71,10 @@ class ReleaseCompatibilityTest {
     startCluster();
 
     assertAnswers(expected);
+    // The release must refuse a log that may now hold commands that it does not know.
+    assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-1/data/FORMAT"))
+        .content()
+        .startsWith("commit-log format 2,");
     assertAnalystAnswer(expected, Files.readString(cluster.resolvePath("alice.token")));
     // The older snapshot is computed from the before-images that the release stored.
     JsonNode older = getAllOrders(readAnswers("backup-answers.json"));

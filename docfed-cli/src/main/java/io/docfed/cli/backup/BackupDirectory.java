@@ -13,13 +13,15 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
 record BackupDirectory(Path path) {
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
+  private static final List<String> READABLE_VERSIONS = List.of("1", FORMAT_VERSION);
   private static final String UNMAPPED_PREFIX = "unmapped.";
 
   Path getShardFile(Shard shard) {
@@ -94,10 +96,10 @@ record BackupDirectory(Path path) {
     }
     Properties manifest = new Properties();
     manifest.load(new StringReader(Files.readString(getManifestFile())));
-    if (!FORMAT_VERSION.equals(manifest.getProperty("format"))) {
+    if (!READABLE_VERSIONS.contains(manifest.getProperty("format", ""))) {
       throw new CommandException(
-          "%s has format version %s, and this docfed reads version %s"
-              .formatted(path, manifest.getProperty("format"), FORMAT_VERSION));
+          "%s has format version %s, and this docfed reads the versions %s"
+              .formatted(path, manifest.getProperty("format"), READABLE_VERSIONS));
     }
     return manifest;
   }

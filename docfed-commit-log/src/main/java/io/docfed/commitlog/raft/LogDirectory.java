@@ -12,16 +12,15 @@ import java.util.TreeSet;
 
 /** The marker file that says whose data a directory holds, and in which format. */
 final class LogDirectory {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 has more kinds of commands and keys, and reads version 1 as it is. */
+  private static final int FORMAT_VERSION = 2;
 
   private LogDirectory() {}
 
   /** Marks a new directory, or checks that an existing one belongs to this member of this group. */
   static void prepare(Path directory, String nodeName, List<String> memberNames)
       throws IOException {
-    String expected =
-        "commit-log format %d, member %s of %s"
-            .formatted(FORMAT_VERSION, nodeName, new TreeSet<>(memberNames));
+    String expected = formatMarker(FORMAT_VERSION, nodeName, memberNames);
     if (CommitLogBackup.isPartlyRestored(directory)) {
       throw new IOException("the restore of " + directory + " was interrupted: run it again");
     }
@@ -29,7 +28,9 @@ final class LogDirectory {
     Path marker = directory.resolve("FORMAT");
     if (Files.exists(marker)) {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
-      if (!actual.equals(expected)) {
+      if (actual.equals(formatMarker(1, nodeName, memberNames))) {
+        DurableFiles.writeString(marker, expected + "\n");
+      } else if (!actual.equals(expected)) {
         throw new IOException(
             "%s says \"%s\", expected \"%s\"".formatted(marker, actual, expected));
       }
@@ -40,6 +41,11 @@ final class LogDirectory {
       throw new IOException(marker + " is missing: empty the directory, and start the node again");
     }
     DurableFiles.writeString(marker, expected + "\n");
+  }
+
+  private static String formatMarker(int version, String nodeName, List<String> memberNames) {
+    return "commit-log format %d, member %s of %s"
+        .formatted(version, nodeName, new TreeSet<>(memberNames));
   }
 
   static Path getArchive(Path directory) {
