@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.JvmOptions;
 import io.docfed.cli.node.ClusterConfig;
@@ -60,6 +61,10 @@ final class NodeCommand implements Callable<Integer> {
     }
     // Netty otherwise takes a stack trace for every 128th buffer: 0.8% of a mediator with TLS.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    ClusterDirectory cluster = new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
+    if (cluster.holdsCluster()) {
+      cluster.linkNodeDirectory(config.getNode(name).getName(), dataDirectory.getPath());
+    }
     RunningNode node = RunningNode.start(config, name, dataDirectory.getPath());
     Runtime.getRuntime()
         .addShutdownHook(

@@ -12,7 +12,6 @@ import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
-import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,16 +62,14 @@ class BackupTest {
 
       cluster.killNodes(List.of("tariff"));
       discardDirectory("nodes/tariff");
-      cluster.runCommand("cluster", "start", "tariff").requireSuccess();
-      Polling.waitUntil(
-          "tariff asks for a backup",
-          () ->
-              cluster.fetchStatus().get("tariff").toString().contains("restore it from a backup"));
-      client.sendQuery("SELECT * FROM dossiers").requireError(503, "SOURCE_UNREACHABLE");
+      cluster.startNode("tariff");
+      client.waitUntilSourcesAreReachable();
+      assertThat(readAllDossiers()).isEqualTo(latest);
       assertThat(cluster.runCommand("restore", "--from", backup, "tariff").standardError())
           .contains("in use");
       cluster.killNodes(List.of("tariff"));
       cluster.runCommand("restore", "--from", backup, "tariff").requireSuccess();
+      assertThat(cluster.getDataDirectory().resolve("nodes/tariff/data/store.previous")).exists();
       cluster.startNode("tariff");
       assertThat(readAllDossiers()).isEqualTo(latest);
 

@@ -5,11 +5,14 @@ import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.NodeDirectory;
 import io.docfed.model.config.ConfigException;
 import io.docfed.source.node.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +26,9 @@ public record ClusterDirectory(Path path) {
   private static final String FORMAT_VERSION = "1";
   private static final String FEDERATION_FILE = "federation.yaml";
   private static final String SECRET_FILE = "cluster.secret";
+  private static final String LINK_DIRECTORY = "node-links";
+  private static final Path SYSTEMD_CONFIG_DIRECTORY = Path.of("/etc/docfed");
+  private static final Path SYSTEMD_STATE_DIRECTORY = Path.of("/var/lib/docfed");
 
   public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
@@ -190,8 +196,53 @@ public record ClusterDirectory(Path path) {
     return path.resolve("data-set.properties");
   }
 
+  /** Returns the directory in which the node last ran, or else the one in which it will run. */
   public Path getNodeDirectory(String nodeName) {
-    return path.resolve("nodes").resolve(nodeName);
+    if (Files.isSymbolicLink(getNodeLink(nodeName))) {
+      try {
+        return Files.readSymbolicLink(getNodeLink(nodeName));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    Path own = path.resolve("nodes").resolve(nodeName);
+    // The shipped unit may not write to its configuration directory, and so leaves no link.
+    Path state = SYSTEMD_STATE_DIRECTORY.resolve(nodeName);
+    boolean usesSystemd =
+        path.equals(SYSTEMD_CONFIG_DIRECTORY)
+            && Files.isDirectory(SYSTEMD_STATE_DIRECTORY)
+            && (Files.exists(state) || Files.notExists(own));
+    return usesSystemd ? state : own;
+  }
+
+  /**
+   * Records, if this directory is writable, that a node runs in nodeDirectory, so that {@code
+   * restore} fills that one. Throws if the node would start empty while its data is elsewhere.
+   */
+  public void linkNodeDirectory(String nodeName, Path nodeDirectory) throws IOException {
+    Path actual = nodeDirectory.toAbsolutePath().normalize();
+    Path expected = getNodeDirectory(nodeName);
+    if (actual.equals(expected)
+        || (Files.exists(actual) && Files.exists(expected) && Files.isSameFile(actual, expected))) {
+      return;
+    }
+    Path link = getNodeLink(nodeName);
+    if (!NodeDirectory.holdsData(actual) && NodeDirectory.holdsData(expected)) {
+      throw new CommandException(
+          "%s has no data, but %s has: move that directory there, or remove it to start empty"
+              .formatted(actual, expected));
+    }
+    try {
+      Files.createDirectories(path.resolve(LINK_DIRECTORY));
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, actual);
+    } catch (FileSystemException _) {
+      // The check above then catches a restore into the wrong directory.
+    }
+  }
+
+  private Path getNodeLink(String nodeName) {
+    return path.resolve(LINK_DIRECTORY).resolve(nodeName);
   }
 
   DefinitionFile getDefinitionFile(String nodeName) {

@@ -52,6 +52,11 @@ public final class NodeDirectory implements AutoCloseable {
     return path.resolve(DATA_DIRECTORY);
   }
 
+  /** Returns whether a node or a restore has written data below the path. */
+  public static boolean holdsData(Path path) {
+    return Files.exists(path.resolve(DATA_DIRECTORY)) || Files.exists(path.resolve(RESTORE_MARKER));
+  }
+
   /** Returns whether a restore of this node has begun and not ended. */
   public boolean isRestoring() {
     return Files.exists(path.resolve(RESTORE_MARKER));

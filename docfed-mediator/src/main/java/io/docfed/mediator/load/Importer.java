@@ -137,9 +137,9 @@ public final class Importer {
     List<Shard> shards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     long number;
-    try (StagedImport staged = new StagedImport(federation, writer, importId, deadline)) {
+    try (StagedImport staged = new StagedImport(federation, writer, log, importId, deadline)) {
       generateShards(staged, shards, generatorName, parameters);
-      number = staged.commit(log, checkedSnapshot, range, range::contains);
+      number = staged.commit(checkedSnapshot, range, range::contains);
     }
     try {
       ResumableImports.removeId(log, importId);
@@ -207,7 +207,7 @@ public final class Importer {
 
   private Result importDocuments(DocumentInput input) throws IOException {
     StagedImport staged =
-        new StagedImport(federation, writer, UUID.randomUUID().toString(), deadline);
+        new StagedImport(federation, writer, log, UUID.randomUUID().toString(), deadline);
     try (staged;
         IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
@@ -221,7 +221,7 @@ public final class Importer {
       runForEach(staged.listShards(), staged::finishShard);
       return new Result(
           documentCount,
-          staged.commit(log, checkedSnapshot, idBounds, id -> ids.findEntry(id) != null),
+          staged.commit(checkedSnapshot, idBounds, id -> ids.findEntry(id) != null),
           staged.listShards());
     } finally {
       staged.discardUnlessCommitted();

@@ -13,6 +13,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.DefinitionRegistry;
+import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
@@ -34,6 +35,7 @@ final class StagedImport implements AutoCloseable {
 
   private final Federation federation;
   private final ShardWriter writer;
+  private final CommitLog log;
   private final String importId;
   private final Deadline deadline;
   private final Map<Shard, ShardImport> parts = new ConcurrentHashMap<>();
@@ -46,7 +48,13 @@ final class StagedImport implements AutoCloseable {
 
   private record Load(BulkLoad target, ReentrantLock lock) {}
 
-  StagedImport(Federation federation, ShardWriter writer, String importId, Deadline deadline) {
+  StagedImport(
+      Federation federation,
+      ShardWriter writer,
+      CommitLog log,
+      String importId,
+      Deadline deadline) {
+    this.log = log;
     this.federation = federation;
     this.writer = writer;
     this.importId = importId;
@@ -92,7 +100,7 @@ final class StagedImport implements AutoCloseable {
         Load load =
             loads.computeIfAbsent(
                 federation.getShard(source, document.id()),
-                shard -> new Load(getPart(shard).beginLoad(), new ReentrantLock()));
+                shard -> new Load(beginLoad(shard), new ReentrantLock()));
         load.lock().lock();
         try {
           load.target().add(part);
@@ -101,6 +109,11 @@ final class StagedImport implements AutoCloseable {
         }
       }
     }
+  }
+
+  private BulkLoad beginLoad(Shard shard) {
+    BulkLoad load = getPart(shard).beginLoad();
+    return LoggedLoad.isNeeded(shard) ? new LoggedLoad(load, log, importId, shard, deadline) : load;
   }
 
   List<Shard> listShards() {
@@ -113,15 +126,19 @@ final class StagedImport implements AutoCloseable {
     if (load != null) {
       load.target().finish();
     }
-    manifests.put(shard.getName(), getPart(shard).finish());
+    byte[] manifest = getPart(shard).finish();
+    manifests.put(
+        shard.getName(),
+        load != null && load.target() instanceof LoggedLoad logged
+            ? logged.getManifest()
+            : manifest);
   }
 
   /**
    * Appends the log entry, repeating it while the outcome is unknown, and returns the commit
    * number.
    */
-  long commit(
-      CommitLog log, long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
+  long commit(long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
     checkMetadata(idBounds, log.readMetadata(commitDeadline));
     while (true) {
@@ -175,6 +192,17 @@ final class StagedImport implements AutoCloseable {
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
       parts.values().forEach(ShardImport::discard);
+      if (loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad)) {
+        deleteLoggedChunks();
+      }
+    }
+  }
+
+  private void deleteLoggedChunks() {
+    try {
+      var _ = log.abandonImport(importId, Deadline.after(COMMIT_TIMEOUT));
+    } catch (DocfedException _) {
+      // The log deletes them itself after a day.
     }
   }
 

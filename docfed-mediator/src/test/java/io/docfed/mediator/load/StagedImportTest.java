@@ -3,6 +3,7 @@ package io.docfed.mediator.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
@@ -31,7 +32,12 @@ class StagedImportTest {
     ShardWriter writer = Reflection.newProxy(ShardWriter.class, (_, _, _) -> part);
 
     try (StagedImport staged =
-        new StagedImport(federation, writer, "id", Deadline.createUnlimited())) {
+        new StagedImport(
+            federation,
+            writer,
+            InMemoryCommitLogs.create(federation),
+            "id",
+            Deadline.createUnlimited())) {
       var _ = staged.restartPart(federation.getShards().getFirst());
 
       assertThat(renewals.await(1, TimeUnit.MINUTES)).isTrue();

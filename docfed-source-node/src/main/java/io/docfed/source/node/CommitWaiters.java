@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Requests that wait for a commit to be applied. One thread releases them in commit order. If each
@@ -29,7 +30,12 @@ final class CommitWaiters {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::commit));
   private boolean isRunning;
 
-  record Waiter(long commit, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {}
+  record Waiter(
+      long commit,
+      boolean isRead,
+      Deadline deadline,
+      Runnable action,
+      Consumer<Throwable> onFailure) {}
 
   CommitWaiters(NodeState state) {
     this.state = state;
@@ -109,16 +115,21 @@ final class CommitWaiters {
   }
 
   private void failUnsatisfiableWaiters(boolean isStalled) {
-    boolean failsAll = isStalled || !state.isReady();
+    NodeState.Progress progress = state.getProgress();
+    boolean failsAll = isStalled || !state.isReady() || progress == NodeState.Progress.STALLED;
+    Predicate<Waiter> isRefused =
+        waiter -> failsAll || (waiter.isRead() && progress == NodeState.Progress.LAGGING);
     List<Waiter> failed = new ArrayList<>();
     synchronized (this) {
-      waiters.removeIf(waiter -> (failsAll || waiter.deadline().isExpired()) && failed.add(waiter));
+      waiters.removeIf(
+          waiter ->
+              (isRefused.test(waiter) || waiter.deadline().isExpired()) && failed.add(waiter));
     }
     for (Waiter waiter : failed) {
       waiter
           .onFailure()
           .accept(
-              failsAll
+              isRefused.test(waiter)
                   ? state.explainMissingCommit(waiter.commit())
                   : waiter.deadline().toException());
     }

@@ -15,6 +15,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
+import io.docfed.source.wire.LoggedImport;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -29,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * Applies the shard's commits in order, and decides when the node is ready.
  *
  * <p>A node cannot know that its disk is current, so it is recovering until it has applied the
- * shard's last commit as of a quorum read after its start. The log holds every amendment. It holds
- * no imported or adopted documents: a node that lacks them copies a replica or generates them
- * again.
+ * shard's last commit as of a quorum read after its start. The log holds every amendment, and the
+ * file imports that replicas would not protect. A node that lacks other imported or adopted
+ * documents copies a replica or generates them again.
  */
 final class LogFollower implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
@@ -353,10 +354,22 @@ final class LogFollower implements Runnable, AutoCloseable {
       return true;
     }
     byte[] manifest = committed.manifestsByShard().get(shard.getName());
-    if (manifest != null && manifest.length > 0) {
+    LoggedImport loggedImport = manifest == null ? null : LoggedImport.tryDecode(manifest);
+    if (loggedImport != null) {
+      stageLoggedImport(data, committed.importId(), loggedImport);
+    } else if (manifest != null && manifest.length > 0) {
       stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
     }
     return data.imports.tryAttach(committed.importId(), committed.position());
+  }
+
+  private void stageLoggedImport(ShardData data, String importId, LoggedImport loggedImport) {
+    if (data.imports.findFinished(importId) == null) {
+      enterRecovery("it is loading import " + importId + " from the commit log");
+      data.imports.discard(importId);
+      loggedImport.readLoad(log, importId, shard.getName(), lifetime, data.imports::addChunk);
+      data.imports.finish(importId, loggedImport.documentCount());
+    }
   }
 
   /**

@@ -19,6 +19,19 @@ final class NodeState {
 
   record StateAndReason(State state, String reason) {}
 
+  /** What the {@link ProgressMonitor} has found. Reads that need no new commit are unaffected. */
+  enum Progress {
+    NORMAL(""),
+    LAGGING("it is seconds behind another replica"),
+    STALLED("its disk has not completed a write for several seconds");
+
+    private final String reason;
+
+    Progress(String reason) {
+      this.reason = reason;
+    }
+  }
+
   final CompletableFuture<IOException> failure = new CompletableFuture<>();
 
   private final String nodeName;
@@ -35,6 +48,7 @@ final class NodeState {
   private volatile @Nullable Backlog backlog;
   private volatile long appliedCommit;
   private volatile boolean applying;
+  private volatile Progress progress = Progress.NORMAL;
 
   NodeState(String nodeName) {
     this.nodeName = nodeName;
@@ -42,6 +56,10 @@ final class NodeState {
 
   StateAndReason getCurrent() {
     StateAndReason observed = current;
+    Progress observedProgress = progress;
+    if (observed.state() == State.READY && observedProgress != Progress.NORMAL) {
+      return new StateAndReason(State.RECOVERING, observedProgress.reason);
+    }
     return observed.state() == State.READY && !activation.reason().isEmpty()
         ? activation
         : observed;
@@ -159,6 +177,30 @@ final class NodeState {
     return appliedCommit;
   }
 
+  Progress getProgress() {
+    return progress;
+  }
+
+  void setProgress(Progress next) {
+    if (next != progress) {
+      progress = next;
+      // The log file may be on the stalled disk.
+      Thread.ofPlatform().daemon().start(() -> LOG.info("Node {}", describe(getCurrent())));
+    }
+  }
+
+  DocfedException createProgressError() {
+    return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
+  }
+
+  /** Like {@link #checkReady}, and also throws while the disk is stalled. */
+  void checkWritable() {
+    checkReady();
+    if (progress == Progress.STALLED) {
+      throw createProgressError();
+    }
+  }
+
   void setApplying(boolean applying) {
     this.applying = applying;
   }
@@ -184,10 +226,20 @@ final class NodeState {
   /** Runs {@code action}, which must not block, as soon as commit {@code number} is applied. */
   void runAfterCommit(
       long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
-    if (appliedCommit >= number) {
-      action.run();
+    runWaiter(new CommitWaiters.Waiter(number, false, deadline, action, onFailure));
+  }
+
+  /** Like {@link #runAfterCommit}, for a read, which a replica that is ahead can take over. */
+  void readAfterCommit(
+      long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
+    runWaiter(new CommitWaiters.Waiter(number, true, deadline, action, onFailure));
+  }
+
+  private void runWaiter(CommitWaiters.Waiter waiter) {
+    if (appliedCommit >= waiter.commit()) {
+      waiter.action().run();
     } else {
-      waiters.add(new CommitWaiters.Waiter(number, deadline, action, onFailure));
+      waiters.add(waiter);
     }
   }
 
@@ -199,7 +251,7 @@ final class NodeState {
   }
 
   DocfedException explainMissingCommit(long number) {
-    StateAndReason observed = current;
+    StateAndReason observed = progress == Progress.NORMAL ? current : getCurrent();
     return new DocfedException(
         ErrorCode.SOURCE_UNREACHABLE,
         observed.state() != State.READY

@@ -38,6 +38,8 @@ public final class SourceNode implements AutoCloseable {
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
+  private final ProgressMonitor monitor;
+  private final boolean isReadOnly;
   private final Thread followerThread;
   private final Thread activationThread;
   private final Thread prepareThread;
@@ -96,6 +98,8 @@ public final class SourceNode implements AutoCloseable {
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
+    monitor = new ProgressMonitor(state, storage, replicas, transfers::failRunningCalls);
+    isReadOnly = shard.source().readOnly();
     activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);
   }
@@ -179,6 +183,9 @@ public final class SourceNode implements AutoCloseable {
     ViewPoll.addRoutes(routes, activation::hasAccepted);
     transport.listen(node, routes);
     prepareThread.start();
+    if (!isReadOnly) {
+      Thread.ofPlatform().daemon().name("progress-monitor").start(monitor);
+    }
     // It starts the follower, which must not apply a commit under a wrong definition.
     activationThread.start();
   }
@@ -232,6 +239,7 @@ public final class SourceNode implements AutoCloseable {
     while (subqueries.getActiveCount() > 0 && !drainDeadline.isExpired()) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
+    monitor.close();
     follower.close();
     activation.close();
     prepares.close();

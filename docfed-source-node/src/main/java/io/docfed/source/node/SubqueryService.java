@@ -149,7 +149,7 @@ final class SubqueryService implements AutoCloseable {
             source.readOnly() ? 0 : header.lastCommit(),
             header.includesHiddenRows(),
             conflicts);
-    state.runAfterCommit(
+    state.readAfterCommit(
         request.lastCommit,
         call.getDeadline(),
         () -> {

@@ -39,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
@@ -56,6 +57,7 @@ final class TransferService implements AutoCloseable {
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
+  private final Set<ServerCall> runningCalls = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
 
@@ -74,6 +76,7 @@ final class TransferService implements AutoCloseable {
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
     addRoute(routes, SourceMethods.COPY_FILES, this::sendFiles);
+    addRoute(routes, SourceMethods.VERIFY_FILES, _ -> verifyFiles());
     addRespondingRoute(routes, SourceMethods.LIST_UNMAPPED_DATA, this::listUnmappedData);
   }
 
@@ -92,9 +95,31 @@ final class TransferService implements AutoCloseable {
     Routes.Handler responder =
         call -> {
           state.checkReady();
-          handler.handle(call);
+          runningCalls.add(call);
+          try {
+            handler.handle(call);
+          } finally {
+            runningCalls.remove(call);
+          }
         };
     routes.addInline(method, call -> executor.execute(() -> call.runHandler(responder)));
+  }
+
+  /** Ends the calls that wait for a stalled disk. Most have no deadline. */
+  void failRunningCalls() {
+    for (ServerCall call : Set.copyOf(runningCalls)) {
+      if (runningCalls.remove(call)) {
+        call.fail(state.createProgressError());
+      }
+    }
+  }
+
+  private void verifyFiles() {
+    try {
+      storage.run(data -> data.store.verifyFiles());
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
   }
 
   private void addChunk(ServerCall call) {
