@@ -8,7 +8,7 @@
 
 **Cause.** Each node applies the commits at its own pace.
 
-**Fix.** Adoption refuses a foreign key from or to a table that another source manages. A cluster that has one still starts; its owner drops the key to let a replay finish.
+**Fix.** Adoption refuses a foreign key from or to a table that another source manages. A lock for each key orders two adoptions that begin at once; without it, the bug's script still failed. A cluster that has one still starts; its owner drops the key to let a replay finish.
 
 **Test.** `TrialTest.refusesForeignKeyToTableOfAnotherSource`.
 

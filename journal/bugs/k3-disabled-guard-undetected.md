@@ -12,4 +12,4 @@
 
 **Test.** `ChangedRowsTest`.
 
-**Cost.** One catalog query for each batch of reads and each write, which grows with the number of partitions. `VACUUM FULL`, `CLUSTER` and the first start of this release each cause a scan.
+**Cost.** One catalog query for each batch of reads and each write, which grows with the number of partitions. On a busy machine, the median of a single small read rose from 0.10 to 0.26 ms, and that of a trial and its write, with all of this release's changes, from 3.0 and 3.9 ms to 6.6 and 7.0 ms in two runs. `VACUUM FULL`, `CLUSTER` and the first start of this release each cause a scan.

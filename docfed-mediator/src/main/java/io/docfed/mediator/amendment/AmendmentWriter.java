@@ -24,6 +24,9 @@ sealed interface AmendmentWriter {
   CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline);
 
+  CompletableFuture<Void> checkChanges(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
+
   ChangePart uploadChunk(long readSnapshot, ShardChange change);
 
   Decision commitAmendments(AmendmentBatch batch);
@@ -32,6 +35,12 @@ sealed interface AmendmentWriter {
 
   /** Writes to the sources and the log. */
   record Durable(ShardWriter shards, CommitLog log) implements AmendmentWriter {
+    @Override
+    public CompletableFuture<Void> checkChanges(
+        Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+      return shards.checkChanges(shard, changes, snapshot, deadline);
+    }
+
     @Override
     public CompletableFuture<Void> prepare(
         Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
@@ -62,6 +71,12 @@ sealed interface AmendmentWriter {
 
   /** Reports success for every write, and sends none. For the warm-up. */
   record DryRun() implements AmendmentWriter {
+    @Override
+    public CompletableFuture<Void> checkChanges(
+        Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+      return CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public CompletableFuture<Void> prepare(
         Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {

@@ -175,9 +175,23 @@ final class DocumentDraft {
     stored = computeChanges(request, guard, sink);
   }
 
-  /** Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these. */
+  /**
+   * Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these.
+   * Throws if a source would refuse them.
+   */
   void previewChanges(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
-    computeChanges(request, guard, sink);
+    PreviewTrial trial = reader.createPreviewTrial();
+    computeChanges(
+        request,
+        guard,
+        (source, change) -> {
+          trial.accept(source, change);
+          sink.accept(source, change);
+        });
+    // A source would try such a create on the rows of a hidden document with its id.
+    if (!(guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create)) {
+      trial.checkAtSources();
+    }
   }
 
   /** Returns the header after the request. */

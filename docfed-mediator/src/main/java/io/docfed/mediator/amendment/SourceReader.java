@@ -45,6 +45,7 @@ final class SourceReader {
   /** Rows read for each key sought: a short scan costs less than another call. */
   private static final int ROWS_PER_KEY = 16;
 
+  private final CoordinatorContext context;
   private final Federation federation;
   private final ChangeRouter router;
   private final PageFetcher fetcher;
@@ -80,6 +81,7 @@ final class SourceReader {
       DocumentId id,
       Snapshot snapshot,
       List<AmendmentRequest> expectedRequests) {
+    this.context = context;
     federation = context.federation();
     router = context.router();
     fetcher = context.fetcher();
@@ -168,6 +170,10 @@ final class SourceReader {
             .forEach(source -> prefetchPage(createScanRequest(source, collection, null)));
       }
     }
+  }
+
+  PreviewTrial createPreviewTrial() {
+    return new PreviewTrial(context, id, snapshot);
   }
 
   private boolean setsPartitioningField(AmendmentRequest request) {

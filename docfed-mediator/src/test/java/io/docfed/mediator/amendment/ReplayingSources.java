@@ -195,6 +195,14 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   }
 
   @Override
+  public CompletableFuture<Void> checkChanges(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+    return unreachable.contains(shard.source().name())
+        ? failUnreachable(shard)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
     return prepare(

@@ -63,6 +63,12 @@ final class StagingShards implements ShardWriter, SourceClient {
   }
 
   @Override
+  public CompletableFuture<Void> checkChanges(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
     throw new AssertionError("imports do not prepare amendments");

@@ -75,12 +75,40 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public CompletableFuture<Void> prepare(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
-    ByteWriter request = beginPrepareRequest(shard, snapshot);
-    changes.forEach(change -> change.write(request));
     ReplicaSet replicaSet = replicaSets.get(shard.index());
+    return sendChanges(
+        SourceMethods.PREPARE,
+        replicaSet,
+        replicaSet.getWriteQuorum(),
+        changes,
+        snapshot,
+        deadline);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkChanges(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+    return sendChanges(
+        SourceMethods.CHECK_CHANGES,
+        replicaSets.get(shard.index()),
+        1,
+        changes,
+        snapshot,
+        deadline);
+  }
+
+  private static CompletableFuture<Void> sendChanges(
+      int method,
+      ReplicaSet replicaSet,
+      int requiredCount,
+      List<DocumentChange> changes,
+      Snapshot snapshot,
+      Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(replicaSet.shard, snapshot);
+    changes.forEach(change -> change.write(request));
     Lane lane = request.size() > 64 << 10 ? Lane.BULK : Lane.INTERACTIVE;
-    QuorumWrite write = new QuorumWrite(replicaSet);
-    write.send(replicaSet.replicas, lane, SourceMethods.PREPARE, request.toByteArray(), deadline);
+    QuorumWrite write = new QuorumWrite(replicaSet, requiredCount);
+    write.send(replicaSet.replicas, lane, method, request.toByteArray(), deadline);
     return write.quorumReached;
   }
 

@@ -25,6 +25,10 @@ public interface ShardWriter {
   CompletableFuture<Void> prepare(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
 
+  /** Like {@link #prepare}, but one replica only checks the changes, and keeps nothing. */
+  CompletableFuture<Void> checkChanges(
+      Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
+
   /**
    * Like {@link #prepare}, for the shard's parts of a large amendment, whose chunks it reads from
    * the log. Nothing may change the document between the snapshot and that amendment. Gives slow

@@ -60,6 +60,9 @@ final class PrepareService implements Runnable, AutoCloseable {
   private final ExecutorService uploadExecutor =
       Executors.newFixedThreadPool(
           UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
+  private final ExecutorService checkExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("preview-check").factory());
   private volatile boolean closed;
 
   PrepareService(Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
@@ -77,6 +80,34 @@ final class PrepareService implements Runnable, AutoCloseable {
   /** Runs on the event loop. */
   void submitUploaded(ServerCall call) {
     runWhenCurrent(call, () -> enqueueUploaded(new Request(call, System.nanoTime())));
+  }
+
+  /** Runs on the event loop. */
+  void submitCheck(ServerCall call) {
+    runWhenCurrent(
+        call, () -> checkExecutor.execute(() -> call.runHandler(this::checkWithoutSaving)));
+  }
+
+  private void checkWithoutSaving(ServerCall call) {
+    call.getDeadline().check();
+    ByteReader input = new ByteReader(call.getPayload());
+    input.readVarLong();
+    input.readVarLong();
+    List<DocumentChange> changes = readChanges(input);
+    try {
+      storage.run(data -> data.store.checkChanges(changes));
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
+    call.respond(WriteAcknowledgement.UNCONDITIONAL.encode());
+  }
+
+  private List<DocumentChange> readChanges(ByteReader input) {
+    List<DocumentChange> changes = new ArrayList<>();
+    while (input.getRemaining() > 0) {
+      changes.add(checkChange(DocumentChange.read(input)));
+    }
+    return changes;
   }
 
   /** A node that lags must not acknowledge, as its disk may be an old one. */
@@ -158,6 +189,7 @@ final class PrepareService implements Runnable, AutoCloseable {
   public void close() {
     closed = true;
     uploadExecutor.shutdown();
+    checkExecutor.shutdown();
   }
 
   private void saveBatch(ShardData data, List<Request> batch) {
@@ -173,10 +205,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
             input.readVarLong();
-            List<DocumentChange> changes = new ArrayList<>();
-            while (input.getRemaining() > 0) {
-              changes.add(checkChange(DocumentChange.read(input)));
-            }
+            List<DocumentChange> changes = readChanges(input);
             boolean needsMajority = false;
             for (Map.Entry<DocumentId, List<DocumentChange>> entry :
                 Multimaps.asMap(Multimaps.index(changes, DocumentChange::id)).entrySet()) {

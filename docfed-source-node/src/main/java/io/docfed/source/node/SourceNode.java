@@ -93,6 +93,7 @@ public final class SourceNode implements AutoCloseable {
                     log,
                     new PartitionCheck(federation, shard, topology, transport, storage)),
                 adoptedVersions,
+                follower.getAdoptionCommits(),
                 this::startFollower),
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
@@ -178,6 +179,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.STORED_ROWS_SUBQUERY, subqueries::submitWithHiddenRows)
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
+            .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, activation::hasAccepted);

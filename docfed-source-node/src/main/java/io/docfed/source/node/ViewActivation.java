@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
       RangeActivation range,
       RowAttachment attachment,
       AdoptedVersions versions,
+      AdoptionCommits adoptionCommits,
       Runnable followerStart) {}
 
   private final Federation federation;
@@ -160,6 +162,15 @@ final class ViewActivation implements Runnable, AutoCloseable {
     }
     if (isPending) {
       return tryAttachRows(snapshot, initialNames) && tryActivateViews();
+    }
+    if (isEdited
+        && !steps
+            .adoptionCommits()
+            .tryRecordAppendedFields(
+                SourceViews.of(Objects.requireNonNull(inEffect).source()),
+                federation.getShards(source),
+                lifetime)) {
+      return false;
     }
     if (entry == null || isEdited) {
       return tryRecord(entry, inEffect, metadata, initialNames) && tryActivateViews();

@@ -64,5 +64,8 @@ public final class SourceMethods {
   /** Request: the id of an import whose importer still runs. */
   public static final int RENEW_IMPORT = 136;
 
+  /** A {@link #PREPARE} that only checks the changes, and saves and reserves nothing. */
+  public static final int CHECK_CHANGES = 141;
+
   private SourceMethods() {}
 }
