@@ -58,6 +58,22 @@ class AccessControlTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void namesNoSourceIfAPartitioningFieldIsHidden() {
+    String definition = "{\"role\": \"officer\", \"hidden_fields\": [\"%s\"]}";
+    String amendment = "{\"type\": \"orders\", \"id\": 4, \"set\": {\"customer\": \"x\"}}";
+    for (String field : List.of("region", "total")) {
+      ApiClient client =
+          new ApiClient(cluster.server, cluster.createUser("placed", definition.formatted(field)));
+      boolean showsSources = field.equals("total");
+      JsonNode preview = client.post("/v1/amendment-previews", amendment).getOk();
+      assertThat(preview.toString().contains("north")).isEqualTo(showsSources);
+      JsonNode answer =
+          client.query("EXPLAIN ANALYZE SELECT customer FROM orders WHERE order_id = 4").getOk();
+      assertThat(answer.at("/stats/sources_contacted").isEmpty()).isNotEqualTo(showsSources);
+    }
+  }
+
   private static ApiClient.Answer call(ApiClient client, OpenApi.Operation operation) {
     return client.send(
         operation.method(),

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,29 @@ class AuditTest extends ClusterTestBase {
     for (Future<String> answer : answers) {
       assertThat(answer.get()).contains("SELECT 1");
     }
+  }
+
+  @Test
+  void startedRecordNamesStatementOfNextPageAndParametersOfCatalogQuery()
+      throws IOException, SQLException {
+    String cursor =
+        admin
+            .query("SELECT customer FROM orders", "page_size", 1)
+            .getOk()
+            .path("next_cursor")
+            .asText();
+    assertThat(readFirstRecord(admin.post("/v1/query", "{\"cursor\": \"" + cursor + "\"}")))
+        .contains("SELECT customer FROM orders");
+    try (Connection connection = cluster.connectJdbc(TestCluster.ADMIN_TOKEN, "");
+        PreparedStatement statement =
+            connection.prepareStatement("SELECT oid FROM pg_class WHERE relname = ?")) {
+      statement.setString(1, "audited_parameter");
+      statement.execute();
+    }
+    assertThat(
+            readLines(cluster.getMediatorDirectory(0).resolve("audit")).stream()
+                .anyMatch(line -> line.contains("audited_parameter")))
+        .isTrue();
   }
 
   @Test

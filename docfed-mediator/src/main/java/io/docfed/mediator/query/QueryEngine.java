@@ -83,6 +83,11 @@ public final class QueryEngine implements QueryService {
   }
 
   @Override
+  public QueryRequest decodeCursor(String cursor, Principal user) {
+    return cursors.decode(cursor, user).request();
+  }
+
+  @Override
   public QueryResult resume(String cursorText, Principal user, QueryContext context) {
     Cursor cursor = cursors.decode(cursorText, user);
     if (cursor.fieldCount() != Cursor.countFields(plans.getAccess(user.policy()).getSchema())) {
@@ -171,7 +176,7 @@ public final class QueryEngine implements QueryService {
     @Nullable Object[] slots = entry.bind(original.parameters(), original.time());
     AnalyzedStatement.Mode mode = statement.analysis().mode();
     boolean isAnalyze = mode == AnalyzedStatement.Mode.EXPLAIN_ANALYZE;
-    boolean isTraced = isAnalyze && !statement.query().getAccess().restrictsRows();
+    boolean isTraced = isAnalyze && !hidesSubqueries(statement.query().getAccess());
     QueryRequest request =
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
@@ -216,14 +221,19 @@ public final class QueryEngine implements QueryService {
     return snapshot;
   }
 
-  private static QuerySummary summarize(
+  /** Which sources a query calls, and what they return, may depend on data that is hidden. */
+  private boolean hidesSubqueries(DocumentAccess access) {
+    return access.restrictsRows() || access.hidesPlacement(readers.getPartitioningFields());
+  }
+
+  private QuerySummary summarize(
       Snapshot snapshot, @Nullable String nextCursor, DocumentAccess access, QueryContext context) {
     return new QuerySummary(
         snapshot.number(),
         context.getUnreachableSources(),
         context.getUnversionedSources(),
         nextCursor,
-        access.restrictsRows()
+        hidesSubqueries(access)
             ? REDACTED_STATS
             : new QuerySummary.Stats(
                 context.getSubqueryCount(),

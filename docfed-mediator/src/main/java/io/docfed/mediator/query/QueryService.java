@@ -29,6 +29,9 @@ public interface QueryService {
   /** Starts the first page of a query. Rows are computed as the result is read. */
   QueryResult execute(QueryRequest request, Principal user, QueryContext context);
 
+  /** Returns the request that a cursor of the same user continues. */
+  QueryRequest decodeCursor(String cursor, Principal user);
+
   /** Starts the page that a cursor of the same user denotes, at the first page's snapshot. */
   QueryResult resume(String cursor, Principal user, QueryContext context);
 

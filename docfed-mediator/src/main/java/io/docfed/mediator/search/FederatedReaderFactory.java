@@ -8,8 +8,10 @@ import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.schema.Field;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.source.client.SourceClient;
+import java.util.Set;
 
 /** Opens readers over a federation's sources, and holds what queries share. Thread-safe. */
 public final class FederatedReaderFactory implements DocumentReaderFactory {
@@ -43,5 +45,10 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
 
   public FederationStatistics getStatistics() {
     return statistics.getCurrent();
+  }
+
+  @Override
+  public Set<Field> getPartitioningFields() {
+    return federation.getPartitioningFields();
   }
 }

@@ -115,7 +115,8 @@ public final class QueryEndpoints {
       }
     }
     String cursor = fields.getString("cursor");
-    request.describe("next page of a cursor", List.of());
+    QueryRequest query = queries.decodeCursor(cursor, exchange.getPrincipal());
+    request.describe("/* next page */ " + query.sql(), query.parameters());
     return queries.resume(cursor, exchange.getPrincipal(), request.start(timeoutMillis));
   }
 

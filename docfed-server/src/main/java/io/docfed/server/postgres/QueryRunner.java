@@ -193,7 +193,7 @@ final class QueryRunner {
   private List<List<@Nullable Object>> runOnCatalog(
       Portal portal, Command.Catalog command, Principal user) {
     ActiveRequest request = protocol.tracker.begin(Operation.CATALOG, user, client);
-    request.describe(command.sql(), List.of());
+    request.describe(command.sql(), portal.parameters);
     runningRequest = request;
     try {
       Deadline deadline = request.start(portal.settings.getTimeoutMillis()).getDeadline();
