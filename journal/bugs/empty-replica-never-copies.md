@@ -8,7 +8,7 @@
 
 **Cause.** The replica replayed the amendment, and its database was then no longer empty.
 
-**Fix.** Before its first commit, an empty external database looks ahead for an import that the log does not hold, and copies a replica first.
+**Fix.** Before its first commit, an empty external database looks ahead for an import that the log does not hold, and copies a replica first. That matters only for the imports of earlier releases, because the log now holds new ones.
 
 **Test.** `AdoptionTest.emptyReplicaCopiesBeforeItReplaysAnAmendment`.
 
