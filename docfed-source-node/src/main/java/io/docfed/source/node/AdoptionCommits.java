@@ -43,6 +43,7 @@ final class AdoptionCommits {
   private final NodeState state;
   private final ShardStorage storage;
   private volatile @Nullable Scan lastScan;
+  private volatile boolean isFenced;
 
   AdoptionCommits(
       Schema schema, Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
@@ -92,8 +93,11 @@ final class AdoptionCommits {
       if (!state.isReady()) {
         return false;
       }
-      // A change that was prepared before the edit must not commit during the scan.
-      var _ = log.commitFence(deadline);
+      if (!isFenced) {
+        // A change that was prepared before the edit must not commit during the scan.
+        var _ = log.commitFence(deadline);
+        isFenced = true;
+      }
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       commitChecksum(name, fields, deadline);
     }
