@@ -8,7 +8,7 @@
 
 **Cause.** The default `search_path` is `"$user", public`. Once the node had created the schema `docfed`, that schema came first.
 
-**Fix.** `SearchPath` moves `"$user"` to the end if it is a side schema of any source, or does not exist yet. It is not removed, because existing installations have tables there. No mapping resolves to a side table. New tables go to the first writable schema that is no side schema, or to `SIDE_SCHEMA_data`, because PostgreSQL 15 grants no `CREATE` on `public`. The node moves the tables that it created earlier, refuses to adopt a table in a side schema, and warns about a managed one that it cannot move.
+**Fix.** `SearchPath` moves `"$user"` to the end if it is a side schema of any source, or does not exist yet. It keeps its position while it holds a mapped relation. The first version moved it in any case, and put tables in `public`; a model tester of the fix found that a read-only source then read past a masking view, and that an upgraded source lost its table to another relation of that name. No mapping resolves to a side table. Such a role's tables go to `SIDE_SCHEMA_data`, which then comes first in the path. The node moves the tables that it created earlier, refuses to adopt a table in a side schema, and warns about a managed one that it cannot move.
 
 **Test.** `SideSchemaTest`.
 

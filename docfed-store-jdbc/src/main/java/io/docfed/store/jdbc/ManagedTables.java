@@ -57,6 +57,7 @@ final class ManagedTables {
     sameStateCondition =
         requireEqual(stateId, Sql.of("SELECT {}::bigint", stateId).queryLong(connection) + "::oid");
     SideTables.adoptTables(connection, settings, settings.bindTables(connection));
+    SearchPath.formatSetting(settings).execute(connection);
     binding = bindTables(connection);
     for (MappedTable table : binding.tables()) {
       new TableChecksums(settings, table).verifyRows(connection);

@@ -49,10 +49,11 @@ final class OwnTables {
               .getMetaData()
               .getUserName()
               .equals(SearchPath.findSideSchema(connection, settings, table))) {
-        String schema = SearchPath.resolveTableSchema(connection, settings);
+        String schema = SearchPath.resolveFallbackSchema(connection, settings);
         if (schema != null) {
           LOG.warn("Moving table {} from the side schema to schema {}", sqlName, schema);
           Sql.of("ALTER TABLE {} SET SCHEMA {}", sqlName, schema).execute(connection);
+          SearchPath.formatSetting(settings).execute(connection);
         }
       }
     }

@@ -5,6 +5,7 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +14,39 @@ import org.jspecify.annotations.Nullable;
  * tables would hide the owner's, and dropping it would drop the tables that were created there.
  */
 final class SearchPath {
-  /** The role's schema keeps its position only if it exists and is no side schema. */
+  /**
+   * The role's schema keeps its position if it is no side schema, or holds a mapped relation. The
+   * fallback schema comes first once it holds a managed table, which nothing may hide.
+   */
   private static final String SETTING =
       """
-      SELECT set_config('search_path', array_to_string(CASE
-          WHEN '"$user"' <> ALL(path) OR EXISTS (SELECT FROM pg_namespace WHERE nspname = current_user AND NOT {})
+      SELECT set_config('search_path', array_to_string(
+        ARRAY(SELECT fallback FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+          WHERE tgname = '{}' AND relnamespace = to_regnamespace(fallback) LIMIT 1)
+        || CASE WHEN '"$user"' <> ALL(path) OR EXISTS (SELECT FROM pg_namespace WHERE nspname = current_user
+            AND (NOT {} OR EXISTS (SELECT FROM pg_class WHERE relnamespace = pg_namespace.oid AND relname IN ({})
+              AND NOT (relname IN ('state', 'journal', 'documents', 'loads', 'checksums') AND {}))))
           THEN path || fallback ELSE array_remove(path, '"$user"') || fallback || '"$user"'::text END, ', '), false)
       FROM (SELECT regexp_split_to_array(replace(replace(current_setting('search_path'), '"$user"', '$user'), '$user', '"$user"'), ' *, *') AS path,
         {}::text AS fallback) p""";
 
   private SearchPath() {}
 
-  /** Returns the statement that sets a session's search path. It has no parameter. */
+  /**
+   * Returns the statement that sets a session's search path. It has no parameter, and can be
+   * repeated.
+   */
   static Sql formatSetting(PostgresSettings settings) {
+    Sql hasSideTables = CatalogTable.matchSideSchema("pg_namespace.oid");
     return Sql.of(
-        SETTING, matchSideSchema(settings), Sql.quoteLiteral(getFallbackSchema(settings)));
+        SETTING,
+        WriteGuard.GUARD_TRIGGER,
+        settings.getSource().readOnly() ? hasSideTables : matchSideSchema(settings),
+        settings.mappings().stream()
+            .map(mapping -> Sql.quoteLiteral(mapping.name()))
+            .collect(Collectors.joining(", ")),
+        hasSideTables,
+        Sql.quoteLiteral(getFallbackSchema(settings)));
   }
 
   /** Matches the row of pg_namespace for the side schema of this source or another. */
@@ -38,7 +57,9 @@ final class SearchPath {
         CatalogTable.matchSideSchema("pg_namespace.oid"));
   }
 
-  /** Returns the quoted schema for the tables of a role that may create none in its search path. */
+  /**
+   * Returns the quoted schema for tables that would otherwise be in a side schema, or have none.
+   */
   private static String getFallbackSchema(PostgresSettings settings) {
     return settings.sideSchema().replaceFirst("\"$", "_data\"");
   }
@@ -55,15 +76,35 @@ final class SearchPath {
                     + " JOIN pg_namespace ON nspname = name WHERE has_schema_privilege(oid, 'CREATE') AND NOT {} ORDER BY n",
                 matchSideSchema(settings))
             .queryStrings(connection);
-    if (!names.isEmpty()) {
-      return names.getFirst();
-    }
-    if (!Sql.of("SELECT WHERE has_database_privilege(current_database(), 'CREATE')")
+    // Roles with side schemas of their own may create tables of one name in one database.
+    boolean prefersFallback =
+        names.isEmpty()
+            || Sql.of(
+                    "SELECT FROM pg_namespace WHERE nspname = current_user AND {}",
+                    matchSideSchema(settings))
+                .queryExists(connection);
+    String fallback = prefersFallback ? resolveFallbackSchema(connection, settings) : null;
+    return fallback != null || names.isEmpty() ? fallback : names.getFirst();
+  }
+
+  /**
+   * Returns the source's own schema for tables, and creates it if needed. Returns null if the role
+   * may not.
+   */
+  static @Nullable String resolveFallbackSchema(Connection connection, PostgresSettings settings)
+      throws SQLException {
+    String name = getFallbackSchema(settings);
+    Sql schemaId = Sql.of("to_regnamespace({})", Sql.bind(name, "text"));
+    if (!Sql.of(
+            "SELECT WHERE coalesce(has_schema_privilege({}, 'CREATE'), has_database_privilege(current_database(), 'CREATE'))",
+            schemaId)
         .queryExists(connection)) {
       return null;
     }
-    Sql.of("CREATE SCHEMA {}", getFallbackSchema(settings)).execute(connection);
-    return getFallbackSchema(settings);
+    if (Sql.of("SELECT WHERE {} IS NULL", schemaId).queryExists(connection)) {
+      Sql.of("CREATE SCHEMA {}", name).execute(connection);
+    }
+    return name;
   }
 
   /** Returns the name of the side schema that holds the table, or null if none does. */

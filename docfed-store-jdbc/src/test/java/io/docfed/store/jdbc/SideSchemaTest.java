@@ -44,8 +44,7 @@ class SideSchemaTest extends ManagedFixture {
       store.write(createWrite(5, createOrder(2, "N", 10)));
       assertThat(source.findIds(store)).containsExactly("2");
     }
-    assertThat(releaseAndReadIds(mayCreateInPublic ? "public" : role + "_data"))
-        .containsExactly("2");
+    assertThat(releaseAndReadIds(role + "_data")).containsExactly("2");
   }
 
   @Test
@@ -53,6 +52,9 @@ class SideSchemaTest extends ManagedFixture {
     source.openManaged(options, directory).close();
     source.execute(
         "ALTER TABLE orders SET SCHEMA %1$s; ALTER TABLE lines SET SCHEMA %1$s".formatted(role));
+    source.execute(
+        "GRANT CREATE ON SCHEMA public TO %1$s; CREATE VIEW public.orders AS SELECT id FROM %1$s.orders"
+            .formatted(role));
     assertThat(
             new PostgresStoreProvider()
                 .checkSource(source.schema, source.configureShard(false, options), false))
@@ -73,6 +75,16 @@ class SideSchemaTest extends ManagedFixture {
         store.write(createWrite(position, createOrder(2, "N", 10)));
         assertThat(source.findIds(store)).containsExactly("1", "2");
       }
+    }
+  }
+
+  @Test
+  void readOnlySourceReadsTheViewInItsRolesSchema() {
+    source.execute(
+        "CREATE SCHEMA %1$s AUTHORIZATION %1$s; CREATE VIEW %1$s.orders AS SELECT id, 'NX' AS region, total FROM public.orders; GRANT SELECT ON %1$s.orders TO %1$s"
+            .formatted(role));
+    try (Store store = source.openReadOnly(options)) {
+      assertThat(source.readValues(store, "region")).containsExactly("NX");
     }
   }
 

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonDouble;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -25,6 +28,12 @@ import org.bson.conversions.Bson;
  * The writes themselves bypass validation, because the guard would refuse them.
  */
 final class OwnerValidator {
+
+  private static final List<BsonValue> NULL_VALUE = List.of(BsonNull.VALUE);
+
+  /** The name and number of its type. */
+  private static final List<BsonValue> NULL_SPELLINGS =
+      List.of(new BsonString("null"), new BsonInt32(10), new BsonInt64(10), new BsonDouble(10));
 
   private final Database database;
   private final MappedFragment fragment;
@@ -68,7 +77,8 @@ final class OwnerValidator {
 
   private static boolean refusesNull(BsonDocument query, String path) {
     return (query.get(path) instanceof BsonDocument condition
-            && excludesNull(condition, "$type", "$in"))
+            && (excludesNull(condition, NULL_SPELLINGS, "$type")
+                || excludesNull(condition, NULL_VALUE, "$in")))
         || (query.get("$jsonSchema") instanceof BsonDocument schema
             && schemaRefusesNull(schema, List.of(path.split("\\.", -1))))
         || streamDocuments(query, "$and").anyMatch(conjunct -> refusesNull(conjunct, path))
@@ -82,7 +92,8 @@ final class OwnerValidator {
       return true;
     }
     if (names.isEmpty()) {
-      return excludesNull(schema, "bsonType", "type", "enum");
+      return excludesNull(schema, NULL_SPELLINGS, "bsonType", "type")
+          || excludesNull(schema, NULL_VALUE, "enum");
     }
     return schema.getDocument("properties", new BsonDocument()).get(names.getFirst())
             instanceof BsonDocument property
@@ -93,14 +104,14 @@ final class OwnerValidator {
   /**
    * Returns whether one of the keywords has a value, or an array of them, that does not allow null.
    */
-  private static boolean excludesNull(BsonDocument condition, String... keywords) {
+  private static boolean excludesNull(
+      BsonDocument condition, List<BsonValue> spellings, String... keywords) {
     return Stream.of(keywords)
         .flatMap(keyword -> Stream.ofNullable(condition.get(keyword)))
         .anyMatch(
             allowed ->
                 Collections.disjoint(
-                    allowed.isArray() ? allowed.asArray() : List.of(allowed),
-                    List.of(BsonNull.VALUE, new BsonString("null"))));
+                    allowed.isArray() ? allowed.asArray() : List.of(allowed), spellings));
   }
 
   private static Stream<BsonDocument> streamDocuments(BsonDocument parent, String name) {

@@ -175,4 +175,15 @@ class OwnerDocumentTest extends PaymentsFixture {
     }
     assertThat(refunds.countDocuments()).isEqualTo(3);
   }
+
+  @Test
+  void writesNullThatTheValidatorAllowsByItsTypeNumber() {
+    database.runCommand(
+        BsonDocument.parse("{create: 'payments', validator: {note: {$type: [2, 10]}}}"));
+    try (Store store = open(ITEMS)) {
+      store.checkChanges(List.of(insertItem(1, null)));
+      store.write(createWrite(2, insertItem(1, null)));
+    }
+    assertThat(payments.countDocuments(Filters.type("note", "null"))).isEqualTo(1);
+  }
 }
