@@ -4,13 +4,11 @@ import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.load.CsvOptions;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -88,11 +86,20 @@ public record ClusterImport(LocalCluster cluster) {
                   cluster.getDirectory().getRunDirectory(),
                   Deadline.createUnlimited(),
                   progress::update));
+      AppliedCommitWait wait =
+          new AppliedCommitWait(
+              name ->
+                  SourceNodeStatus.fetch(
+                      cluster.getConnection().getPeer(config.getNode(name)),
+                      Deadline.after(Duration.ofSeconds(10))),
+              progress::update,
+              warning -> System.err.println("docfed: " + warning));
       for (Shard shard : result.shards()) {
-        for (Topology.Node replica :
-            config.getTopology().getReplicas(shard.source().name(), shard.number())) {
-          waitUntilApplied(config.getNode(replica.name()), result.snapshot(), progress);
-        }
+        wait.waitUntilApplied(
+            config.getTopology().getReplicas(shard.source().name(), shard.number()).stream()
+                .map(Topology.Node::name)
+                .toList(),
+            result.snapshot());
       }
       progress.finish(
           String.format(
@@ -100,31 +107,6 @@ public record ClusterImport(LocalCluster cluster) {
               "%,d documents committed at snapshot %d",
               result.documentCount(),
               result.snapshot()));
-    }
-  }
-
-  /**
-   * A node that is down or has failed applies the import when it restarts, so it is not awaited.
-   */
-  private void waitUntilApplied(NodeConfig node, long commit, Progress progress)
-      throws InterruptedException {
-    try {
-      while (true) {
-        SourceNodeStatus status =
-            SourceNodeStatus.fetch(
-                cluster.getConnection().getPeer(node), Deadline.after(Duration.ofSeconds(10)));
-        if (status.appliedCommit() >= commit || status.state() == SourceNodeStatus.State.FAILED) {
-          return;
-        }
-        progress.update("committed, waiting for " + node.getName());
-        Thread.sleep(50);
-      }
-    } catch (DocfedException e) {
-      System.err.println(
-          "docfed: "
-              + node.getName()
-              + " has not applied the committed import yet: "
-              + e.getMessage());
     }
   }
 }
