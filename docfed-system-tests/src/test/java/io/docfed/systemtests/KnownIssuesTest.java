@@ -109,8 +109,12 @@ class KnownIssuesTest {
    */
   private static void linkLibraries() throws IOException {
     Path target = CustomsConfig.REPOSITORY.resolve("docfed-cli/target").toAbsolutePath();
-    try (Stream<Path> jars = Stream.concat(Files.list(target), Files.list(target.resolve("lib")))) {
-      for (Path jar : jars.filter(path -> path.toString().endsWith(".jar")).toList()) {
+    try (Stream<Path> modules = Files.list(target);
+        Stream<Path> libraries = Files.list(target.resolve("lib"))) {
+      for (Path jar :
+          Stream.concat(modules, libraries)
+              .filter(path -> path.toString().endsWith(".jar"))
+              .toList()) {
         Files.createSymbolicLink(libraryDirectory.resolve(jar.getFileName()), jar);
       }
     }
