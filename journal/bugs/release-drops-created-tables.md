@@ -1,6 +1,6 @@
 # The side schema came first in the search path
 
-`postgres/release-drops-created-tables`, `postgres/side-table-shadows-owner-table`
+`postgres/release-drops-created-tables`, `postgres/side-table-shadows-owner-table`, and the regressions `verify-databases/read-only-role-schema-ignored` and `verify-databases/upgrade-loses-role-schema-tables`
 
 **Found by** a model tester of the PostgreSQL store.
 
