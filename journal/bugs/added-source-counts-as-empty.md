@@ -10,6 +10,8 @@
 
 **Fix.** It refuses with `SOURCE_UNREACHABLE` while its attachment is pending, so queries that need it fail or are partial, and creates cannot miss its ids. Snapshots from before a committed attachment still read it as empty. A mediator with the old file can still create a colliding id. Queries that need the source are then refused until that document is dropped.
 
-**Test.** `FederationEditTest`. Three of its tests asserted the empty answers, and now require the refusal and the partial answer.
+The refusal alone left a gap of a few hundred milliseconds in which no mediator answered: from the stop of the last outdated one until the attachment. A subquery therefore waits up to 2 s for the attachment, and is then answered at its earlier snapshot.
 
-**Cost.** Between the first mediator's restart and the attachment, the restarted mediators refuse the queries and creates that need the new source.
+**Test.** `PostgresSourceTest` was seen to fail without that wait. `FederationEditTest`. Three of its tests asserted the empty answers, and now require the refusal and the partial answer.
+
+**Cost.** Between the first mediator's restart and the attachment, the restarted mediators refuse the queries and creates that need the new source, each after up to 2 s for every round of subqueries.

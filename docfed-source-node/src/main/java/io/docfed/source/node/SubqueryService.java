@@ -20,6 +20,7 @@ import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.BatchingStore;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,8 @@ import org.slf4j.LoggerFactory;
 final class SubqueryService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SubqueryService.class);
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration ATTACHMENT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration ATTACHMENT_POLL_INTERVAL = Duration.ofMillis(20);
 
   /**
    * Delays every response, to measure distant or slow sources on one machine. Its value is the
@@ -115,16 +119,31 @@ final class SubqueryService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     RequestHeader header = RequestHeader.read(input, includesHiddenRows);
     Visibility visibility = state.getVisibility();
+    Subquery<?> subquery = SubqueryCodec.read(schema, input);
     if (visibility.hidesRows(header.lastCommit())) {
-      visibility.checkAttached();
-      call.respond(
-          SubqueryCodec.encodeResult(createEmptyResult(SubqueryCodec.read(schema, input))));
+      Thread.startVirtualThread(() -> call.runHandler(_ -> respondWithoutRows(call, subquery)));
       return;
     }
-    Subquery<?> subquery = SubqueryCodec.read(schema, input);
     long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
     visibility.checkReadable(subquery);
     scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
+  }
+
+  /**
+   * Answers at a snapshot from before the shard's attachment. The attachment follows the stop of
+   * the last outdated mediator, so a short wait for it keeps the other mediators available.
+   */
+  private void respondWithoutRows(ServerCall call, Subquery<?> subquery) {
+    Deadline wait =
+        Deadline.after(
+            Duration.ofNanos(
+                Math.min(
+                    ATTACHMENT_TIMEOUT.toNanos(), call.getDeadline().getRemainingNanos() / 4)));
+    while (state.getVisibility().isAttachmentPending() && !wait.isExpired()) {
+      LockSupport.parkNanos(ATTACHMENT_POLL_INTERVAL.toNanos());
+    }
+    state.getVisibility().checkAttached();
+    call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */

@@ -184,6 +184,10 @@ class HttpStoreTest extends LicencesFixture {
           .isInstanceOfSatisfying(
               DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(code));
     }
+    // A count without a filter reads neither status nor fee.
+    if (!message.endsWith("licences.status") && !message.endsWith("licences.fee")) {
+      assertCountFails(code, message);
+    }
   }
 
   @Test
