@@ -10,6 +10,6 @@
 
 **Fix.** `EvaluationContext` keeps the value until the next document, if it took at least 64 items and reads no outer item. It is reused only while the parameters that it reads are equal. A join of a collection with itself is still a nested loop.
 
-**Test.** `EvaluationLimitsTest.aggregateOfADocumentIsComputedOnceForAllItsRows`.
+**Test.** `EvaluationLimitsTest.aggregateOfADocumentIsComputedOnceForAllItsRows`. It also passes without the fix, so only the script of the bug shows the difference.
 
 **Cost.** Not measured.

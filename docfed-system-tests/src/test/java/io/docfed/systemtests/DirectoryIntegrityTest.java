@@ -158,9 +158,11 @@ class DirectoryIntegrityTest {
           backUpShard(federation.getClusterFile(), shard, file);
           federation.stopNode(SOURCE);
           client.getDatabase("shop").drop();
-          // The index fails the move after its first row.
+          // The index fails the move halfway, because a total is not a location.
           String index =
-              collection.createIndex(Indexes.ascending("absent"), new IndexOptions().unique(true));
+              collection.createIndex(
+                  Indexes.geo2dsphere("total"),
+                  new IndexOptions().partialFilterExpression(new Document("id", 50)));
           Path directory = federation.getClusterFile().path().resolveSibling(SOURCE + "/data");
           assertThatThrownBy(() -> ShardBackup.restore(file, parsed.getSchema(), shard, directory))
               .isInstanceOf(DocfedException.class);
