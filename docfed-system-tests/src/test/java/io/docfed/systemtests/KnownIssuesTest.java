@@ -32,6 +32,7 @@ class KnownIssuesTest {
   private static final String PYTHON_VARIABLE = "DOCFED_KNOWN_ISSUES_PYTHON";
   private static final String RACE_MARKER = "# Depends on a race";
   private static final int BUG_EXIT_CODE = 1;
+  private static final int SETUP_EXIT_CODE = 2;
   private static final int CORES_PER_SCRIPT = 4;
 
   @TempDir private static Path libraryDirectory;
@@ -55,7 +56,7 @@ class KnownIssuesTest {
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SCRIPT));
     List<DynamicTest> tests = new ArrayList<>();
     for (Path script : listScripts()) {
-      Future<Commands.Result> result = executor.submit(() -> runScript(python, script));
+      Future<Commands.Result> result = executor.submit(() -> runScriptWithRetry(python, script));
       tests.add(
           DynamicTest.dynamicTest(
               SCRIPT_DIRECTORY.relativize(script).toString(),
@@ -74,6 +75,12 @@ class KnownIssuesTest {
                 ? List.of(0, BUG_EXIT_CODE)
                 : List.of(BUG_EXIT_CODE));
     Assumptions.abort("expected to fail: " + output.strip());
+  }
+
+  /** A failed setup, such as a port in use, says nothing about the bug. */
+  private static Commands.Result runScriptWithRetry(String python, Path script) throws Exception {
+    Commands.Result result = runScript(python, script);
+    return result.exitCode() == SETUP_EXIT_CODE ? runScript(python, script) : result;
   }
 
   private static Commands.Result runScript(String python, Path script) throws Exception {
