@@ -10,6 +10,6 @@
 
 **Fix.** For a shard with one replica, and for every external shard, `LoggedLoad` also uploads the documents to the commit log in chunks, and the manifest counts them. The log keeps the chunks for good once the import commits, and deletes them only together with a record that it can never commit. A node that reaches such an import without its rows stages them from the log. Imports that precede a forced adoption are skipped. Imports of earlier releases stay uncovered.
 
-**Test.** `ImportCopyTest`. `BackupTest` asserted that such a node asks for a backup; it now expects the documents, and still restores the node afterwards. It was seen to fail without the fix.
+**Test.** `ImportCopyTest`. `BackupTest` asserted that such a node asks for a backup; it now expects the documents, and still restores the node afterwards. No run without the fix is on record.
 
 **Cost.** Each commit-log node stores such imports permanently, and the import waits for those uploads; neither was measured. The log refuses an import when its disk is nearly full. The new commands make the log's format version 2.

@@ -10,6 +10,6 @@
 
 **Fix.** The others get as long again as the quorum took, and at least 10 s. A replica that misses that is dropped from the import, and later copies a peer. A node whose disk probe hangs fails its running transfers. The command stops waiting for a replica that is not ready once another has applied the import.
 
-**Test.** `StalledReplicaTest.importCommitsWithoutTheStalledOneOfThreeReplicas` and `onlyReplicaWithAStalledDiskRefusesAnImportAndReturns`. They were seen to fail without the fix. `AppliedCommitWaitTest` covers the command's wait; it tests a new class, so only the bug's script showed that part failing.
+**Test.** `StalledReplicaTest.importCommitsWithoutTheStalledOneOfThreeReplicas` and `onlyReplicaWithAStalledDiskRefusesAnImportAndReturns`. No run without the fix is on record. `AppliedCommitWaitTest` covers the command's wait; it tests a new class, so only the bug's script showed that part failing.
 
 **Cost.** A replica that is only very slow must copy the shard afterwards.

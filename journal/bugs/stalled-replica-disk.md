@@ -10,6 +10,6 @@
 
 **Fix.** `ProgressMonitor` compares the node with its replicas while it applies a commit. If another has been ahead for 2 s, the node reports `recovering` and refuses the reads that wait, so they move to the other replica. A long write alone is no evidence, because a large commit is slow on all replicas. A probe of the disk that takes 10 s marks even an only replica as stalled.
 
-**Test.** `StalledReplicaTest.replicaThatCannotApplyIsBypassedAndReportedUntilItResumes`. It was seen to fail without the fix.
+**Test.** `StalledReplicaTest.replicaThatCannotApplyIsBypassedAndReportedUntilItResumes`. No run without the fix is on record.
 
 **Cost.** A node that is applying asks its replicas for their status twice a second.
