@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -10,34 +11,86 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the store try changes as they will be applied. A store with triggers also tries them after
- * the changes to other documents that may commit first. Thread-safe.
+ * Has the store try changes as they will be applied. A store with triggers also tries them before
+ * and after the changes to other documents that may commit first. Thread-safe.
  */
 final class ChangeTrials {
   /** Each trial repeats the undecided changes. */
   private static final int MAX_UNDECIDED_COUNT = 256;
 
+  /** A large amendment usually commits within this time plus twice the duration of its trial. */
+  private static final long MIN_COMMIT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long trials repeat a large amendment, which may be waiting for a slower source. */
+  private static final long MAX_REPEAT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private record Key(DocumentId id, boolean isLarge) {}
+
   /**
+   * @param changes empty if they are unknown, so that no trial can repeat them
+   * @param repeatNanos the nanoTime until which other changes wait for a large one instead of
+   *     repeating it
    * @param decidingCommit the first later commit to the document, or Long.MAX_VALUE
    */
-  private record Undecided(long snapshot, List<DocumentChange> changes, long decidingCommit) {}
+  private record Undecided(
+      long snapshot, List<DocumentChange> changes, long repeatNanos, long decidingCommit) {}
 
   private final Store store;
 
-  /** At most one attempt for a document can commit, so its newest stands for all. */
-  private final Map<DocumentId, Undecided> undecidedById = new LinkedHashMap<>();
+  /** At most one attempt for a document can commit, so its newest of each size stands for all. */
+  private final Map<Key, Undecided> undecidedById = new LinkedHashMap<>();
 
   ChangeTrials(Store store) {
     this.store = store;
   }
 
   /**
-   * Throws OVERLOADED if the store, which accepts the document's changes alone, refuses them after
-   * the undecided ones.
+   * Throws {@link Reservations.ReservedValueException} if a change of the document must wait for
+   * the outcome of a large amendment.
+   */
+  synchronized void checkRepeatable(DocumentId id, long checkedPosition) {
+    removeApplied(checkedPosition);
+    undecidedById.forEach(
+        (key, undecided) -> {
+          if (key.isLarge()
+              && !key.id().equals(id)
+              && (undecided.changes().isEmpty()
+                  || undecided.decidingCommit() != Long.MAX_VALUE
+                  || System.nanoTime() - undecided.repeatNanos() < 0)) {
+            throw Reservations.ReservedValueException.createForTriggers("a large amendment");
+          }
+        });
+  }
+
+  /** Returns whether a large amendment that delays other changes has most likely been abandoned. */
+  synchronized boolean hasAbandonedLargeChange() {
+    return Maps.filterKeys(undecidedById, Key::isLarge).values().stream()
+        .anyMatch(
+            undecided ->
+                undecided.decidingCommit() == Long.MAX_VALUE
+                    && (undecided.changes().isEmpty()
+                        || System.nanoTime() - undecided.repeatNanos() > MAX_REPEAT_NANOS));
+  }
+
+  /** Returns whether a change may commit, or has committed, after checkedPosition. */
+  synchronized boolean hasUndecided(long checkedPosition) {
+    removeApplied(checkedPosition);
+    return !undecidedById.isEmpty();
+  }
+
+  private synchronized void removeApplied(long checkedPosition) {
+    undecidedById.values().removeIf(undecided -> undecided.decidingCommit() <= checkedPosition);
+  }
+
+  /**
+   * Throws OVERLOADED if the store, which accepts the document's changes alone, refuses them before
+   * or after the undecided ones.
    *
    * @param checkedPosition a position that the store had reached before this call
    */
@@ -47,7 +100,7 @@ final class ChangeTrials {
       throw new DocfedException(
           ErrorCode.OVERLOADED, "the source holds " + others.size() + " uncommitted amendments");
     }
-    if (others.isEmpty() || findRefusal(others, changes) == null) {
+    if (others.isEmpty() || findRefusalInEitherOrder(others, changes) == null) {
       return;
     }
     // A commit since an earlier trial can have made the store refuse one of the others.
@@ -57,18 +110,32 @@ final class ChangeTrials {
         accepted.add(other);
       }
     }
-    DocfedException refusal = findRefusal(accepted, changes);
+    DocfedException refusal = findRefusalInEitherOrder(accepted, changes);
     if (refusal != null) {
       throw new DocfedException(
-          ErrorCode.OVERLOADED, "after the amendments in progress, " + refusal.getMessage());
+          ErrorCode.OVERLOADED,
+          "together with the amendments in progress, " + refusal.getMessage());
     }
+  }
+
+  private @Nullable DocfedException findRefusalInEitherOrder(
+      List<List<DocumentChange>> others, List<DocumentChange> changes) {
+    DocfedException refusal = findRefusal(others, changes);
+    return refusal != null ? refusal : findRefusal(List.of(changes), concatenateLazily(others));
+  }
+
+  /** Returns a view, because each access to a large amendment's list reads a chunk from the log. */
+  private static List<DocumentChange> concatenateLazily(List<List<DocumentChange>> lists) {
+    List<Supplier<DocumentChange>> readers = new ArrayList<>();
+    lists.forEach(
+        list -> IntStream.range(0, list.size()).forEach(i -> readers.add(() -> list.get(i))));
+    return Lists.transform(readers, Supplier::get);
   }
 
   private @Nullable DocfedException findRefusal(
       List<List<DocumentChange>> earlier, List<DocumentChange> changes) {
     try {
-      store.checkChanges(
-          Stream.concat(earlier.stream().flatMap(List::stream), changes.stream()).toList());
+      store.checkChanges(concatenateLazily(List.of(concatenateLazily(earlier), changes)));
       return null;
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
@@ -80,8 +147,8 @@ final class ChangeTrials {
 
   private synchronized List<List<DocumentChange>> listUndecided(
       DocumentId excludedId, long checkedPosition) {
-    undecidedById.values().removeIf(undecided -> undecided.decidingCommit() <= checkedPosition);
-    return Maps.filterKeys(undecidedById, id -> !excludedId.equals(id)).values().stream()
+    removeApplied(checkedPosition);
+    return Maps.filterKeys(undecidedById, key -> !excludedId.equals(key.id())).values().stream()
         .map(Undecided::changes)
         .toList();
   }
@@ -93,24 +160,44 @@ final class ChangeTrials {
             .count();
   }
 
-  synchronized void addUndecided(DocumentId id, long snapshot, List<DocumentChange> changes) {
+  void addUndecided(DocumentId id, long snapshot, List<DocumentChange> changes) {
+    putNewest(new Key(id, false), new Undecided(snapshot, changes, 0, Long.MAX_VALUE));
+  }
+
+  void addLargeUndecided(
+      DocumentId id, long snapshot, List<DocumentChange> changes, long trialNanos) {
+    long repeatNanos = System.nanoTime() + MIN_COMMIT_WAIT_NANOS + 2 * trialNanos;
+    putNewest(new Key(id, true), new Undecided(snapshot, changes, repeatNanos, Long.MAX_VALUE));
+  }
+
+  /** Adds an intent from the journal, which does not record the order of one attempt's intents. */
+  synchronized void addLoaded(long snapshot, DocumentChange change) {
+    Undecided other = undecidedById.get(new Key(change.id(), false));
+    if (other != null) {
+      addLargeUndecided(change.id(), Math.max(snapshot, other.snapshot()), List.of(), 0);
+    }
+    addUndecided(change.id(), snapshot, List.of(change));
+  }
+
+  private synchronized void putNewest(Key key, Undecided undecided) {
     undecidedById.merge(
-        id,
-        new Undecided(snapshot, changes, Long.MAX_VALUE),
-        (old, added) -> old.snapshot() > snapshot ? old : added);
+        key, undecided, (old, added) -> old.snapshot() > added.snapshot() ? old : added);
   }
 
   /** The changes stay in the trials until the store has applied the commit. */
   synchronized void markDecided(DocumentId id, long commitNumber) {
-    undecidedById.computeIfPresent(
-        id,
-        (_, undecided) ->
-            undecided.snapshot() < commitNumber
-                ? new Undecided(
-                    undecided.snapshot(),
-                    undecided.changes(),
-                    Math.min(undecided.decidingCommit(), commitNumber))
-                : undecided);
+    for (Key key : List.of(new Key(id, false), new Key(id, true))) {
+      undecidedById.computeIfPresent(
+          key,
+          (_, undecided) ->
+              undecided.snapshot() < commitNumber
+                  ? new Undecided(
+                      undecided.snapshot(),
+                      undecided.changes(),
+                      undecided.repeatNanos(),
+                      Math.min(undecided.decidingCommit(), commitNumber))
+                  : undecided);
+    }
   }
 
   /** Forgets the changes that were computed before the snapshot, which can no longer commit. */

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -104,6 +105,9 @@ final class ImportStaging {
   /** The nanoTime of the last message of each finished import. */
   private final Map<String, Long> finishedActivityNanos = new ConcurrentHashMap<>();
 
+  /** The imports whose trial would be invalid after any change to a store with triggers. */
+  private final Set<String> exclusiveIds = ConcurrentHashMap.newKeySet();
+
   private volatile long attachmentNanos = System.nanoTime();
 
   /** Held while an import is generated or discarded, so that a retry waits for the last attempt. */
@@ -125,7 +129,11 @@ final class ImportStaging {
           if (Arrays.equals(value, UNFINISHED)) {
             abandoned.add(importId);
           } else {
-            finished.put(importId, ImportDigest.decode(value));
+            ImportDigest digest = ImportDigest.decode(value);
+            finished.put(importId, digest);
+            if (digest.documentCount() > 0) {
+              exclusiveIds.add(importId);
+            }
             finishedActivityNanos.put(importId, System.nanoTime());
           }
         });
@@ -306,7 +314,31 @@ final class ImportStaging {
     attachmentNanos = System.nanoTime();
     versions.attachImport(
         position.number(), importId, ShardData.advanceTo(position, List.of(PREFIX + importId)));
+    exclusiveIds.remove(importId);
     return true;
+  }
+
+  /**
+   * Runs the step that tries and finishes the import. {@link #checkNoExclusiveImport} throws from
+   * its start until it has failed, or the import is attached or discarded.
+   */
+  <T> T finishExclusively(String importId, Supplier<T> step) {
+    exclusiveIds.add(importId);
+    try {
+      return step.get();
+    } finally {
+      synchronized (this) {
+        if (!finished.containsKey(importId)) {
+          exclusiveIds.remove(importId);
+        }
+      }
+    }
+  }
+
+  void checkNoExclusiveImport() {
+    if (!exclusiveIds.isEmpty()) {
+      throw Reservations.ReservedValueException.createForTriggers("an import");
+    }
   }
 
   /** Deletes a staged import. One that is attached or unknown is left alone. */
@@ -334,6 +366,7 @@ final class ImportStaging {
 
   private void deleteStaged(String importId) {
     store.discardImport(importId);
+    exclusiveIds.remove(importId);
     versions.writeJournal(new JournalUpdate(Map.of(), List.of(PREFIX + importId)));
   }
 
@@ -355,7 +388,11 @@ final class ImportStaging {
     try {
       return check.get();
     } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.INVALID_REQUEST || !shard.source().hasOwnerRows()) {
+      boolean mayConflict =
+          e instanceof Reservations.ReservedValueException
+              ? !exclusiveIds.isEmpty()
+              : e.getCode() == ErrorCode.INVALID_REQUEST && shard.source().hasOwnerRows();
+      if (!mayConflict) {
         throw e;
       }
       Map<String, Long> activityNanos = new HashMap<>(finishedActivityNanos);

@@ -55,6 +55,7 @@ final class Intents {
 
   private final Store store;
   private final VersionedStore versions;
+  private final ImportStaging imports;
   private final Map<DocumentId, List<Intent>> intentsById = new HashMap<>();
   private final Reservations reservations = new Reservations();
 
@@ -72,7 +73,8 @@ final class Intents {
   /** When an intent last kept another change from being accepted, or null if that is long ago. */
   private volatile @Nullable Long conflictNanos;
 
-  Intents(Store store, VersionedStore versions) {
+  Intents(Store store, VersionedStore versions, ImportStaging imports) {
+    this.imports = imports;
     this.store = store;
     this.versions = versions;
     trials = new ChangeTrials(store);
@@ -95,7 +97,7 @@ final class Intents {
                   : new DocumentChange(DocumentId.read(input), List.of());
           reservations.reserve(change.id(), values);
           if (tracksChanges) {
-            trials.addUndecided(change.id(), snapshot, List.of(change));
+            trials.addLoaded(snapshot, change);
           }
           track(List.of(new Intent(key, change.id(), snapshot, values, System.nanoTime())));
         });
@@ -126,7 +128,7 @@ final class Intents {
    * Has the store try a document's consecutive changes, and reserves what they need. The caller
    * must save an intent with those values.
    *
-   * @param isLarge whether the changes may not be kept in memory
+   * @param isLarge whether the changes may not be kept in memory. Later trials read the list again
    */
   Trial checkAndReserve(
       long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
@@ -137,6 +139,14 @@ final class Intents {
     boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     synchronized (checkLock) {
       long checkedPosition = versions.getPosition();
+      if (hasTriggers) {
+        imports.checkNoExclusiveImport();
+        if (trials.hasAbandonedLargeChange()) {
+          recordConflict();
+        }
+        trials.checkRepeatable(id, checkedPosition);
+      }
+      long startNanos = System.nanoTime();
       List<ConstraintValue> values;
       try {
         values = store.checkChanges(changes);
@@ -158,8 +168,12 @@ final class Intents {
         throw e;
       }
       reservations.reserve(id, values);
-      if (hasTriggers && !isLarge) {
-        trials.addUndecided(id, snapshot, changes);
+      if (hasTriggers) {
+        if (isLarge) {
+          trials.addLargeUndecided(id, snapshot, changes, System.nanoTime() - startNanos);
+        } else {
+          trials.addUndecided(id, snapshot, changes);
+        }
         // A slow replica may get the prepare after its commit.
         trials.markDecided(id, getLastCommit(id));
       }
@@ -208,6 +222,13 @@ final class Intents {
   List<ConstraintValue> listReservedValues() {
     synchronized (checkLock) {
       return reservations.listValues(versions.getPosition());
+    }
+  }
+
+  /** Returns whether a store with triggers has yet to apply a change whose check has begun. */
+  boolean hasUndecidedChanges() {
+    synchronized (checkLock) {
+      return trials.hasUndecided(versions.getPosition());
     }
   }
 

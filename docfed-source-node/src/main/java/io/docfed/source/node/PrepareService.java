@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -30,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -234,14 +236,18 @@ final class PrepareService implements Runnable, AutoCloseable {
     input.readVarLong();
     DocumentId id = DocumentId.read(input);
     List<ChangePart> parts = Codecs.readList(input, ChangePart::read);
+    // The trials of other amendments can read the changes after this call has ended.
+    AtomicBoolean hasEnded = new AtomicBoolean();
     List<DocumentChange> changes =
         Lists.transform(
             parts,
             part -> {
-              call.getDeadline().check();
+              Deadline deadline =
+                  hasEnded.get() ? Deadline.after(RESERVATION_TIMEOUT) : call.getDeadline();
+              deadline.check();
               state.checkReady();
               storage.checkFreeSpace();
-              return checkChange(log.readChange(part, call.getDeadline()));
+              return checkChange(log.readChange(part, deadline));
             });
     try {
       boolean needsMajority =
@@ -252,6 +258,8 @@ final class PrepareService implements Runnable, AutoCloseable {
       call.respond(WriteAcknowledgement.of(needsMajority).encode());
     } catch (RuntimeException e) {
       throw state.classifyStoreFailure(e);
+    } finally {
+      hasEnded.set(true);
     }
   }
 

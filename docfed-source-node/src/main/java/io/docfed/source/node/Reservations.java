@@ -35,10 +35,13 @@ final class Reservations {
   static final class ReservedValueException extends DocfedException {
     @Serial private static final long serialVersionUID = 1;
 
-    ReservedValueException(String constraintName) {
-      super(
-          ErrorCode.OVERLOADED,
-          "another amendment has reserved a conflicting value of the constraint " + constraintName);
+    private ReservedValueException(String message) {
+      super(ErrorCode.OVERLOADED, message);
+    }
+
+    static ReservedValueException createForTriggers(String otherWrite) {
+      return new ReservedValueException(
+          otherWrite + " is in progress, after which the source's triggers may refuse this write");
     }
   }
 
@@ -61,7 +64,9 @@ final class Reservations {
           .forEach(
               (otherId, holders) -> {
                 if (!otherId.equals(id) && holders.count(value.holder()) < holders.size()) {
-                  throw new ReservedValueException(value.constraintName());
+                  throw new ReservedValueException(
+                      "another amendment has reserved a conflicting value of the constraint "
+                          + value.constraintName());
                 }
               });
     }

@@ -40,8 +40,8 @@ final class ShardData implements AutoCloseable {
     this.store = store;
 
     versions = new VersionedStore(shard.source(), store, !shard.source().readOnly());
-    intents = new Intents(store, versions);
     imports = new ImportStaging(schema, shard, store, versions);
+    intents = new Intents(store, versions, imports);
     documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
   }
 

@@ -23,6 +23,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.DirectoryTransfer;
@@ -52,6 +53,7 @@ final class TransferService implements AutoCloseable {
   private static final Duration RESERVATION_POLL_INTERVAL = Duration.ofMillis(100);
   private static final int EXPORT_PAGE_SIZE = 2048;
   private static final int EXPORT_FETCH_BYTES = 4 << 20;
+  private static final Duration UNDECIDED_CHANGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Shard shard;
   private final CommitLog log;
@@ -158,13 +160,39 @@ final class TransferService implements AutoCloseable {
     WriteAcknowledgement acknowledgement =
         storage.call(
             data -> {
-              boolean holdsValues =
-                  data.imports.callWithoutAbandonedImports(
-                      log, importId, () -> checkImport(data, importId));
-              data.imports.finish(importId, documentCount);
-              return WriteAcknowledgement.of(holdsValues);
+              if (documentCount == 0
+                  || data.store.getChangeDependence() != ChangeDependence.ARBITRARY) {
+                return checkAndFinish(data, importId, documentCount);
+              }
+              return data.imports.finishExclusively(
+                  importId,
+                  () -> {
+                    awaitUndecidedChanges(data, call.getDeadline());
+                    return checkAndFinish(data, importId, documentCount);
+                  });
             });
     call.respond(acknowledgement.encode());
+  }
+
+  private WriteAcknowledgement checkAndFinish(ShardData data, String importId, long documentCount) {
+    boolean holdsValues =
+        data.imports.callWithoutAbandonedImports(log, importId, () -> checkImport(data, importId));
+    data.imports.finish(importId, documentCount);
+    return WriteAcknowledgement.of(holdsValues);
+  }
+
+  /** Waits until each prepared change is applied, or a fence has expired it. */
+  private void awaitUndecidedChanges(ShardData data, Deadline deadline) {
+    Deadline timeout = Deadline.after(UNDECIDED_CHANGE_TIMEOUT);
+    while (data.intents.hasUndecidedChanges()) {
+      deadline.check();
+      state.checkReady();
+      if (timeout.isExpired()) {
+        throw Reservations.ReservedValueException.createForTriggers("an amendment");
+      }
+      data.intents.recordConflict();
+      Uninterruptibles.sleepUninterruptibly(RESERVATION_POLL_INTERVAL);
+    }
   }
 
   /** A refusal counts only once the amendments that reserved values before it are decided. */

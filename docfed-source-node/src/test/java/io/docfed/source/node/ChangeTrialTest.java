@@ -18,19 +18,25 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
+import io.docfed.source.client.ShardImport;
+import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store's trial of the changes that a node prepares. */
 @Timeout(120)
@@ -192,5 +198,115 @@ class ChangeTrialTest {
     } catch (DocfedException _) {
       return false;
     }
+  }
+
+  /** Makes the store refuse a change of laterId in a trial that has changed earlierId. */
+  private void refuseSequence(long earlierId, long laterId) {
+    store.changeDependence = ChangeDependence.ARBITRARY;
+    store.trialHook =
+        changes -> {
+          List<DocumentId> ids = changes.stream().map(DocumentChange::id).toList();
+          int index = ids.indexOf(DocumentId.of(earlierId));
+          if (index >= 0 && index < ids.lastIndexOf(DocumentId.of(laterId))) {
+            throw new DocfedException(ErrorCode.INVALID_REQUEST, "out of stock");
+          }
+        };
+  }
+
+  @Test
+  void triesChangeBeforeUndecidedOnes() {
+    refuseSequence(2, 1);
+    prepare(cluster.readSnapshot(), createDocument(1));
+
+    assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(2)))
+        .hasMessageContaining("out of stock");
+  }
+
+  private void prepareChunks(LogHead head, long id) {
+    Document document = cluster.orders.drawDocument(id, 300);
+    DocumentChange change =
+        new DocumentChange(
+            document.id(),
+            Lists.transform(
+                document.getRows(Orders.ITEMS),
+                row -> new RowChange(Orders.ITEMS.index(), null, row)));
+    deadline.await(
+        cluster.sources.prepareUploaded(
+            cluster.shard,
+            change.id(),
+            cluster.uploadChange(head, change),
+            head.snapshot(),
+            deadline));
+  }
+
+  @Test
+  void triesChangeAfterUndecidedChunks() {
+    refuseSequence(7, 2);
+    prepareChunks(cluster.log.readHead(deadline), 7);
+
+    assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(2)))
+        .hasMessageContaining("out of stock");
+    prepare(cluster.readSnapshot(), createDocument(3));
+  }
+
+  @Test
+  void fencesChunksFromBeforeARestartBeforeItAcceptsAChange() throws Exception {
+    refuseSequence(7, 2);
+    LogHead head = cluster.log.readHead(deadline);
+    prepareChunks(head, 7);
+    restartNode();
+
+    ShardCluster.waitUntil(() -> startPrepare(3).handle((_, failure) -> failure == null).join());
+
+    assertThat(cluster.readSnapshot().number()).isGreaterThan(head.snapshot().number());
+  }
+
+  private void restartNode() throws Exception {
+    cluster.nodes[0].close();
+    cluster.startNode(0);
+    ShardCluster.waitUntil(cluster.nodes[0]::isReady);
+  }
+
+  private CompletableFuture<Void> startPrepare(long id) {
+    return cluster.sources.prepare(
+        cluster.shard, List.of(createDocument(id)), cluster.readSnapshot(), deadline);
+  }
+
+  private ShardImport stageImport(long id) {
+    ShardImport staging = cluster.sources.beginImport(cluster.shard, "import", deadline);
+    BulkLoad load = staging.beginLoad();
+    load.add(cluster.orders.drawDocument(id, 1));
+    load.finish();
+    return staging;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsNoChangeWhileACheckedImportCanCommit(boolean restartsNode) throws Exception {
+    store.changeDependence = ChangeDependence.ARBITRARY;
+    var _ = stageImport(7).finish();
+    if (restartsNode) {
+      restartNode();
+    }
+
+    // The import's lease is not renewed.
+    ShardCluster.waitUntil(() -> startPrepare(2).handle((_, failure) -> failure == null).join());
+
+    assertThat(store.getStagedImports()).isEmpty();
+  }
+
+  @Test
+  void acceptsNoImportWhileAPreparedChangeCanCommit() {
+    store.changeDependence = ChangeDependence.ARBITRARY;
+    Snapshot snapshot = cluster.readSnapshot();
+    prepare(snapshot, createDocument(2));
+
+    byte[] manifest = stageImport(7).finish();
+
+    long fenceNumber = cluster.readSnapshot().number();
+    assertThat(fenceNumber).isGreaterThan(snapshot.number());
+    cluster.log.commitImport(
+        "import", fenceNumber, Map.of(cluster.shard.getName(), manifest), _ -> false, deadline);
+    prepare(cluster.readSnapshot(), createDocument(2));
   }
 }
