@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of the shard gets this even without override_constraints, but only for triggers and for
  * constraints that are NOT VALID already, as in pg_restore.
+ *
+ * <p>Every write gets it for a foreign key between the tables of two managed sources. Each source
+ * applies the commits at its own pace, so such a key can refuse a commit for good although it holds
+ * at every snapshot.
  */
 final class ConstraintOverride {
   private static final Logger LOG = LoggerFactory.getLogger(ConstraintOverride.class);
@@ -33,25 +37,26 @@ final class ConstraintOverride {
         format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
         format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s %4$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %5$L',
           conrelid::regclass, conname, pg_get_constraintdef(oid), CASE WHEN convalidated THEN 'NOT VALID' END,
-          obj_description(oid, 'pg_constraint')), convalidated
+          obj_description(oid, 'pg_constraint')), convalidated,
+        (SELECT count(DISTINCT tgfoid) > 1 FROM pg_trigger WHERE tgrelid IN (conrelid, confrelid) AND tgname = '{}')
       FROM pg_constraint WHERE contype IN ('c', 'f') AND conparentid = 0 AND coninhcount = 0
         AND (conrelid IN (TABLE managed) OR confrelid IN (TABLE managed))
       UNION ALL
       SELECT attname::text, format('NOT NULL of %s.%I is now a NOT VALID check', id, attname),
         format('ALTER TABLE %s ALTER %I DROP NOT NULL', id, attname),
-        format('ALTER TABLE %s ADD CHECK (%I IS NOT NULL) NOT VALID', id, attname), true
+        format('ALTER TABLE %s ADD CHECK (%I IS NOT NULL) NOT VALID', id, attname), true, false
       FROM managed JOIN pg_attribute ON attrelid = id WHERE attnum > 0 AND attnotnull AND attinhcount = 0
         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = id AND indisprimary AND attnum = ANY(indkey))
       UNION ALL
       SELECT '', format('trigger %I of %s was skipped', tgname, id),
         format('ALTER TABLE %s DISABLE TRIGGER %I', id, tgname),
-        format('ALTER TABLE %s ENABLE %s TRIGGER %I', id, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), false
+        format('ALTER TABLE %s ENABLE %s TRIGGER %I', id, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), false, false
       FROM managed JOIN pg_trigger ON tgrelid = id
       WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
       UNION ALL
       SELECT '', format('rule %I of %s was skipped', rulename, id),
         format('ALTER TABLE %s DISABLE RULE %I', id, rulename),
-        format('ALTER TABLE %s ENABLE %s RULE %I', id, CASE ev_enabled WHEN 'A' THEN 'ALWAYS' END, rulename), false
+        format('ALTER TABLE %s ENABLE %s RULE %I', id, CASE ev_enabled WHEN 'A' THEN 'ALWAYS' END, rulename), false, false
       FROM managed JOIN pg_rewrite ON ev_class = id WHERE ev_enabled IN ('O', 'A')""";
 
   /**
@@ -60,14 +65,22 @@ final class ConstraintOverride {
    * @param errorName the constraint or column that its errors name, or "" for a trigger or rule
    * @param outcome describes its state after restoreSql
    * @param isWeakened whether that state differs from the present one
+   * @param joinsSources whether it is a foreign key between the tables of two managed sources
    */
   private record OwnerObject(
-      String errorName, String outcome, String suspendSql, String restoreSql, boolean isWeakened) {}
+      String errorName,
+      String outcome,
+      String suspendSql,
+      String restoreSql,
+      boolean isWeakened,
+      boolean joinsSources) {}
 
   private final PostgresSettings settings;
   private final Connection connection;
+  private final boolean isCopy;
 
-  ConstraintOverride(PostgresSettings settings, Connection connection) {
+  ConstraintOverride(PostgresSettings settings, Connection connection, boolean isCopy) {
+    this.isCopy = isCopy;
     this.settings = settings;
     this.connection = connection;
   }
@@ -99,6 +112,10 @@ final class ConstraintOverride {
     }
   }
 
+  boolean hasOverridableObjects(List<MappedTable> tables) throws SQLException {
+    return !listObjects(tables).isEmpty();
+  }
+
   /** Returns a minimal set of objects without which the write succeeds. */
   private List<OwnerObject> findRefusing(Database.Work<?> write, List<OwnerObject> objects)
       throws SQLException {
@@ -109,6 +126,13 @@ final class ConstraintOverride {
       List<OwnerObject> suspects = listSuspects(objects, suspended, getErrorName(error));
       if (suspects.isEmpty()) {
         suspects = listSuspects(objects, suspended, "");
+      }
+      if (suspects.isEmpty()) {
+        // The other source's guard refuses a cascade without naming its foreign key.
+        suspects =
+            objects.stream()
+                .filter(object -> object.joinsSources() && !suspended.contains(object))
+                .toList();
       }
       if (!suspended.addAll(suspects)) {
         throw error;
@@ -172,6 +196,7 @@ final class ConstraintOverride {
             OBJECT_QUERY,
             OwnerRules.selectTableIds(tables),
             WriteGuard.GUARD_TRIGGER,
+            WriteGuard.GUARD_TRIGGER,
             WriteGuard.ROW_TRIGGER)
         .queryRows(
             connection,
@@ -181,9 +206,14 @@ final class ConstraintOverride {
                     row.getString(2),
                     row.getString(3),
                     row.getString(4),
-                    row.getBoolean(5)))
+                    row.getBoolean(5),
+                    row.getBoolean(6)))
         .stream()
-        .filter(object -> settings.overridesConstraints() || !object.isWeakened())
+        .filter(
+            object ->
+                settings.overridesConstraints()
+                    || object.joinsSources()
+                    || (isCopy && !object.isWeakened()))
         .toList();
   }
 }

@@ -1,9 +1,11 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,28 +45,41 @@ final class ImportCheck {
    * them. A load's own tables lack the indexes, foreign keys, triggers and partition bounds, each
    * of which can refuse a row.
    *
-   * @return whether a table has a {@link CrossRowConstraint}. The loads are then also tried after
-   *     each other staged import, which may commit first
+   * @return whether a table has a trigger or a {@link CrossRowConstraint}. The loads are then also
+   *     tried after each other staged import, which may commit first
    */
   boolean checkAttachable(String importId) throws SQLException {
     boolean hasConstraints = new ConstrainedValues(connection, loads, tables).hasConstraints();
-    if (hasConstraints) {
+    boolean hasTriggers =
+        OwnerRules.readDependence(connection, tables) == ChangeDependence.ARBITRARY;
+    boolean mayConflict = hasConstraints || hasTriggers;
+    if (mayConflict) {
       // Two checks that insert each other's rows would deadlock.
       Sql.of(
               "SELECT pg_advisory_xact_lock({}, 1)",
               settings.getSideTable(SideTables.LOADS).hashCode())
           .execute(connection);
+      List<String> compatibleIds = new ArrayList<>();
       for (String otherId : loads.listOtherImports(connection, importId)) {
         // An import that fails alone, or has been attached meanwhile, cannot conflict here.
         if (tryInsert(List.of(otherId)) == null) {
           checkInsertable(List.of(otherId, importId));
+          compatibleIds.add(otherId);
+          if (hasTriggers && compatibleIds.size() > 1 && tryInsert(compatibleIds) != null) {
+            compatibleIds.removeLast();
+          }
         }
       }
+      // A trigger can accept each pair of imports, and refuse their sum.
+      if (hasTriggers && compatibleIds.size() > 1) {
+        compatibleIds.add(importId);
+        checkInsertable(compatibleIds);
+      }
     }
-    if (hasConstraints || hasRefusingObjects()) {
+    if (mayConflict || hasRefusingObjects()) {
       checkInsertable(List.of(importId));
     }
-    return hasConstraints;
+    return mayConflict;
   }
 
   private boolean hasRefusingObjects() throws SQLException {

@@ -264,14 +264,17 @@ final class ManagedStore extends PostgresStore {
       boolean isCopy =
           write.attachedImportId() != null
               && write.attachedImportId().startsWith(BulkLoad.COPY_ID_PREFIX);
-      if (e.getCode() != ErrorCode.SOURCE_ERROR || !(settings.overridesConstraints() || isCopy)) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;
       }
       writer.commit(
           connection -> {
+            ConstraintOverride override = new ConstraintOverride(settings, connection, isCopy);
+            if (!override.hasOverridableObjects(tables.list())) {
+              throw e;
+            }
             // The override itself changes the definitions.
-            new ConstraintOverride(settings, connection)
-                .applyWrites(listSteps(write, tables.getSameStateCondition()), tables.list());
+            override.applyWrites(listSteps(write, tables.getSameStateCondition()), tables.list());
             return true;
           });
     }

@@ -227,11 +227,22 @@ final class TableChecksums {
                 table.getCatalog().selectDescendants(),
                 Sql.bindArray(earlier.relationIds(), "oid"))
             .queryStrings(connection)) {
-      if (Sql.of("SELECT FROM {}", name).queryExists(connection)) {
+      if (mayHaveRows(connection, name)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The node's role may be able to read a partition only through its parent. */
+  private static boolean mayHaveRows(Connection connection, String name) throws SQLException {
+    Sql id = Sql.bind(name, "regclass");
+    boolean isReadable =
+        Sql.of("SELECT WHERE has_table_privilege({}, 'SELECT')", id).queryExists(connection);
+    return (isReadable
+            ? Sql.of("SELECT FROM {}", name)
+            : Sql.of("SELECT WHERE pg_relation_size({}) > 0", id))
+        .queryExists(connection);
   }
 
   private Layout readLayout(Connection connection, Sql columnCondition) throws SQLException {

@@ -63,8 +63,7 @@ final class WriteGuard {
     SideTables.checkManageable(connection, settings, table);
     installRowTriggers(connection, settings, table);
     for (String name :
-        Sql.of("SELECT id::text FROM {}", table.getCatalog().selectDescendants())
-            .queryStrings(connection)) {
+        Sql.of("SELECT id::text FROM {}", selectGuardable(table)).queryStrings(connection)) {
       revokeTriggerPrivileges(connection, name);
     }
     List<String> unguarded = listUnguarded(connection, table);
@@ -75,13 +74,25 @@ final class WriteGuard {
     return !unguarded.isEmpty();
   }
 
+  /**
+   * Returns a FROM item with the table and its descendants, except the partitions that the node's
+   * role does not own. Those inherit {@link #ROW_TRIGGER}, and {@link TableChecksums} detects their
+   * truncation.
+   */
+  private static Sql selectGuardable(MappedTable table) {
+    return Sql.of(
+        "(SELECT id FROM {} JOIN pg_class c ON c.oid = id WHERE NOT relispartition OR id = {} OR pg_has_role(relowner, 'USAGE')) guardable",
+        table.getCatalog().selectDescendants(),
+        Sql.bind(table.getSqlName(), "regclass"));
+  }
+
   /** After the owner's ENABLE TRIGGER, the triggers no longer fire for replication sessions. */
   private static void enableAlways(Connection connection, MappedTable table) throws SQLException {
     for (String statement :
         Sql.of(
                 "SELECT format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', id, tgname) FROM {} JOIN pg_trigger ON tgrelid = id"
                     + " WHERE tgname IN ('{}', '{}') AND tgenabled <> 'A'",
-                table.getCatalog().selectDescendants(), GUARD_TRIGGER, ROW_TRIGGER)
+                selectGuardable(table), GUARD_TRIGGER, ROW_TRIGGER)
             .queryStrings(connection)) {
       Sql.of("{}", statement).execute(connection);
     }
@@ -229,9 +240,7 @@ final class WriteGuard {
   private static List<String> listUnguarded(Connection connection, MappedTable table)
       throws SQLException {
     return Sql.of(
-            "SELECT id::text FROM {} WHERE NOT {}",
-            table.getCatalog().selectDescendants(),
-            matchGuarded("id"))
+            "SELECT id::text FROM {} WHERE NOT {}", selectGuardable(table), matchGuarded("id"))
         .queryStrings(connection);
   }
 

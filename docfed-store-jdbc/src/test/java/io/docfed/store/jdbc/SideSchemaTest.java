@@ -3,6 +3,7 @@ package io.docfed.store.jdbc;
 import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.source.store.Store;
@@ -117,5 +118,31 @@ class SideSchemaTest extends ManagedFixture {
   private List<String> releaseAndReadIds(String schema) {
     source.execute("DROP SCHEMA " + role + " CASCADE");
     return SERVER.queryStrings(source.database, "SELECT id FROM " + schema + ".orders");
+  }
+
+  @Test
+  void usesAnEmptyPartitionThatAnotherRoleOwns() {
+    source.execute(
+        "DROP TABLE lines; CREATE TABLE lines (id integer, n integer, PRIMARY KEY (id, n)) PARTITION BY LIST (n); ALTER TABLE lines OWNER TO "
+            + role);
+    try (Store store = source.openManaged(options, directory)) {
+      source.execute("CREATE TABLE first_lines PARTITION OF lines FOR VALUES IN (1)");
+
+      assertThat(source.findIds(store)).containsExactly("1");
+      store.checkChanges(List.of(createOrder(2, "N", 10)));
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+      assertThatThrownBy(() -> source.execute("DELETE FROM first_lines"))
+          .hasMessageContaining("managed by docfed");
+      source.execute(
+          "ALTER TABLE lines DISABLE TRIGGER USER; ALTER TABLE lines ENABLE TRIGGER USER");
+      assertThat(source.findIds(store)).containsExactly("1", "2");
+    }
+    try (Store store = source.openManaged(options, directory)) {
+      assertThat(source.findIds(store)).containsExactly("1", "2");
+
+      source.execute("TRUNCATE first_lines");
+
+      assertFails(() -> source.findIds(store), ErrorCode.SOURCE_UNREACHABLE, "differ");
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.docfed.store.jdbc;
 
 import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttach;
+import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -179,6 +180,57 @@ class TrialTest extends ManagedFixture {
           () -> store.checkChanges(List.of(createOrder(3, "N", 10))),
           ErrorCode.INVALID_REQUEST,
           "is_large");
+    }
+  }
+
+  @Test
+  void triesImportAfterAllOtherStagedImportsUnderATrigger() {
+    source.execute(
+        "CREATE TABLE stock (available integer CHECK (available >= 0)); INSERT INTO stock VALUES (2)");
+    createTrigger(
+        "AFTER INSERT ON orders", "UPDATE stock SET available = available - 1; RETURN NULL");
+    try (Store store = source.openManaged("", directory)) {
+      stageAndCheck(store, "first", createImport(2, "N", 10));
+      stageAndCheck(store, "second", createImport(3, "N", 10));
+
+      assertFails(
+          () -> stageAndCheck(store, "third", createImport(4, "N", 10)),
+          ErrorCode.INVALID_REQUEST,
+          "stock_available_check");
+      store.discardImport("third");
+      assertThat(store.checkImport("second", List.of())).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ON DELETE CASCADE", "INITIALLY DEFERRED"})
+  void appliesCommitThatAForeignKeyToAnotherSourceRefuses(String keyOptions) {
+    source.execute(
+        "CREATE TABLE other_orders (LIKE orders INCLUDING ALL); CREATE TABLE other_lines (id integer, n integer)");
+    String options =
+        "side_schema: other, mapping: {orders: {name: other_orders}, lines: {name: other_lines}}";
+    Path otherDirectory = directory.resolve("other");
+    assertThat(otherDirectory.toFile().mkdir()).isTrue();
+    try (Store store = source.openManaged("", directory);
+        Store other = source.openManaged(options, otherDirectory)) {
+      source.execute(
+          "ALTER TABLE other_lines ADD FOREIGN KEY (id) REFERENCES orders " + keyOptions);
+
+      other.write(createWrite(5, createOrder(1, "N", 10)));
+      store.write(createWrite(6, dropFirstOrder()));
+      other.write(createWrite(7, createOrder(2, "N", 10)));
+
+      assertThat(source.findIds(store)).isEmpty();
+      assertThat(source.findIds(other)).containsExactly("1", "2");
+      assertFails(
+          () -> other.checkChanges(List.of(createOrder(3, "N", 10))),
+          ErrorCode.INVALID_REQUEST,
+          "other_lines_id_fkey");
+      createTrigger("AFTER INSERT ON other_orders", "RAISE 'closed'");
+      assertFails(
+          () -> other.write(createWrite(8, createOrder(3, "N", 10))),
+          ErrorCode.SOURCE_ERROR,
+          "closed");
     }
   }
 }
