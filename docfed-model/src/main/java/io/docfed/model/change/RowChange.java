@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * null before is an insert, and a null after is a delete.
  */
 public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row after) {
+  /** Replaces the boolean before an after-image that is encoded as a difference. */
+  private static final int DIFFERENCE_TAG = 2;
+
+  /** Smaller updates fit a log entry with two whole rows. */
+  private static final long MIN_DIFFERENCE_BYTES = 1 << 20;
+
   /**
    * Returns the change that deletes all rows of a fragment without listing them. It has no
    * before-image, so it never enters the commit log: a source's wrapper gives it to a store.
@@ -48,6 +54,11 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
     if (before != null) {
       before.write(output);
     }
+    if (before != null && after != null && estimateBytes() >= MIN_DIFFERENCE_BYTES) {
+      output.writeByte(DIFFERENCE_TAG);
+      after.writeDifference(output, before);
+      return;
+    }
     output.writeBoolean(after != null);
     if (after != null) {
       after.write(output);
@@ -55,9 +66,14 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
   }
 
   public static RowChange read(ByteReader input) {
-    return new RowChange(
-        input.readVarInt(),
-        input.readBoolean() ? Row.read(input) : null,
-        input.readBoolean() ? Row.read(input) : null);
+    int fragmentIndex = input.readVarInt();
+    Row before = input.readBoolean() ? Row.read(input) : null;
+    Row after =
+        switch (input.readByte()) {
+          case 0 -> null;
+          case DIFFERENCE_TAG -> Row.readDifference(input, Objects.requireNonNull(before));
+          default -> Row.read(input);
+        };
+    return new RowChange(fragmentIndex, before, after);
   }
 }

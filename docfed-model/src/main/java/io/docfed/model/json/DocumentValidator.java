@@ -30,6 +30,9 @@ public final class DocumentValidator {
   /** A commit holds a changed row before and after in one log entry of at most 16 MiB. */
   private static final int MAX_ROW_TEXT_BYTES = 15 << 19;
 
+  /** For a row that is already larger, of which a commit holds one copy and the changed values. */
+  private static final int MAX_ADOPTED_ROW_TEXT_BYTES = 14 << 20;
+
   private final Federation federation;
 
   public DocumentValidator(Federation federation) {
@@ -85,12 +88,13 @@ public final class DocumentValidator {
       return;
     }
     long byteCount = measureText(fragment, after, Utf8::encodedLength);
-    if (byteCount > MAX_ROW_TEXT_BYTES
-        && (before == null || byteCount > measureText(fragment, before, Utf8::encodedLength))) {
+    long oldByteCount = before == null ? 0 : measureText(fragment, before, Utf8::encodedLength);
+    int limit = oldByteCount > MAX_ROW_TEXT_BYTES ? MAX_ADOPTED_ROW_TEXT_BYTES : MAX_ROW_TEXT_BYTES;
+    if (byteCount > Math.max(limit, oldByteCount)) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
           "a row of %s has %d bytes of text, and the limit is %d"
-              .formatted(fragment, byteCount, MAX_ROW_TEXT_BYTES));
+              .formatted(fragment, byteCount, limit));
     }
   }
 

@@ -106,6 +106,26 @@ public final class Row {
     return new Row(values);
   }
 
+  /** Writes a flag for each value, and only the values that differ from those of base. */
+  public void writeDifference(ByteWriter output, Row base) {
+    output.writeVarLong(values.length);
+    for (int i = 0; i < values.length; i++) {
+      boolean isChanged = !Objects.equals(values[i], base.get(i));
+      output.writeBoolean(isChanged);
+      if (isChanged) {
+        Values.write(output, values[i]);
+      }
+    }
+  }
+
+  public static Row readDifference(ByteReader input, Row base) {
+    @Nullable Object[] values = new Object[input.readLength()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = input.readBoolean() ? Values.read(input) : base.get(i);
+    }
+    return new Row(values);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Row row

@@ -10,6 +10,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.StoreWrite;
@@ -22,11 +23,18 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
 
 /** Translates a store write into bulk operations on the side collections. */
 final class WriteModels {
   /** MongoDB's limit is 16 MiB, and the owner may have further properties. */
   private static final int MAX_ROW_BYTES = 8 << 20;
+
+  /** For an adopted row that already exceeds MAX_ROW_BYTES. */
+  private static final int MAX_ADOPTED_ROW_BYTES = 15 << 20;
+
+  /** The journal holds a change in one document. */
+  private static final int MAX_CHANGE_BYTES = 63 << 18;
 
   private final List<MappedFragment> fragments;
   private final SideCollections side;
@@ -36,24 +44,47 @@ final class WriteModels {
     this.side = side;
   }
 
-  /** Throws INVALID_REQUEST if the document of a written row would exceed MAX_ROW_BYTES. */
+  /** Throws INVALID_REQUEST if the document of a written row would exceed its limit. */
   void checkRowSizes(List<DocumentChange> changes) {
     for (DocumentChange change : changes) {
+      checkJournalSize(change);
       for (RowChange row : change.rows()) {
-        if (row.after() != null
-            && new RawBsonDocument(
-                        getFragment(row).createDocument(change.id(), row.after()),
-                        new BsonDocumentCodec())
-                    .getByteBuffer()
-                    .remaining()
-                > MAX_ROW_BYTES) {
+        int byteCount = measureRow(change, row, row.after());
+        if (byteCount <= MAX_ROW_BYTES) {
+          continue;
+        }
+        int limit =
+            measureRow(change, row, row.before()) > MAX_ROW_BYTES
+                ? MAX_ADOPTED_ROW_BYTES
+                : MAX_ROW_BYTES;
+        if (byteCount > limit) {
           throw new DocfedException(
               ErrorCode.INVALID_REQUEST,
               "source %s cannot hold a row of %s with more than %d bytes"
-                  .formatted(side.source(), getFragment(row).getFragment(), MAX_ROW_BYTES));
+                  .formatted(side.source(), getFragment(row).getFragment(), limit));
         }
       }
     }
+  }
+
+  private void checkJournalSize(DocumentChange change) {
+    ByteWriter output = new ByteWriter();
+    change.write(output);
+    if (output.size() > MAX_CHANGE_BYTES) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "source %s cannot hold a change whose old rows and new values have more than %d bytes"
+              .formatted(side.source(), MAX_CHANGE_BYTES));
+    }
+  }
+
+  private int measureRow(DocumentChange change, RowChange row, @Nullable Row image) {
+    return image == null
+        ? 0
+        : new RawBsonDocument(
+                getFragment(row).createDocument(change.id(), image), new BsonDocumentCodec())
+            .getByteBuffer()
+            .remaining();
   }
 
   /** Returns the operations by collection name. Those of one collection must run in order. */
