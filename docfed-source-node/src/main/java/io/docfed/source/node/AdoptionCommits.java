@@ -11,7 +11,9 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
@@ -22,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records the existing values that an external shard adopts after its first rows: those of an
- * appended field or collection, and all after a forced adoption. The log holds only their checksum,
- * in an import that stages nothing, and a store passes that commit only if it has them.
- * Thread-safe.
+ * appended field or collection, those of the rows that a wider selection adds, and all after a
+ * forced adoption. The log holds only their checksum, in an import that stages nothing, and a store
+ * passes that commit only if it has them. Thread-safe.
  */
 final class AdoptionCommits {
   private static final String IMPORT_ID_PREFIX = "adopt-";
@@ -36,6 +38,33 @@ final class AdoptionCommits {
    * The checksum that an open store had for an import. Each retry would otherwise scan it again.
    */
   private record Scan(ShardData data, String importId, long checksum) {}
+
+  /**
+   * An edit that selects further rows. {@link Visibility} refuses changes to them until it takes
+   * effect.
+   */
+  private record Widening(SourceViews before, SourceViews after) {
+    boolean addsRow(Fragment fragment, Row row) {
+      return before.rejectsRow(fragment.index(), row) && !after.rejectsRow(fragment.index(), row);
+    }
+
+    /** Returns all fields of the fragments whose selection has become wider. */
+    List<Field> listAffectedFields() {
+      return listFields(
+          after.views().stream()
+              .filter(
+                  view ->
+                      !before.coversRows(view)
+                          && before.views().stream()
+                              .anyMatch(old -> old.fragment().index() == view.fragment().index()))
+              .toList());
+    }
+
+    void write(ByteWriter output) {
+      output.writeByteArray(before.encode());
+      output.writeByteArray(after.encode());
+    }
+  }
 
   private final Schema schema;
   private final Shard shard;
@@ -78,17 +107,34 @@ final class AdoptionCommits {
   }
 
   /**
-   * Records this shard's values of the appended fields, and returns whether all shards of the
-   * source have. Every replica must refuse the changes that {@link Visibility} does.
+   * Records this shard's values of the appended fields and the newly selected rows, and returns
+   * whether all shards of the source have. Every replica must refuse the changes that {@link
+   * Visibility} does.
    */
-  boolean tryRecordAppendedFields(
-      SourceViews registered, List<Shard> sourceShards, Deadline deadline) {
-    List<Field> fields = listAppendedFields(shard.source(), registered);
+  boolean tryRecordEdit(SourceViews registered, List<Shard> sourceShards, Deadline deadline) {
+    Source source = shard.source();
+    if (source.readOnly() || !source.store().getProperties().hasExternalDatabase()) {
+      return true;
+    }
+    Widening widening = new Widening(registered, SourceViews.of(source));
+    return tryRecordValues(listAppendedFields(source, registered), null, sourceShards, deadline)
+        && (storage.call(data -> data.store.refusesUnselectedRows())
+            || tryRecordValues(widening.listAffectedFields(), widening, sourceShards, deadline));
+  }
+
+  private boolean tryRecordValues(
+      List<Field> fields,
+      @Nullable Widening widening,
+      List<Shard> sourceShards,
+      Deadline deadline) {
     if (fields.isEmpty()) {
       return true;
     }
-    String name =
-        Hashing.farmHashFingerprint64().hashBytes(encodeFields(fields).toByteArray()).toString();
+    ByteWriter description = encodeFields(fields);
+    if (widening != null) {
+      widening.write(description);
+    }
+    String name = Hashing.farmHashFingerprint64().hashBytes(description.toByteArray()).toString();
     if (!isRecorded(shard, name, log.readMetadata(deadline))) {
       if (!state.isReady()) {
         return false;
@@ -99,7 +145,7 @@ final class AdoptionCommits {
         isFenced = true;
       }
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
-      commitChecksum(name, fields, deadline);
+      commitChecksum(name, fields, widening, deadline);
     }
     Map<String, byte[]> metadata = log.readMetadata(deadline);
     return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
@@ -119,7 +165,7 @@ final class AdoptionCommits {
 
   /** Records all values. The store must have applied every commit, and accept no further change. */
   void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
-    commitChecksum("forced-" + forcedSnapshot, listFields(shard.source().views()), deadline);
+    commitChecksum("forced-" + forcedSnapshot, listFields(shard.source().views()), null, deadline);
   }
 
   private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
@@ -130,10 +176,15 @@ final class AdoptionCommits {
     return IMPORT_ID_PREFIX + recorder.getName() + "-" + name;
   }
 
-  private void commitChecksum(String name, List<Field> fields, Deadline deadline) {
+  private void commitChecksum(
+      String name, List<Field> fields, @Nullable Widening widening, Deadline deadline) {
     String importId = formatImportId(shard, name);
     ByteWriter manifest = encodeFields(fields);
-    manifest.writeSignedVarLong(storage.call(data -> scanStore(data, importId, fields, deadline)));
+    manifest.writeSignedVarLong(
+        storage.call(data -> scanStore(data, importId, fields, widening, deadline)));
+    if (widening != null) {
+      widening.write(manifest);
+    }
     // The import adds no id, so no commit can conflict with it.
     var _ =
         log.commitImport(
@@ -169,18 +220,42 @@ final class AdoptionCommits {
           .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
           .forEach(fields::add);
     }
+    long checksum = manifest.readSignedVarLong();
     // An edit can be withdrawn until every shard has recorded it.
-    return fields.size() < fieldCount
-        || scanStore(data, commit.importId(), fields, deadline) == manifest.readSignedVarLong();
+    if (fields.size() < fieldCount) {
+      return true;
+    }
+    Widening widening = null;
+    if (manifest.getRemaining() > 0) {
+      SourceViews before = SourceViews.decode(schema, manifest.readByteArray());
+      SourceViews after = SourceViews.decode(schema, manifest.readByteArray());
+      if (before == null || after == null || !SourceViews.of(shard.source()).coversViews(after)) {
+        return true;
+      }
+      widening = new Widening(before, after);
+    }
+    return scanStore(data, commit.importId(), fields, widening, deadline) == checksum;
   }
 
   @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.
-  private long scanStore(ShardData data, String importId, List<Field> fields, Deadline deadline) {
+  private long scanStore(
+      ShardData data,
+      String importId,
+      List<Field> fields,
+      @Nullable Widening widening,
+      Deadline deadline) {
     Scan scan = lastScan;
     if (scan == null || scan.data() != data || !scan.importId().equals(importId)) {
       scan =
           new Scan(
-              data, importId, ValueChecksum.compute(data.store, shard.source(), fields, deadline));
+              data,
+              importId,
+              ValueChecksum.compute(
+                  data.store,
+                  shard.source(),
+                  fields,
+                  widening == null ? (_, _) -> true : widening::addsRow,
+                  deadline));
       lastScan = scan;
     }
     return scan.checksum();

@@ -21,6 +21,7 @@ import io.docfed.model.value.Values;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,16 @@ final class ValueChecksum {
   private final ReadOptions options;
   private final List<Field> fields;
   private final RowProjection projection;
+  private final BiPredicate<Fragment, Row> isIncluded;
   private long sum;
 
-  private ValueChecksum(Store store, Fragment fragment, List<Field> fields, Deadline deadline) {
+  private ValueChecksum(
+      Store store,
+      Fragment fragment,
+      List<Field> fields,
+      BiPredicate<Fragment, Row> isIncluded,
+      Deadline deadline) {
+    this.isIncluded = isIncluded;
     this.store = store;
     this.fields = fields;
     options = ReadOptions.createLatest(deadline);
@@ -52,12 +60,18 @@ final class ValueChecksum {
                 .toList());
   }
 
-  static long compute(Store store, Source source, List<Field> fields, Deadline deadline) {
+  /** isIncluded receives each row with the values of the fields and its key. */
+  static long compute(
+      Store store,
+      Source source,
+      List<Field> fields,
+      BiPredicate<Fragment, Row> isIncluded,
+      Deadline deadline) {
     long sum = 0;
     for (FragmentView view : source.views()) {
       List<Field> own = view.fields().stream().filter(fields::contains).toList();
       if (!own.isEmpty()) {
-        sum += new ValueChecksum(store, view.fragment(), own, deadline).sumDocuments();
+        sum += new ValueChecksum(store, view.fragment(), own, isIncluded, deadline).sumDocuments();
       }
     }
     return sum;
@@ -94,7 +108,9 @@ final class ValueChecksum {
     List<Row> rows = first.readRows(documentIndex, 0, projection);
     int totalCount = first.getTotalCount(documentIndex, 0);
     while (true) {
-      rows.forEach(row -> addRow(id, row));
+      rows.stream()
+          .filter(row -> isIncluded.test(projection.getFragment(), row))
+          .forEach(row -> addRow(id, row));
       if (rows.size() >= totalCount) {
         return;
       }

@@ -166,7 +166,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
     if (isEdited
         && !steps
             .adoptionCommits()
-            .tryRecordAppendedFields(
+            .tryRecordEdit(
                 SourceViews.of(Objects.requireNonNull(inEffect).source()),
                 federation.getShards(source),
                 lifetime)) {

@@ -84,6 +84,9 @@ record Visibility(
       if (!appendedFields.isEmpty() && mayChangeValues(row, appendedFields)) {
         throw createRefusal();
       }
+      if (row.before() != null && isNewlySelected(row.fragmentIndex(), row.before())) {
+        throw createRefusal();
+      }
       Row after = row.after();
       if (after != null
           && ((narrowerViews != null && !narrowerViews.coversRow(row.fragmentIndex(), after))
@@ -91,6 +94,10 @@ record Visibility(
         throw createRefusal();
       }
     }
+  }
+
+  private boolean isNewlySelected(int fragmentIndex, Row row) {
+    return narrowerViews != null && narrowerViews.rejectsRow(fragmentIndex, row);
   }
 
   /**

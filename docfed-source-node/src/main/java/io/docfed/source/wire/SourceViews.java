@@ -42,6 +42,12 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
     return own != null && own.coversRow(row);
   }
 
+  /** Returns whether these views have the fragment, with a selection that excludes the row. */
+  public boolean rejectsRow(int fragmentIndex, Row row) {
+    FragmentView own = findView(fragmentIndex);
+    return own != null && !own.selects(row);
+  }
+
   private @Nullable FragmentView findView(int fragmentIndex) {
     return views.stream()
         .filter(view -> view.fragment().index() == fragmentIndex)

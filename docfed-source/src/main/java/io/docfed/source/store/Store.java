@@ -125,6 +125,14 @@ public interface Store extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns whether the store opens only if its views select all its rows, so that a wider view
+   * adopts none.
+   */
+  default boolean refusesUnselectedRows() {
+    return false;
+  }
+
   /** Calls the consumer for each journal record whose key has the prefix, in key order. */
   void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer);
 

@@ -466,6 +466,11 @@ final class ManagedStore extends PostgresStore {
   }
 
   @Override
+  public boolean refusesUnselectedRows() {
+    return true;
+  }
+
+  @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
     String end = SqlField.findPrefixEnd(keyPrefix);
     for (String start = keyPrefix; start != null; ) {
