@@ -13,3 +13,13 @@
 **Test.** `TrialTest.refusesForeignKeyToTableOfAnotherSource`.
 
 **Cost.** None.
+
+## A key that exists already
+
+**How it showed.** A model developer added the key after both adoptions, which is also the state of a cluster that an earlier release adopted. The store refused the committed drop of a referenced header, with a plain, a deferred and a cascading key.
+
+**Fix.** `ConstraintOverride` suspends such a key for the write that it refuses, without `override_constraints`. Only docfed writes the two tables, and the refusal comes from the order in which its nodes apply the commits. Waiting for the other source was rejected, because that source may be ahead.
+
+**Test.** `TrialTest.appliesCommitThatAForeignKeyToAnotherSourceRefuses`, which failed without the fix.
+
+**Cost.** The key returns as `NOT VALID`, even if the other source was only behind. The node's role must own the referencing table.

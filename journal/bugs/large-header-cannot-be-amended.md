@@ -13,3 +13,13 @@
 **Cost.** A new limit. A stored or adopted header above 8 MiB still accepts only an amendment that shrinks it, or a `drop`.
 
 The script's control, which amends a header of 7 MB, got 202 `pending` in 2 of 3 runs on a heavily loaded machine, and in 1 of 2 runs before the fix. That was not investigated.
+
+## Adopted rows
+
+**How it showed.** A model developer adopted a header of 9 MB from PostgreSQL and from MongoDB. Setting a short field got 413.
+
+**Fix.** `RowChange` encodes the after-image of a large update as its difference from the before-image. A row that already exceeds 7.5 MiB may grow to 14 MiB, so that a `drop` still fits. The MongoDB store allows the same, and refuses a change that its journal could not hold. This replaces the restriction under "Cost" above.
+
+**Test.** `LargeAdoptedRowTest`, which failed without the fix.
+
+**Cost.** A new tag in the encoding of changes, which earlier builds cannot read. Their encoding is still read. An adopted row above 16 MiB fits no log entry, so it can be neither amended nor dropped.

@@ -1,6 +1,6 @@
 # A backup from before a wider view restores without the adopted rows
 
-**Id:** `verify-databases/widened-view-restore-loses-rows`. Open.
+**Id:** `verify-databases/widened-view-restore-loses-rows`.
 
 **Found by** a model tester of the fixes for external databases.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The backup holds no header outside the view. `AdoptionCommits` records a checksum only for appended fields, so a wider selection adopts rows without a commit that a restored database would fail.
 
-**Fix.** None yet. `AdoptionCommits` should also record the rows of a widened selection, with the selection in its import id.
+**Fix.** Before a wider selection takes effect, `AdoptionCommits` commits a checksum of the rows that only the new selection includes, with both selections in the manifest. Changes to those rows are refused until then. A store passes the commit only if it has them. A managed PostgreSQL store refuses rows outside its view when it adopts a table, so it has no such rows and is not scanned.
 
-**Test.** The script of this name in `docfed-system-tests/src/test/known-issues`, which is expected to fail.
+**Test.** `WidenedViewRestoreTest`, which failed without the fix. The earlier backup stays `recovering`; a later backup and the owner's original rows both recover.
+
+**Cost.** One scan of each widened collection. Views that an earlier build widened have no such commit.
