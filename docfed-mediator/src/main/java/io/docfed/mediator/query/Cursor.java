@@ -40,9 +40,10 @@ record Cursor(
    *
    * @param lastSortKey null if it is too large to keep, or depends on which sources answer. The
    *     next page then skips rowCount rows
-   * @param rowsHash of the rows of all pages so far, if a later page may have to verify them
-   * @param plannedOrder if not null, the next pages show its documents, and lastSortKey follows
-   *     them
+   * @param rowsHash of the rows of all pages so far, if a later page may have to verify them. If a
+   *     read-only source can change the order, the {@link RowChecksum} of those and the planned
+   *     rows
+   * @param plannedOrder if not null, the next pages show its rows, and lastSortKey follows them
    */
   record Position(
       long rowCount,

@@ -26,7 +26,7 @@ import java.util.zip.InflaterInputStream;
  * encrypted: it holds only the user's own request and values from a row that the user may read.
  */
 final class CursorCodec {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int MIN_COMPRESSED_BYTES = 4096;
   private static final int SIGNATURE_BYTES = 32;
 

@@ -11,15 +11,17 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.logical.SelectPlan;
-import java.util.HashSet;
+import io.docfed.planner.logical.SortKey;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Joins a page to the earlier ones. A sort key resumes a result only if rows keep their keys when
  * others appear or disappear. Where they do not, a page that may be partial computes the earlier
  * rows again, and is refused unless they are those that were returned. An order that a read-only
- * source can change is continued by a {@link PlannedOrder}.
+ * source can change is continued by a {@link PlannedOrder}. A page beyond it is refused if a {@link
+ * RowChecksum} shows that the set of earlier rows has changed.
  */
 final class PageSequence {
   private final PreparedQuery query;
@@ -38,17 +41,30 @@ final class PageSequence {
   private final ByteWriter encodedRow = new ByteWriter();
   private final Pipeline.Environment environment;
 
-  /** The index of the identity among the sort keys if this page plans the next ones, or -1. */
-  private final int identityIndex;
+  private final RowKeys rowKeys;
 
-  private final Set<Object> returnedIds = new HashSet<>();
+  /** The leading sort keys that no read-only source can change. */
+  private final TupleOrder stableOrder;
+
+  /** Null unless this page reads an order that a read-only source can change. */
+  private final @Nullable RowChecksum skippedRows;
+
+  private final RowChecksum returnedRows;
+
+  /** Empty unless this page plans the next ones. */
+  private final Set<@Nullable Object[]> returnedKeys;
+
   private long rowsHash;
 
-  /** The previous position is null for the first page. */
+  /**
+   * @param previous null for the first page
+   * @param unversionedSlots see {@link OrderStability}
+   */
   PageSequence(
       PreparedQuery query,
       QueryRequest request,
       Cursor.@Nullable Position previous,
+      Set<Expression> unversionedSlots,
       QueryContext context,
       Pipeline.Environment environment) {
     this.environment = environment;
@@ -56,16 +72,35 @@ final class PageSequence {
     this.request = request;
     this.previous = previous;
     this.context = context;
-    isVerified = request.allowPartial() && request.pageSize() != QueryRequest.UNPAGED;
-    identityIndex =
-        findPlannedOrder() == null && request.pageSize() <= PlannedOrder.MAX_ID_COUNT
-            ? PlannedOrder.findIdentityKey(query, environment.reader())
-            : -1;
+    rowKeys = new RowKeys(query.plan());
+    boolean isPaged = request.pageSize() != QueryRequest.UNPAGED;
+    OrderStability stability =
+        new OrderStability(query, rowKeys, unversionedSlots, environment.reader());
+    List<SortKey> sortKeys = query.plan().sortKeys();
+    boolean isAlwaysReplayed =
+        isPaged
+            && ((request.allowPartial() && query.hasDependentSortKey())
+                || stability.hasUnstableOrdinal());
+    int stableKeyCount =
+        isPaged && !isAlwaysReplayed ? stability.countStableKeys() : sortKeys.size();
+    boolean isOrderStable = stableKeyCount == sortKeys.size();
+    isVerified = isAlwaysReplayed || (isPaged && request.allowPartial() && isOrderStable);
+    stableOrder = new TupleOrder(sortKeys.subList(0, stableKeyCount));
+    skippedRows =
+        isOrderStable || findPlannedOrder() != null
+            ? null
+            : new RowChecksum(rowKeys, stableOrder, _ -> true);
+    returnedRows = new RowChecksum(rowKeys, stableOrder, _ -> true);
+    returnedKeys = rowKeys.createSet();
     rowsHash = previous == null || getReplayedCount() > 0 ? 0 : previous.rowsHash();
   }
 
   private @Nullable PlannedOrder findPlannedOrder() {
     return previous == null ? null : previous.plannedOrder();
+  }
+
+  private boolean plansNextPages() {
+    return skippedRows != null && request.pageSize() <= PlannedOrder.MAX_ROW_COUNT;
   }
 
   private long getReplayedCount() {
@@ -81,7 +116,12 @@ final class PageSequence {
   Pipeline createPipeline() {
     PlannedOrder planned = findPlannedOrder();
     if (planned != null) {
-      return new Pipeline(planned.restrict(query, request.pageSize()), request, null, environment);
+      return planned.createPipeline(query, rowKeys, request, environment);
+    }
+    if (skippedRows != null) {
+      Pipeline pipeline = new Pipeline(query, request, previous, environment);
+      pipeline.recordSkippedRows(skippedRows);
+      return pipeline;
     }
     long replayedCount = getReplayedCount();
     return replayedCount == 0
@@ -95,12 +135,25 @@ final class PageSequence {
 
   /** Advances the tuples to the first of this page. Throws if the earlier ones have changed. */
   void skipReturnedRows(Iterator<@Nullable Object[]> tuples) {
+    if (skippedRows != null) {
+      verifySkippedRows(tuples, skippedRows);
+    }
     long replayedCount = getReplayedCount();
     if (replayedCount == 0) {
       return;
     }
     Iterators.limit(tuples, Ints.saturatedCast(replayedCount)).forEachRemaining(this::hashRow);
-    if (rowsHash == Objects.requireNonNull(previous).rowsHash()) {
+    verifyHash(rowsHash);
+  }
+
+  private void verifySkippedRows(Iterator<@Nullable Object[]> tuples, RowChecksum checksum) {
+    // Completes the checksum.
+    var _ = tuples.hasNext();
+    verifyHash(checksum.getValue());
+  }
+
+  private void verifyHash(long hash) {
+    if (previous == null || hash == previous.rowsHash()) {
       return;
     }
     List<String> failedSources =
@@ -112,16 +165,18 @@ final class PageSequence {
     throw failedSources.isEmpty()
         ? new DocfedException(
             ErrorCode.SNAPSHOT_EXPIRED,
-            "the sources no longer give the rows of the earlier pages; run the query again")
+            "the sources no longer give the rows of the earlier pages; run the query again, with a larger page_size if they keep changing")
         : DocfedException.createSourceUnreachable(
             failedSources, "the order of the earlier pages depends on their data");
   }
 
   /** Records a row of this page. */
   void addRow(@Nullable Object[] tuple) {
-    // The last page of whole documents has no sort keys.
-    if (identityIndex >= 0 && identityIndex < tuple.length) {
-      returnedIds.add(Objects.requireNonNull(tuple[identityIndex]));
+    if (skippedRows != null) {
+      returnedRows.addRow(tuple);
+    }
+    if (plansNextPages()) {
+      returnedKeys.add(rowKeys.extractKey(tuple));
     }
     hashRow(tuple);
   }
@@ -161,14 +216,14 @@ final class PageSequence {
     PlannedOrder planned = findPlannedOrder();
     @Nullable Object[] nextKey = lastSortKey;
     if (planned != null) {
-      if (!planned.hasMore() && planned.ids().size() <= request.pageSize()) {
+      if (!planned.hasMore() && planned.keys().size() <= request.pageSize()) {
         return null;
       }
       nextKey = Objects.requireNonNull(previous).lastSortKey();
       planned = planned.skipPage(request.pageSize());
     } else if (lastSortKey == null) {
       return null;
-    } else if (identityIndex >= 0) {
+    } else if (plansNextPages()) {
       PlannedOrder.Planned next =
           environment
               .context()
@@ -180,6 +235,10 @@ final class PageSequence {
       }
       nextKey = next.lastSortKey();
       planned = next.order();
+    } else if (skippedRows != null) {
+      skippedRows.addAll(returnedRows);
+
+      rowsHash = skippedRows.getValue();
     }
     boolean keepsKey =
         nextKey != null
@@ -198,17 +257,24 @@ final class PageSequence {
         logPosition.get());
   }
 
-  /** Reads the order again from this page's start, so that a document may have moved either way. */
+  /** Reads the order again from this page's start, so that a row may have moved either way. */
   private PlannedOrder.@Nullable Planned planNextPages(long rowCount) {
     Pipeline keys =
         new Pipeline(
             PlannedOrder.selectSortKeys(query),
-            request.withPageSize(rowCount + PlannedOrder.MAX_ID_COUNT),
+            request.withPageSize(rowCount + PlannedOrder.MAX_ROW_COUNT),
             previous,
             environment);
-    return PlannedOrder.collect(
-        Iterators.filter(keys.open(), key -> !returnedIds.contains(key[identityIndex])),
-        identityIndex,
-        keys.getRemainingCount() - rowCount);
+    Predicate<@Nullable Object[]> isUnreturned =
+        tuple -> !returnedKeys.contains(rowKeys.extractKey(tuple));
+    RowChecksum checksum = new RowChecksum(rowKeys, stableOrder, isUnreturned);
+    keys.recordSkippedRows(checksum);
+    Iterator<@Nullable Object[]> tuples = Iterators.filter(keys.open(), isUnreturned::test);
+    verifySkippedRows(tuples, checksum);
+    checksum.addAll(returnedRows);
+    PlannedOrder.Planned next =
+        PlannedOrder.collect(tuples, rowKeys, keys.getRemainingCount() - rowCount, checksum);
+    rowsHash = checksum.getValue();
+    return next;
   }
 }

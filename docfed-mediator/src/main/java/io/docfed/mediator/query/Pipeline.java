@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ final class Pipeline {
 
   /** What {@link #sortBounds} currently add to the filter. */
   private Expression boundsFilter = Expression.TRUE;
+
+  private @Nullable Predicate<@Nullable Object[]> rowFilter;
+  private @Nullable RowChecksum skippedRows;
 
   /** What a pipeline reads from and runs in. It writes only to its own copy of the slots. */
   record Environment(DocumentReader reader, OperatorContext context, @Nullable Object[] slots) {}
@@ -150,6 +154,22 @@ final class Pipeline {
 
   private Projection getShownProjection() {
     return query.getOutputProjection(request.maxCollectionSize(), false);
+  }
+
+  /** Omits the tuples whose sort keys fail the filter. Must precede {@link #open}. */
+  void restrictRows(Predicate<@Nullable Object[]> filter) {
+    rowFilter = filter;
+  }
+
+  /** Makes {@link #open} add the rows before the page to the checksum, before it yields a tuple. */
+  void recordSkippedRows(RowChecksum checksum) {
+    skippedRows = checksum;
+  }
+
+  private void skipRow(@Nullable Object[] tuple) {
+    if (skippedRows != null) {
+      skippedRows.addRow(tuple);
+    }
   }
 
   PreparedQuery query() {
@@ -234,10 +254,21 @@ final class Pipeline {
   private Iterator<@Nullable Object[]> openRemaining(TupleOrder order) {
     Iterator<@Nullable Object[]> tuples =
         plan.groupings().isEmpty() ? projectDocuments() : projectGroups();
+    if (rowFilter != null) {
+      tuples = Iterators.filter(tuples, rowFilter::test);
+    }
     @Nullable Object[] lastKey = resumeKey;
     return lastKey == null
         ? tuples
-        : Iterators.filter(tuples, tuple -> order.compare(tuple, lastKey) > 0);
+        : Iterators.filter(
+            tuples,
+            tuple -> {
+              boolean isLater = order.compare(tuple, lastKey) > 0;
+              if (!isLater) {
+                skipRow(tuple);
+              }
+              return isLater;
+            });
   }
 
   private Iterator<@Nullable Object[]> openSorted() {
@@ -252,10 +283,14 @@ final class Pipeline {
   /** Widens the bounds until they hold the needed rows. */
   private Iterator<@Nullable Object[]> sortWithin(SortBounds bounds) {
     TupleOrder order = new TupleOrder(plan.sortKeys());
+    Expression start =
+        skippedRows != null && skippedRows.coversAllRows() ? Expression.TRUE : bounds.createStart();
     for (long count = LongMath.saturatedAdd(neededCount, neededCount / 4 + 16); ; count *= 8) {
       Expression end = count > MAX_FIELD_ORDER_ROW_COUNT ? null : bounds.findEnd((int) count);
-      boundsFilter =
-          end == null ? bounds.createStart() : Expressions.and(bounds.createStart(), end);
+      boundsFilter = end == null ? start : Expressions.and(start, end);
+      if (skippedRows != null) {
+        skippedRows.clear();
+      }
       ExternalSorter sorter = new ExternalSorter(context, order, neededCount);
       long rowCount = 0;
       for (Iterator<@Nullable Object[]> tuples = openRemaining(order);
@@ -424,7 +459,8 @@ final class Pipeline {
     }
     JoinedRows rows = joinDocuments();
     // The common search: one page of whole documents in scan order needs no value of its own.
-    boolean needsValues = !plan.wholeDocuments() || isPaged() || resumeKey != null;
+    boolean needsValues =
+        !plan.wholeDocuments() || isPaged() || resumeKey != null || rowFilter != null;
     Iterator<@Nullable Object[]> tuples =
         needsValues
             ? evaluator.project(rows::advance, query.getTupleExpressions(), plan.sortKeys().size())
@@ -497,7 +533,7 @@ final class Pipeline {
     return sorter.finish();
   }
 
-  private static Iterator<@Nullable Object[]> slice(
+  private Iterator<@Nullable Object[]> slice(
       Iterator<@Nullable Object[]> tuples, long start, long end) {
     return new AbstractIterator<>() {
       private long readCount;
@@ -509,6 +545,7 @@ final class Pipeline {
           if (readCount++ >= start) {
             return tuple;
           }
+          skipRow(tuple);
         }
         return endOfData();
       }

@@ -1,61 +1,33 @@
 package io.docfed.mediator.query;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import io.docfed.mediator.read.DocumentReader;
-import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.SqlValueCodec;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.SelectPlan;
-import io.docfed.planner.logical.SortKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents of the next pages, in the order of one read. An owner who changes the sort key of a
- * read-only document would move it across a cursor that held only the last key.
+ * The rows of the next pages, in the order of one read. An owner who changes a read-only sort key
+ * would move its row across a cursor that held only the last key.
  *
- * @param hasMore whether rows follow those of the ids
+ * @param keys see {@link RowKeys}
+ * @param hasMore whether rows follow those of the keys
  */
-record PlannedOrder(List<DocumentId> ids, boolean hasMore) {
+record PlannedOrder(List<@Nullable Object[]> keys, boolean hasMore) {
   /** These limits bound the cost of the read, and the size of a cursor. */
-  static final int MAX_ID_COUNT = 10_000;
+  static final int MAX_ROW_COUNT = 10_000;
 
-  private static final int MAX_TEXT_LENGTH = 128 << 10;
+  private static final int MAX_BYTES = 256 << 10;
 
-  /** An order, and the sort key of its last document. */
+  /** An order, and the sort key of its last row. */
   record Planned(PlannedOrder order, @Nullable Object[] lastSortKey) {}
-
-  /**
-   * Returns the index of the identity among the sort keys, if each row is one document and its
-   * position depends on a read-only source. Otherwise returns -1.
-   */
-  static int findIdentityKey(PreparedQuery query, DocumentReader reader) {
-    SelectPlan plan = query.plan();
-    Expression filter = plan.filter();
-    if (filter == null || !plan.joins().isEmpty() || !plan.groupings().isEmpty()) {
-      return -1;
-    }
-    List<Expression> keys = Lists.transform(plan.sortKeys(), SortKey::expression);
-    int index = Iterables.indexOf(keys, Expression.Identity.class::isInstance);
-    return index > 0
-            && !reader
-                .findReadOnlySources(
-                    filter,
-                    Projection.readBy(query.getAccess().getSchema(), keys.subList(0, index)))
-                .isEmpty()
-        ? index
-        : -1;
-  }
 
   /** Returns the query whose tuples are only the sort keys. */
   static PreparedQuery selectSortKeys(PreparedQuery query) {
@@ -63,9 +35,9 @@ record PlannedOrder(List<DocumentId> ids, boolean hasMore) {
     return query.withPlan(
         new SelectPlan(
             plan.filter(),
-            null,
-            List.of(),
-            List.of(),
+            plan.input(),
+            plan.joins(),
+            plan.groupings(),
             plan.sortKeys(),
             List.of(),
             false,
@@ -79,44 +51,66 @@ record PlannedOrder(List<DocumentId> ids, boolean hasMore) {
    * Takes the first of the sorted keys, and returns null if there is none.
    *
    * @param remainingCount how many rows the query's limit still allows
+   * @param checksum receives the rows that are taken
    */
   static @Nullable Planned collect(
-      Iterator<@Nullable Object[]> sortKeys, int identityIndex, long remainingCount) {
-    List<DocumentId> ids = new ArrayList<>();
+      Iterator<@Nullable Object[]> sortKeys,
+      RowKeys rowKeys,
+      long remainingCount,
+      RowChecksum checksum) {
+    List<@Nullable Object[]> keys = new ArrayList<>();
     @Nullable Object[] last = null;
-    long textLength = 0;
-    while (ids.size() < Math.min(remainingCount, MAX_ID_COUNT)
-        && textLength < MAX_TEXT_LENGTH
+    ByteWriter encodedKeys = new ByteWriter();
+    while (keys.size() < Math.min(remainingCount, MAX_ROW_COUNT)
+        && encodedKeys.size() < MAX_BYTES
         && sortKeys.hasNext()) {
       last = sortKeys.next();
-      Object id = Objects.requireNonNull(last[identityIndex]);
-      ids.add(DocumentId.fromStoredValue(id));
-      textLength += id instanceof String text ? text.length() : 0;
+      checksum.addRow(last);
+      keys.add(rowKeys.extractKey(last));
+      SqlValueCodec.writeAll(encodedKeys, keys.getLast());
     }
     return last == null
         ? null
         : new Planned(
-            new PlannedOrder(ids, ids.size() < remainingCount && sortKeys.hasNext()), last);
+            new PlannedOrder(keys, keys.size() < remainingCount && sortKeys.hasNext()), last);
   }
 
-  /** Returns the query of the next page's documents. */
-  PreparedQuery restrict(PreparedQuery query, long pageSize) {
+  /** Returns the pipeline of the next page's rows. */
+  Pipeline createPipeline(
+      PreparedQuery query,
+      RowKeys rowKeys,
+      QueryRequest request,
+      Pipeline.Environment environment) {
+    Set<@Nullable Object[]> pageKeys = rowKeys.createSet();
+    pageKeys.addAll(keys.subList(0, (int) Math.min(keys.size(), request.pageSize())));
+    Pipeline pipeline =
+        new Pipeline(
+            restrict(query, pageKeys, rowKeys.getIdentityIndex()), request, null, environment);
+    pipeline.restrictRows(tuple -> pageKeys.contains(rowKeys.extractKey(tuple)));
+    return pipeline;
+  }
+
+  /** Removes the limit and the offset, and reads only the documents that the keys name, if any. */
+  private static PreparedQuery restrict(
+      PreparedQuery query, Set<@Nullable Object[]> pageKeys, int identityIndex) {
     SelectPlan plan = query.plan();
-    DataType type = query.getAccess().getSchema().identityType();
-    Expression hasId =
-        new Expression.InList(
-            new Expression.Identity(type),
-            ids.stream()
-                .limit(pageSize)
-                .<Expression>map(id -> new Expression.Literal(id.getStoredValue(), type))
-                .toList());
+    Expression filter = plan.filter();
+    if (filter != null && identityIndex >= 0) {
+      DataType type = query.getAccess().getSchema().identityType();
+      List<Expression> ids =
+          pageKeys.stream()
+              .<Expression>map(key -> new Expression.Literal(key[identityIndex], type))
+              .distinct()
+              .toList();
+      filter = Expressions.and(filter, new Expression.InList(new Expression.Identity(type), ids));
+    }
     Expression none = Expressions.createNull(DataType.BIGINT);
     return query.withPlan(
         new SelectPlan(
-            Expressions.and(Objects.requireNonNull(plan.filter()), hasId),
-            null,
-            List.of(),
-            List.of(),
+            filter,
+            plan.input(),
+            plan.joins(),
+            plan.groupings(),
             plan.sortKeys(),
             plan.columns(),
             plan.wholeDocuments(),
@@ -126,23 +120,24 @@ record PlannedOrder(List<DocumentId> ids, boolean hasMore) {
         Integer.MAX_VALUE);
   }
 
-  /** Returns what follows the next page, or null if that has all the ids. */
+  /** Returns what follows the next page, or null if that has all the keys. */
   @Nullable PlannedOrder skipPage(long pageSize) {
-    return ids.size() <= pageSize
+    return keys.size() <= pageSize
         ? null
-        : new PlannedOrder(ids.subList((int) pageSize, ids.size()), hasMore);
+        : new PlannedOrder(keys.subList((int) pageSize, keys.size()), hasMore);
   }
 
   void write(ByteWriter output) {
-    SqlValueCodec.writeAll(output, ids.stream().map(DocumentId::getStoredValue).toArray());
+    output.writeVarLong(keys.size());
+    keys.forEach(key -> SqlValueCodec.writeAll(output, key));
     output.writeBoolean(hasMore);
   }
 
   static PlannedOrder read(ByteReader input) {
-    return new PlannedOrder(
-        Arrays.stream(SqlValueCodec.readAll(input))
-            .map(id -> DocumentId.fromStoredValue(Objects.requireNonNull(id)))
-            .toList(),
-        input.readBoolean());
+    List<@Nullable Object[]> keys = new ArrayList<>();
+    for (int count = input.readVarInt(); count > 0; count--) {
+      keys.add(SqlValueCodec.readAll(input));
+    }
+    return new PlannedOrder(keys, input.readBoolean());
   }
 }

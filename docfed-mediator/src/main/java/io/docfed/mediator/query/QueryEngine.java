@@ -26,8 +26,10 @@ import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The query service of one mediator. */
@@ -189,7 +191,12 @@ public final class QueryEngine implements QueryService {
     DocumentReader reader = pageReaders.open(query, slots, request.allowPartial());
     PageSequence pages =
         new PageSequence(
-            query, request, position, context, new Pipeline.Environment(reader, operators, slots));
+            query,
+            request,
+            position,
+            findUnversionedSlots(statement, context),
+            context,
+            new Pipeline.Environment(reader, operators, slots));
     Pipeline pipeline = pages.createPipeline();
     PageResult.Summarizer summarizer =
         (rowCount, lastSortKey) -> {
@@ -213,6 +220,16 @@ public final class QueryEngine implements QueryService {
       }
       return new ExplainResult(new QueryPlan(root, execution), page.getSummary());
     }
+  }
+
+  /** Returns the subqueries' slots, if any of them has read a read-only source. */
+  private static Set<Expression> findUnversionedSlots(
+      CompiledStatement statement, QueryContext context) {
+    Set<Expression> slots = new HashSet<>();
+    if (!context.getUnversionedSources().isEmpty()) {
+      statement.analysis().subqueries().forEach(subquery -> slots.addAll(subquery.slots()));
+    }
+    return slots;
   }
 
   private Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
