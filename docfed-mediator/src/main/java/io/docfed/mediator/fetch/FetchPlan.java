@@ -14,6 +14,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ItemCondition;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
@@ -123,7 +124,8 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
                       items.filterHint(),
                       variable -> variable.collection().equals(collection),
                       collection,
-                      parameters)
+                      parameters,
+                      field -> FilterNormalizer.mayHoldInvalidValues(views.getFederation(), field))
                   .getCoveringAtom(collection);
       List<Field> fields =
           items.fields().contains(collection.getKeyField())

@@ -22,6 +22,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ItemTotal;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.math.BigDecimal;
@@ -45,7 +46,11 @@ record PushedAggregate(
    */
   static @Nullable PushedAggregate tryCreate(
       Expression.ItemAggregate aggregate, List<FieldFilter> headerFilters, SearchContext context) {
-    ItemTotal total = ItemTotal.analyze(aggregate, context.getRunner().getOptions().parameters());
+    ItemTotal total =
+        ItemTotal.analyze(
+            aggregate,
+            context.getRunner().getOptions().parameters(),
+            filtered -> FilterNormalizer.mayHoldInvalidValues(context.getFederation(), filtered));
     if (total == null) {
       return null;
     }

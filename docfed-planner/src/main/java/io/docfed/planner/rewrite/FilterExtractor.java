@@ -98,46 +98,6 @@ final class FilterExtractor {
     };
   }
 
-  /**
-   * Returns a range that encloses a comparison of a numeric field with a constant that is none of
-   * its values, or null for any other predicate. The exact filters of such a comparison assume that
-   * every stored value fits the field, and may match no value or all of them without reading one.
-   */
-  @Nullable FieldFilter findEnclosingRange(
-      Expression predicate, boolean negated, Function<Expression, @Nullable Field> fieldResolver) {
-    if (!(predicate
-        instanceof
-        Expression.Comparison(ComparisonOperator operator, Expression left, Expression right))) {
-      return null;
-    }
-    boolean isCommuted = Expressions.isConstant(left);
-    Field field = fieldResolver.apply(isCommuted ? right : left);
-    Expression constant = isCommuted ? left : right;
-    if (field == null || !field.type().isNumeric() || !Expressions.isConstant(constant)) {
-      return null;
-    }
-    Object value = evaluate(constant);
-    if (value == null || !matchAny(field, List.of(value)).isEmpty()) {
-      return null;
-    }
-    // The range keeps two values, so that a source treats it as an inequality.
-    long floor =
-        field
-            .type()
-            .toStoredScale(value)
-            .max(MIN_STORED)
-            .min(MAX_STORED.subtract(BigDecimal.ONE))
-            .setScale(0, RoundingMode.FLOOR)
-            .longValueExact();
-    ComparisonOperator effective = isCommuted ? operator.commute() : operator;
-    return switch (negated ? effective.negate() : effective) {
-      case EQUAL -> new FieldFilter.Range(field, floor, floor + 1);
-      case LESS, LESS_OR_EQUAL -> new FieldFilter.Range(field, Long.MIN_VALUE, floor + 1);
-      case GREATER, GREATER_OR_EQUAL -> new FieldFilter.Range(field, floor, Long.MAX_VALUE);
-      case NOT_EQUAL -> new FieldFilter.Range(field, Long.MIN_VALUE, Long.MAX_VALUE);
-    };
-  }
-
   /** Returns the literal text that starts every match of a case-sensitive LIKE pattern. */
   static String getLiteralPrefix(String pattern) {
     int length = 0;
@@ -160,7 +120,7 @@ final class FilterExtractor {
         : null;
   }
 
-  private static List<FieldFilter> matchAny(Field field, List<@Nullable Object> sqlValues) {
+  static List<FieldFilter> matchAny(Field field, List<@Nullable Object> sqlValues) {
     List<Object> storedValues = new ArrayList<>();
     for (Object value : sqlValues) {
       if (value instanceof String) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class FilterNormalizer {
   private final Federation federation;
   private final FilterExtractor extractor;
+  private final EnclosingFilters enclosingFilters;
 
   /** Represents the identity, so that it is compared as a field is. */
   private final Field identityField;
@@ -36,6 +37,8 @@ public final class FilterNormalizer {
   public FilterNormalizer(Federation federation, @Nullable Object[] parameters) {
     this.federation = federation;
     extractor = new FilterExtractor(parameters);
+    enclosingFilters =
+        new EnclosingFilters(extractor, field -> mayHoldInvalidValues(federation, field));
     identityField =
         new Field(
             -1,
@@ -119,7 +122,7 @@ public final class FilterNormalizer {
 
   private ItemCondition analyzeItems(Variable variable, Expression condition) {
     return ItemCondition.analyze(
-        condition, variable::equals, variable.collection(), extractor, this::mayHoldInvalidValues);
+        condition, variable::equals, variable.collection(), extractor, enclosingFilters);
   }
 
   private static Condition matchAny(ItemCondition items) {
@@ -127,11 +130,12 @@ public final class FilterNormalizer {
   }
 
   private Condition normalizePredicate(Expression predicate, boolean negated) {
-    FieldFilter range = extractor.findEnclosingRange(predicate, negated, this::resolveField);
-    if (range != null && mayHoldInvalidValues(range.field())) {
+    List<FieldFilter> superset =
+        enclosingFilters.findFilters(predicate, negated, this::resolveField);
+    if (superset != null) {
       return Condition.allOf(
           List.of(
-              toCondition(range),
+              Condition.anyOf(superset.stream().map(this::toCondition).toList()),
               new Condition.Residual(negated ? new Expression.Not(predicate) : predicate)));
     }
     List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
@@ -151,18 +155,23 @@ public final class FilterNormalizer {
     return normalizeResidual(negated ? new Expression.Not(predicate) : predicate);
   }
 
-  /** A read-only source's values are not checked in advance, but a binding's are asserted valid. */
-  private boolean mayHoldInvalidValues(Field field) {
-    // A materialized view's stored expression is no field of the federation.
-    if (field.equals(identityField)
+  /** A read-only source's values are not checked in advance, unless they are asserted valid. */
+  public static boolean mayHoldInvalidValues(Federation federation, Field field) {
+    // The identity and a materialized view's stored expression are no fields of the federation.
+    if (!federation.hasReadOnlySource()
+        || field.fragmentIndex() < 0
         || field.equals(Schema.VERSION_FIELD)
         || !federation.getSchema().getFragment(field.fragmentIndex()).fields().contains(field)) {
       return false;
     }
-    List<Source> sources = federation.getGroup(field).sources();
-    return sources.stream().anyMatch(Source::readOnly)
-        && sources.stream()
-            .noneMatch(source -> source.capabilities().bindingFields().contains(field));
+    return federation.getGroup(field).sources().stream()
+        .anyMatch(source -> source.readOnly() && !isAssertedValid(source, field));
+  }
+
+  /** An HTTP source must declare its bindings as validated. */
+  private static boolean isAssertedValid(Source source, Field field) {
+    return source.store().type().equals("http")
+        && source.capabilities().bindingFields().contains(field);
   }
 
   private @Nullable Field resolveField(Expression operand) {

@@ -22,23 +22,33 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
   /** Beyond this, a conjunct is left to the interpreter instead of being multiplied out. */
   private static final int MAX_ATOMS = 8;
 
-  /** Analyzes a condition on the variable. Parts that mention anything else make it inexact. */
+  /**
+   * Analyzes a condition on the variable. Parts that mention anything else make it inexact.
+   *
+   * @param mayHoldInvalidValues selects the fields that get {@link EnclosingFilters}
+   */
   public static ItemCondition analyze(
       Expression condition,
       Predicate<Variable> isVariable,
       Fragment collection,
-      @Nullable Object[] parameters) {
-    return analyze(condition, isVariable, collection, new FilterExtractor(parameters), _ -> false);
+      @Nullable Object[] parameters,
+      Predicate<Field> mayHoldInvalidValues) {
+    FilterExtractor extractor = new FilterExtractor(parameters);
+    return analyze(
+        condition,
+        isVariable,
+        collection,
+        extractor,
+        new EnclosingFilters(extractor, mayHoldInvalidValues));
   }
 
-  /** A field that mayHoldInvalidValues gets {@link FilterExtractor#findEnclosingRange}. */
   static ItemCondition analyze(
       Expression condition,
       Predicate<Variable> isVariable,
       Fragment collection,
       FilterExtractor extractor,
-      Predicate<Field> mayHoldInvalidValues) {
-    return new Analyzer(extractor, isVariable, collection, mayHoldInvalidValues)
+      EnclosingFilters enclosingFilters) {
+    return new Analyzer(extractor, isVariable, collection, enclosingFilters)
         .analyze(condition, false);
   }
 
@@ -58,7 +68,7 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       FilterExtractor extractor,
       Predicate<Variable> isVariable,
       Fragment collection,
-      Predicate<Field> mayHoldInvalidValues) {
+      EnclosingFilters enclosingFilters) {
     ItemCondition analyze(Expression condition, boolean negated) {
       if (Expressions.isConstant(condition)) {
         return Objects.equals(!negated, extractor.evaluate(condition))
@@ -79,9 +89,11 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
     }
 
     private ItemCondition analyzePredicate(Expression predicate, boolean negated) {
-      FieldFilter range = extractor.findEnclosingRange(predicate, negated, this::resolveField);
-      if (range != null && mayHoldInvalidValues.test(range.field())) {
-        return new ItemCondition(List.of(Atom.of(collection, range)), false);
+      List<FieldFilter> superset =
+          enclosingFilters.findFilters(predicate, negated, this::resolveField);
+      if (superset != null) {
+        return new ItemCondition(
+            superset.stream().map(filter -> Atom.of(collection, filter)).toList(), false);
       }
       List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
       if (filters != null) {

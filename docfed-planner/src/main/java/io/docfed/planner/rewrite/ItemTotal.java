@@ -5,6 +5,7 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param summedField null for a count
  */
 public record ItemTotal(Atom items, @Nullable Field summedField) {
-  /** Returns null unless the aggregate is exactly such a count or sum. */
+  /** Analyzes an aggregate over items whose values all fit their fields. */
   public static @Nullable ItemTotal analyze(
       Expression.ItemAggregate aggregate, @Nullable Object[] parameters) {
+    return analyze(aggregate, parameters, _ -> false);
+  }
+
+  /** Returns null unless the aggregate is exactly such a count or sum. */
+  public static @Nullable ItemTotal analyze(
+      Expression.ItemAggregate aggregate,
+      @Nullable Object[] parameters,
+      Predicate<Field> mayHoldInvalidValues) {
     Variable variable = aggregate.variable();
     Field field =
         aggregate.argument() instanceof Expression.ItemField item
@@ -31,7 +40,11 @@ public record ItemTotal(Atom items, @Nullable Field summedField) {
     }
     ItemCondition condition =
         ItemCondition.analyze(
-            aggregate.condition(), variable::equals, variable.collection(), parameters);
+            aggregate.condition(),
+            variable::equals,
+            variable.collection(),
+            parameters,
+            mayHoldInvalidValues);
     return condition.exact() && condition.atoms().size() == 1
         ? new ItemTotal(condition.atoms().getFirst(), isSum ? field : null)
         : null;
