@@ -5,6 +5,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Values;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With offsets or page numbers, which a cursor or link may hold too, deleting an earlier record
  * moves a later one to a page that was already read. So each page is tied to the one before it: an
- * offset overlaps it by one record, and where that is impossible it is read again. A failed
- * comparison ends the attempt.
+ * offset, also one within a link, overlaps it by one record, and where that is impossible it is
+ * read again. A failed comparison ends the attempt.
  */
 final class PageReader {
   /** Ends a service that keeps sending new cursors with empty pages. */
@@ -125,10 +127,9 @@ final class PageReader {
               paging.createUrl(
                   client, planned.request(), isOffset ? recordCount - overlap : pageCount));
       List<List<RowKey>> keys = listKeys(page);
-      List<List<RowKey>> previousKeys = listKeys(previous);
       boolean isAdjacent;
       if (overlap > 0) {
-        isAdjacent = !keys.isEmpty() && keys.getFirst().equals(previousKeys.getLast());
+        isAdjacent = startsWithLastRecord(page, previous);
       } else if (!paging.isMonotonic() && !keys.isEmpty()) {
         // A second read would not reveal an insertion that undoes a deletion.
         isAdjacent = false;
@@ -155,11 +156,27 @@ final class PageReader {
     }
     Page previous = first;
     boolean hasBoundary = false;
+    boolean hasOverlapped = false;
     while (url != null) {
-      if (!visitedUrls.add(url) || visitedUrls.size() > recordCount + MAX_EMPTY_PAGES) {
+      if (visitedUrls.contains(url) || visitedUrls.size() >= recordCount + MAX_EMPTY_PAGES) {
         throw client.createError("the pages of " + fragment + " do not end");
       }
+      Page overlapping = hasBoundary ? null : tryFetchOverlappingPage(url, previous);
+      if (overlapping != null && startsWithLastRecord(overlapping, previous)) {
+        if (!visitedUrls.add(overlapping.response().url())) {
+          return false;
+        }
+        addEntries(overlapping, overlapping.entries().subList(1, overlapping.entries().size()));
+        hasOverlapped = true;
+        url = paging.findNextUrl(client, planned.request(), overlapping.response());
+        previous = overlapping;
+        continue;
+      }
+      visitedUrls.add(url);
       Page page = fetchPage(url);
+      if (overlapping != null && (hasOverlapped || revealsShift(overlapping, page))) {
+        return false;
+      }
       if (!page.entries().isEmpty() && page.entries().equals(previous.entries())) {
         throw client.createError(
             "the service repeats a page of " + fragment + "; check the paging parameter");
@@ -175,6 +192,39 @@ final class PageReader {
     // The last page's second read reveals a deletion that an insertion has undone since.
     return !hasBoundary
         || (isUnchanged(previous) && Comparators.isInOrder(totalCounts, Comparator.naturalOrder()));
+  }
+
+  /** Returns null if the URL holds no offset, or the service accepts only its own positions. */
+  private @Nullable Page tryFetchOverlappingPage(URI url, Page previous) {
+    URI overlappingUrl = LinkOffsets.findOverlappingUrl(url, recordCount);
+    if (overlappingUrl == null || paging.hasStableCursor() || previous.entries().size() < 2) {
+      return null;
+    }
+    try {
+      return fetchPage(overlappingUrl);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR && e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private boolean startsWithLastRecord(Page page, Page previous) {
+    return !page.entries().isEmpty()
+        && listKeys(page).getFirst().equals(listKeys(previous).getLast());
+  }
+
+  /**
+   * Returns whether an overlap failed because records have moved to an earlier page. Otherwise its
+   * parameter may only resemble an offset.
+   */
+  private boolean revealsShift(Page overlapping, Page linked) {
+    if (overlapping.entries().isEmpty()) {
+      return linked.entries().isEmpty();
+    }
+    List<RowKey> first = listKeys(overlapping).getFirst();
+    return !rows.keySet().containsAll(first) && !listKeys(linked).contains(first);
   }
 
   private boolean isUnchanged(Page page) {

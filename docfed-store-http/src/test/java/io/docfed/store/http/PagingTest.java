@@ -169,6 +169,41 @@ class PagingTest extends LicencesFixture {
     assertDeletionLosesNoRow(6, PagingTest::createLinkedPage);
   }
 
+  /** Record 1 is absent whenever a later page is read, until the given call. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{type: link, next: link}", "{type: cursor, parameter: at, next: cursor}"})
+  void losesNoRowWhenAShiftIsUndoneBetweenReads(String paging) {
+    setPaging(paging);
+    AtomicInteger shiftingCallCount = new AtomicInteger(Integer.MAX_VALUE);
+    service.setHandler(
+        call -> {
+          int offset = Integer.parseInt(call.get("at", "0"));
+          boolean isShifted = shiftingCallCount.getAndDecrement() > 0 && offset > 0;
+          return createLinkedPage(isShifted ? List.of(2, 3, 4, 5) : List.of(1, 2, 3, 4, 5), offset);
+        });
+    assertCountFails(ErrorCode.SOURCE_ERROR, "pages");
+
+    shiftingCallCount.set(4);
+    assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  /** The service refuses, ignores or reinterprets a position that it has not issued. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 3, 4})
+  void followsALinkThatOnlyResemblesAnOffset(int servedOffset) {
+    setPaging("{type: link, next: link}");
+    service.setHandler(
+        call -> {
+          int position = Integer.parseInt(call.get("at", "0"));
+          int offset = position % 3 == 0 ? position : servedOffset;
+          return offset < 0
+              ? Reply.of("invalid position")
+              : createLinkedPage(List.of(1, 2, 3, 4, 5, 6, 7), offset);
+        });
+    assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5, 6, 7);
+  }
+
   /** Deletes the first of ten records before each call in turn, from the second to lastCall. */
   private void assertDeletionLosesNoRow(
       int lastCall, BiFunction<List<Integer>, Integer, Reply> pageFactory) {
