@@ -24,6 +24,7 @@ class MongoStore extends ScanningStore {
   private final boolean readsSnapshots;
   private final PropertyCheck properties = new PropertyCheck();
   private final MajorityWait majorityWait;
+  private final List<ShardMajorityWait> shardWaits;
 
   MongoStore(
       Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) {
@@ -32,6 +33,12 @@ class MongoStore extends ScanningStore {
     this.database = database;
     this.fragments = fragments;
     majorityWait = new MajorityWait(database);
+    shardWaits =
+        fragments.stream()
+            .map(MappedFragment::collectionName)
+            .distinct()
+            .map(name -> new ShardMajorityWait(database, name))
+            .toList();
   }
 
   @Override
@@ -42,12 +49,15 @@ class MongoStore extends ScanningStore {
 
   /**
    * Waits until a read sees every write that the primary has acknowledged. A snapshot is taken at
-   * the majority commit point. A router reports no such point, and chooses the snapshot's time
-   * itself.
+   * the majority commit point. A router reports no such point, so its shards are asked.
    */
   private void awaitCurrentState(Deadline deadline) {
     BsonDocument server = describePrimary();
-    if (!readsSnapshots || !server.containsKey(LAST_WRITE)) {
+    if (!readsSnapshots) {
+      return;
+    }
+    if (!server.containsKey(LAST_WRITE)) {
+      shardWaits.forEach(shardWait -> shardWait.awaitLatestWrite(deadline));
       return;
     }
     BsonTimestamp writeTime = readTime(server, "opTime");

@@ -35,10 +35,14 @@ final class MongoServer {
   private final int port = findFreePort();
   private final MongoClient client;
   private final AtomicInteger databaseCount = new AtomicInteger();
+  private final boolean isSharded;
   private Process process;
+  private Process router;
+  private int storePort = port;
 
-  private MongoServer() throws IOException {
-    client = MongoClients.create(getUrl("admin") + "&serverSelectionTimeoutMS=120000");
+  private MongoServer(boolean isSharded) throws IOException {
+    this.isSharded = isSharded;
+    client = MongoClients.create(getUrl(port, "admin") + "&serverSelectionTimeoutMS=120000");
     Runtime.getRuntime().addShutdownHook(new Thread(this::delete));
     launch();
     client
@@ -53,15 +57,47 @@ final class MongoServer {
 
   /** Skips the calling test if mongod is not on PATH. */
   static synchronized MongoServer getShared() {
-    Assumptions.assumeTrue(
-        Arrays.stream(System.getenv("PATH").split(":"))
-            .anyMatch(path -> Files.isExecutable(Path.of(path, "mongod"))),
-        "mongod is not on PATH");
+    assumeInstalled("mongod");
     try {
-      shared = shared == null ? new MongoServer() : shared;
+      shared = shared == null ? new MongoServer(false) : shared;
       return shared;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Starts a server that is its cluster's only shard. Stores connect to it through a router. */
+  static MongoServer startShardedCluster() throws IOException {
+    assumeInstalled("mongos");
+    MongoServer server = new MongoServer(true);
+    server.launchRouter();
+    return server;
+  }
+
+  private static void assumeInstalled(String program) {
+    Assumptions.assumeTrue(
+        Arrays.stream(System.getenv("PATH").split(":"))
+            .anyMatch(path -> Files.isExecutable(Path.of(path, program))),
+        program + " is not on PATH");
+  }
+
+  private void launchRouter() throws IOException {
+    storePort = findFreePort();
+    router =
+        new ProcessBuilder(
+                "mongos",
+                "--configdb=docfed/127.0.0.1:" + port,
+                "--bind_ip=127.0.0.1",
+                "--port=" + storePort,
+                "--nounixsocket")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("router.log").toFile())
+            .start();
+    try (MongoClient routerClient =
+        MongoClients.create(getStoreUrl("admin") + "&serverSelectionTimeoutMS=120000")) {
+      routerClient
+          .getDatabase("admin")
+          .runCommand(BsonDocument.parse("{transitionFromDedicatedConfigServer: 1}"));
     }
   }
 
@@ -75,7 +111,7 @@ final class MongoServer {
 
   Shard createShard(Source source, MongoDatabase database, Map<String, Object> options) {
     Map<String, Object> all = new HashMap<>(options);
-    all.put("url", getUrl(database.getName()));
+    all.put("url", getStoreUrl(database.getName()));
     return TestCatalog.createShard(source, "mongodb", all);
   }
 
@@ -94,6 +130,9 @@ final class MongoServer {
   }
 
   void kill() {
+    if (router != null) {
+      router.destroyForcibly().onExit().join();
+    }
     process.destroyForcibly().onExit().join();
   }
 
@@ -102,12 +141,16 @@ final class MongoServer {
     awaitPrimary();
   }
 
-  private String getUrl(String databaseName) {
+  String getStoreUrl(String databaseName) {
+    return getUrl(storePort, databaseName);
+  }
+
+  private static String getUrl(int port, String databaseName) {
     return "mongodb://127.0.0.1:" + port + "/" + databaseName + "?directConnection=true";
   }
 
   private void launch() throws IOException {
-    process =
+    ProcessBuilder builder =
         new ProcessBuilder(
                 "mongod",
                 "--replSet",
@@ -124,8 +167,11 @@ final class MongoServer {
                 "--setParameter",
                 "enableTestCommands=1")
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("server.log").toFile())
-            .start();
+            .redirectOutput(directory.resolve("server.log").toFile());
+    if (isSharded) {
+      builder.command().add("--configsvr");
+    }
+    process = builder.start();
   }
 
   void awaitPrimary() {

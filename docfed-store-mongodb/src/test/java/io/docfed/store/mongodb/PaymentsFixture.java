@@ -29,11 +29,10 @@ import org.bson.BsonDocument;
 
 /** A new database with one mapped collection, for each test. */
 abstract class PaymentsFixture {
-  final MongoServer server = MongoServer.getShared();
-  final MongoDatabase database = server.createDatabase();
-  final MongoDatabase admin = server.getClient().getDatabase("admin");
-  final MongoCollection<BsonDocument> payments =
-      database.getCollection("payments", BsonDocument.class);
+  final MongoServer server;
+  final MongoDatabase database;
+  final MongoDatabase admin;
+  final MongoCollection<BsonDocument> payments;
   final Fragment fragment = createSchema(DataType.BIGINT).getCollection("payments");
   final Selection large =
       Selection.of(
@@ -41,6 +40,17 @@ abstract class PaymentsFixture {
               fragment,
               new FieldFilter.Range(fragment.getField("amount"), 10, Long.MAX_VALUE),
               FieldFilter.In.of(fragment.getField("status"), "PAID")));
+
+  PaymentsFixture() {
+    this(MongoServer.getShared());
+  }
+
+  PaymentsFixture(MongoServer server) {
+    this.server = server;
+    database = server.createDatabase();
+    admin = server.getClient().getDatabase("admin");
+    payments = database.getCollection("payments", BsonDocument.class);
+  }
 
   /** Returns how often the fail point was entered before. */
   @CanIgnoreReturnValue
