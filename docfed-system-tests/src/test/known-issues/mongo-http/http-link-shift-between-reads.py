@@ -1,6 +1,6 @@
 """An HTTP scan returns every row that exists throughout it, or fails.
 
-The service's links hold an offset. Its owner removes a record of the first page whenever the second
+The service's links hold an encoded offset. Its owner removes a record of the first page whenever the second
 page is read, and inserts it again before the first is read. --control changes nothing.
 """
 
@@ -13,10 +13,10 @@ MOVING_NUMBER = 3
 
 def check(environment):
     def handle_get(path, parameters):
-        offset = int(parameters.get("offset", ["0"])[0])
+        offset = int(parameters.get("token", ["0"])[0], 16)
         is_removed = offset > 0 and not harness.IS_CONTROL
         numbers = [n for n in range(1, RECORD_COUNT + 1) if not (is_removed and n == MOVING_NUMBER)]
-        link = f"{url}{path}?offset={offset + PAGE_SIZE}" if offset + PAGE_SIZE < len(numbers) else None
+        link = f"{url}{path}?token={offset + PAGE_SIZE:#x}" if offset + PAGE_SIZE < len(numbers) else None
         return 200, {"next": link, "data": [{"number": n} for n in numbers[offset : offset + PAGE_SIZE]]}, {}
 
     url = harness.start_service(environment, handle_get)
