@@ -70,6 +70,9 @@ final class Intents {
 
   private volatile int intentCount;
 
+  /** The store's rule version before the trial of the oldest intent that can commit. */
+  private volatile long ruleVersion;
+
   /** When an intent last kept another change from being accepted, or null if that is long ago. */
   private volatile @Nullable Long conflictNanos;
 
@@ -81,6 +84,7 @@ final class Intents {
   }
 
   void load() {
+    ruleVersion = store.readRuleVersion();
     boolean tracksChanges = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     store.scanJournal(
         PREFIX,
@@ -138,6 +142,9 @@ final class Intents {
     }
     boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     synchronized (checkLock) {
+      if (intentCount == 0) {
+        ruleVersion = store.readRuleVersion();
+      }
       long checkedPosition = versions.getPosition();
       if (hasTriggers) {
         imports.checkNoExclusiveImport();
@@ -178,6 +185,15 @@ final class Intents {
         trials.markDecided(id, getLastCommit(id));
       }
       return new Trial(values, hasTriggers || !values.isEmpty());
+    }
+  }
+
+  /** Keeps the intents from committing if the store's rules have changed since their trials. */
+  void fenceIfRulesChanged(Runnable fence) {
+    long currentVersion = intentCount == 0 ? ruleVersion : store.readRuleVersion();
+    if (intentCount > 0 && currentVersion != ruleVersion) {
+      fence.run();
+      ruleVersion = currentVersion;
     }
   }
 

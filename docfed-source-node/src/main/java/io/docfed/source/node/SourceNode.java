@@ -38,6 +38,7 @@ public final class SourceNode implements AutoCloseable {
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
+  private final RuleMonitor ruleMonitor;
   private final ProgressMonitor monitor;
   private final boolean isReadOnly;
   private final Thread followerThread;
@@ -98,6 +99,7 @@ public final class SourceNode implements AutoCloseable {
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
+    ruleMonitor = new RuleMonitor(log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
     monitor = new ProgressMonitor(state, storage, replicas, transfers::failRunningCalls);
     isReadOnly = shard.source().readOnly();
@@ -187,6 +189,7 @@ public final class SourceNode implements AutoCloseable {
     prepareThread.start();
     if (!isReadOnly) {
       Thread.ofPlatform().daemon().name("progress-monitor").start(monitor);
+      Thread.ofPlatform().daemon().name("rule-monitor").start(ruleMonitor);
     }
     // It starts the follower, which must not apply a commit under a wrong definition.
     activationThread.start();
@@ -242,6 +245,7 @@ public final class SourceNode implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
     monitor.close();
+    ruleMonitor.close();
     follower.close();
     activation.close();
     prepares.close();

@@ -309,4 +309,16 @@ class ChangeTrialTest {
         "import", fenceNumber, Map.of(cluster.shard.getName(), manifest), _ -> false, deadline);
     prepare(cluster.readSnapshot(), createDocument(2));
   }
+
+  @Test
+  void fencesAPreparedChangeWhenTheRulesChange() throws Exception {
+    Snapshot snapshot = cluster.readSnapshot();
+    prepare(snapshot, createDocument(1));
+
+    store.ruleVersion = 1;
+
+    ShardCluster.waitUntil(() -> cluster.readSnapshot().number() > snapshot.number());
+    cluster.amend(1);
+    cluster.assertServesExpectedData();
+  }
 }

@@ -64,6 +64,8 @@ public final class MemoryStore implements Store {
 
   public volatile ChangeDependence changeDependence = ChangeDependence.VALUES;
 
+  public volatile long ruleVersion;
+
   public volatile List<String> unmappedNames = List.of();
 
   private final NavigableMap<DocumentId, StoredDocument> documents = new ConcurrentSkipListMap<>();
@@ -118,6 +120,11 @@ public final class MemoryStore implements Store {
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     trialHook.accept(changes);
     return constraintValues;
+  }
+
+  @Override
+  public long readRuleVersion() {
+    return ruleVersion;
   }
 
   @Override

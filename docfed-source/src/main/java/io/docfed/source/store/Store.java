@@ -92,6 +92,14 @@ public interface Store extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns a number that changes with the constraints and triggers that {@link #checkChanges}
+   * tries.
+   */
+  default long readRuleVersion() {
+    return 0;
+  }
+
   /** Returns which other changes the wrapper must include in a {@link #checkChanges}. */
   default ChangeDependence getChangeDependence() {
     return ChangeDependence.VALUES;

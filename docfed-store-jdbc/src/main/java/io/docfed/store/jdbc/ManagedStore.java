@@ -407,6 +407,13 @@ final class ManagedStore extends PostgresStore {
   }
 
   @Override
+  public long readRuleVersion() {
+    return database.call(
+        Deadline.createUnlimited(),
+        connection -> OwnerRules.readVersion(connection, tables.list()));
+  }
+
+  @Override
   public ChangeDependence getChangeDependence() {
     return database.call(
         Deadline.createUnlimited(),

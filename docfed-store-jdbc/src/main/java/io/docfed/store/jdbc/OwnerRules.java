@@ -26,7 +26,21 @@ final class OwnerRules {
       WHERE conname IN (SELECT conname FROM pg_constraint WHERE condeferred) AND has_schema_privilege(connamespace, 'USAGE')
       GROUP BY connamespace, conname HAVING bool_and(condeferred)""";
 
+  private static final String VERSION_QUERY =
+      """
+      WITH managed(id) AS ({})
+      SELECT coalesce(sum(hashtext(entry)), 0) FROM (
+        SELECT k.oid::text FROM managed JOIN pg_constraint k ON id IN (conrelid, confrelid)
+        UNION ALL SELECT concat(t.oid, tgenabled) FROM managed JOIN pg_trigger t ON tgrelid = id
+        UNION ALL SELECT indexrelid::text FROM managed JOIN pg_index ON indrelid = id WHERE indisready
+        UNION ALL SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod, attnotnull, atthasdef)
+          FROM managed JOIN pg_attribute ON attrelid = id WHERE attnum > 0) rules(entry)""";
+
   private OwnerRules() {}
+
+  static long readVersion(Connection connection, List<MappedTable> tables) throws SQLException {
+    return Sql.of(VERSION_QUERY, selectTableIds(tables)).queryLong(connection);
+  }
 
   /** Returns a query for the tables, their partitions and their child tables. */
   static Sql selectTableIds(List<MappedTable> tables) {

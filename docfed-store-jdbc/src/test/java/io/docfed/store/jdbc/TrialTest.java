@@ -233,4 +233,24 @@ class TrialTest extends ManagedFixture {
           "closed");
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE orders ADD CHECK (total < 5)",
+        "CREATE UNIQUE INDEX ON orders (region)",
+        "ALTER TABLE orders ALTER memo SET NOT NULL",
+        "CREATE TABLE invoices (id integer REFERENCES orders)"
+      })
+  void ruleVersionChangesWithConstraintsButNotWithRows(String ownerSql) {
+    try (Store store = source.openManaged("", directory)) {
+      long version = store.readRuleVersion();
+      store.write(createWrite(5, createOrder(2, "NE", 10)));
+      assertThat(store.readRuleVersion()).isEqualTo(version);
+
+      source.execute(ownerSql);
+
+      assertThat(store.readRuleVersion()).isNotEqualTo(version);
+    }
+  }
 }
