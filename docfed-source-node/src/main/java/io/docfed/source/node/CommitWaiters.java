@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -30,10 +31,14 @@ final class CommitWaiters {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::commit));
   private boolean isRunning;
 
+  /** Waiters that can run although their commit is not applied. */
+  private final List<Waiter> earlyWaiters = new ArrayList<>();
+
   record Waiter(
       long commit,
       boolean isRead,
       Deadline deadline,
+      BooleanSupplier canRunEarly,
       Runnable action,
       Consumer<Throwable> onFailure) {}
 
@@ -42,7 +47,11 @@ final class CommitWaiters {
   }
 
   synchronized void add(Waiter waiter) {
-    waiters.add(waiter);
+    if (waiter.canRunEarly().getAsBoolean()) {
+      earlyWaiters.add(waiter);
+    } else {
+      waiters.add(waiter);
+    }
     if (isRunning) {
       signalProgress();
       return;
@@ -51,8 +60,13 @@ final class CommitWaiters {
     Thread.ofPlatform().daemon().name("commit-waiters").start(this::run);
   }
 
+  synchronized void signalPendingCommits() {
+    waiters.removeIf(waiter -> waiter.canRunEarly().getAsBoolean() && earlyWaiters.add(waiter));
+    signalProgress();
+  }
+
   synchronized void signalProgress() {
-    if (isFirstReleasable()) {
+    if (isFirstReleasable() || !earlyWaiters.isEmpty()) {
       notifyAll();
     }
   }
@@ -81,7 +95,7 @@ final class CommitWaiters {
       checkNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
       boolean isEmpty;
       synchronized (this) {
-        isEmpty = waiters.isEmpty();
+        isEmpty = waiters.isEmpty() && earlyWaiters.isEmpty();
         emptyCheckCount = isEmpty ? emptyCheckCount + 1 : 0;
         if (emptyCheckCount > MAX_EMPTY_CHECK_COUNT) {
           isRunning = false;
@@ -101,13 +115,14 @@ final class CommitWaiters {
   /** Waits until some waiter's commit is applied, or until the next check is due. */
   private synchronized List<Waiter> takeReleasable(long checkNanos) {
     try {
-      while (!isFirstReleasable() && checkNanos - System.nanoTime() > 0) {
+      while (!isFirstReleasable() && earlyWaiters.isEmpty() && checkNanos - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, checkNanos - System.nanoTime());
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("the private thread of CommitWaiters was interrupted", e);
     }
-    List<Waiter> releasable = new ArrayList<>();
+    List<Waiter> releasable = new ArrayList<>(earlyWaiters);
+    earlyWaiters.clear();
     while (isFirstReleasable()) {
       releasable.add(waiters.remove());
     }

@@ -50,6 +50,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final AdoptedVersions adoptedVersions;
   private final ReplicaCopier copier;
   private final RefusedCommits refusedCommits;
+  private final LogPrefetcher prefetcher;
   private final Deadline lifetime = Deadline.createUnlimited();
   private final Set<String> irreproducibleImportIds = new HashSet<>();
   private final Set<String> copyAttemptedImportIds = new HashSet<>();
@@ -80,6 +81,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     this.storage = storage;
     this.partitionGate = partitionGate;
     refusedCommits = new RefusedCommits(shard, log, state, storage);
+    prefetcher = new LogPrefetcher(shard, log, state);
     copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
     adoptionCommits = new AdoptionCommits(storage.getSchema(), shard, log, state, storage);
     adoption = new Adoption(shard, log, state, storage, adoptionCommits, lifetime);
@@ -131,6 +133,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         state.fail(e);
       }
     }
+    prefetcher.discardPending();
   }
 
   private void handleFailure(DocfedException failure) {
@@ -150,6 +153,7 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   private void enterRecovery(String reason) {
     readySnapshot = null;
+    prefetcher.discardPending();
     state.enter(State.RECOVERING, reason);
   }
 
@@ -202,6 +206,7 @@ final class LogFollower implements Runnable, AutoCloseable {
       boolean isBatched =
           (!state.isReady() && !refusedCommits.isActive())
               || shard.source().store().getProperties().isInProcess();
+      prefetcher.startIfLarge(pending.getFirst());
       int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
         handleMissingRows((Commit.Import) pending.getFirst());
@@ -209,6 +214,7 @@ final class LogFollower implements Runnable, AutoCloseable {
       }
       position = pending.get(appliedCount - 1).position();
       state.setAppliedCommit(position.number());
+      prefetcher.removeApplied(position.number());
       pending = pending.subList(appliedCount, pending.size());
     }
     position = page.position();

@@ -8,6 +8,7 @@ import io.docfed.source.client.SourceNodeStatus.State;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ final class NodeState {
   private volatile @Nullable Visibility visibility;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
   private volatile @Nullable Backlog backlog;
+  private volatile @Nullable PendingCommits pendingCommits;
   private volatile long appliedCommit;
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
@@ -141,6 +143,21 @@ final class NodeState {
     }
   }
 
+  void setPendingCommits(@Nullable PendingCommits pendingCommits) {
+    this.pendingCommits = pendingCommits;
+    signalPendingCommits();
+  }
+
+  /** Returns null unless the node is ready, and is behind the log because of a large commit. */
+  @Nullable PendingCommits findPendingCommits() {
+    return isReady() ? pendingCommits : null;
+  }
+
+  /** Has the waiting requests check again whether they can run before their commit is applied. */
+  void signalPendingCommits() {
+    waiters.signalPendingCommits();
+  }
+
   void setBacklog(@Nullable Backlog backlog) {
     this.backlog = backlog;
   }
@@ -226,13 +243,20 @@ final class NodeState {
   /** Runs {@code action}, which must not block, as soon as commit {@code number} is applied. */
   void runAfterCommit(
       long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
-    runWaiter(new CommitWaiters.Waiter(number, false, deadline, action, onFailure));
+    runWaiter(new CommitWaiters.Waiter(number, false, deadline, () -> false, action, onFailure));
   }
 
-  /** Like {@link #runAfterCommit}, for a read, which a replica that is ahead can take over. */
+  /**
+   * Like {@link #runAfterCommit}, for a read, which a replica that is ahead can take over. It runs
+   * earlier once {@code canRunEarly} returns true.
+   */
   void readAfterCommit(
-      long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
-    runWaiter(new CommitWaiters.Waiter(number, true, deadline, action, onFailure));
+      long number,
+      Deadline deadline,
+      BooleanSupplier canRunEarly,
+      Runnable action,
+      Consumer<Throwable> onFailure) {
+    runWaiter(new CommitWaiters.Waiter(number, true, deadline, canRunEarly, action, onFailure));
   }
 
   private void runWaiter(CommitWaiters.Waiter waiter) {

@@ -18,6 +18,8 @@ import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.BatchingStore;
+import io.docfed.source.store.ReadOptions;
+import io.docfed.source.version.PendingChanges;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -171,6 +173,7 @@ final class SubqueryService implements AutoCloseable {
     state.readAfterCommit(
         request.lastCommit,
         call.getDeadline(),
+        request::tryResolvePendingChanges,
         () -> {
           if (isStoreInProcess
               || header.bulk()
@@ -221,6 +224,7 @@ final class SubqueryService implements AutoCloseable {
     private final boolean includesHiddenRows;
     private final IdConflicts conflicts;
     private final long startNanos = System.nanoTime();
+    private volatile PendingChanges pendingChanges = PendingChanges.NONE;
 
     Request(
         ServerCall call,
@@ -236,6 +240,19 @@ final class SubqueryService implements AutoCloseable {
       this.snapshot = snapshot;
       this.lastCommit = lastCommit;
       activeCount.incrementAndGet();
+    }
+
+    /** Returns whether the request can run before the store has applied lastCommit. */
+    boolean tryResolvePendingChanges() {
+      PendingCommits commits = state.findPendingCommits();
+      PendingChanges changes =
+          commits == null || !conflicts.isEmpty()
+              ? null
+              : commits.findChanges(subquery, snapshot, lastCommit, includesHiddenRows);
+      if (changes != null) {
+        pendingChanges = changes;
+      }
+      return changes != null;
     }
 
     @Override
@@ -277,15 +294,17 @@ final class SubqueryService implements AutoCloseable {
     }
 
     private Object execute(ShardData data, Deadline deadline) {
+      long position = data.versions.getPosition();
       // The store may have been replaced by an empty one while this request waited.
-      if (data.versions.getPosition() < lastCommit) {
+      if (position < Math.min(lastCommit, pendingChanges.minPosition())) {
         throw new DocfedException(
             ErrorCode.SOURCE_UNREACHABLE, "a node of " + source + " is recovering");
       }
       Object result =
-          includesHiddenRows
-              ? data.versions.executeWithHiddenRows(subquery, snapshot, deadline)
-              : data.versions.execute(subquery, snapshot, deadline);
+          data.versions.executeWithOptions(
+              subquery,
+              new ReadOptions(deadline, snapshot, IdList.EMPTY, includesHiddenRows),
+              position < lastCommit ? pendingChanges : PendingChanges.NONE);
       if (!conflicts.isEmpty()) {
         conflicts.checkResult(
             source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));

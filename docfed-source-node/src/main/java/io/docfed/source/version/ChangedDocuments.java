@@ -1,5 +1,6 @@
 package io.docfed.source.version;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -17,7 +18,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents of one read that changed after its snapshot, with their revisions. For one thread.
+ * The documents of one read that changed after its snapshot, with their revisions, and those with
+ * {@link PendingChanges}. For one thread.
  *
  * <p>A revision is published before the store is written. So after a store read, {@link #refresh}
  * finds every revision that the read can have seen.
@@ -28,25 +30,43 @@ final class ChangedDocuments {
   private final IdRange range;
   private final @Nullable IdList ids;
   private final Map<DocumentId, List<Revision>> revisionsById = new HashMap<>();
+  private final PendingChanges pending;
   private @Nullable Revision lastSeen;
+  private boolean hasRefreshed;
 
-  ChangedDocuments(History history, long snapshot, IdRange range, @Nullable IdList ids) {
+  ChangedDocuments(
+      History history, long snapshot, IdRange range, @Nullable IdList ids, PendingChanges pending) {
+    this.pending = pending;
     this.history = history;
     this.snapshot = snapshot;
     this.range = range;
     this.ids = ids;
   }
 
-  /** Adds the revisions that were published since the last call, and returns their documents. */
+  /**
+   * Adds the revisions that were published since the last call, and returns their documents. The
+   * first call also returns those with pending changes.
+   */
   @CanIgnoreReturnValue
   IdList refresh() {
+    boolean addsPendingIds = !hasRefreshed && !pending.changesById().isEmpty();
+    hasRefreshed = true;
+    IdList revisedIds = addNewRevisions();
+    return addsPendingIds
+        ? revisedIds.union(IdList.copyOf(List.copyOf(pending.changesById().keySet())))
+        : revisedIds;
+  }
+
+  private IdList addNewRevisions() {
+    // The write of a pending change can overlap the read too.
+    long minPosition = Math.min(snapshot, pending.minPosition());
     Revision newest = history.getNewest();
-    if (newest == null || newest == lastSeen || newest.position <= snapshot) {
+    if (newest == null || newest == lastSeen || newest.position <= minPosition) {
       return IdList.EMPTY;
     }
     List<Revision> added = new ArrayList<>();
     for (Revision revision = newest;
-        revision != null && revision != lastSeen && revision.position > snapshot;
+        revision != null && revision != lastSeen && revision.position > minPosition;
         revision = revision.previous) {
       if (range.contains(revision.id) && (ids == null || ids.contains(revision.id))) {
         added.add(revision);
@@ -63,7 +83,18 @@ final class ChangedDocuments {
 
   /** Returns the document's revisions after the snapshot, oldest first. */
   List<Revision> getRevisions(DocumentId id) {
-    return revisionsById.getOrDefault(id, List.of());
+    return revisionsById.getOrDefault(id, List.of()).stream()
+        .filter(revision -> revision.position > snapshot)
+        .toList();
+  }
+
+  /** Returns the document's changes up to the snapshot that the store may lack, oldest first. */
+  List<PendingChange> getPendingChanges(DocumentId id) {
+    return pending.changesById().getOrDefault(id, List.of());
+  }
+
+  boolean containsId(DocumentId id) {
+    return revisionsById.containsKey(id) || pending.changesById().containsKey(id);
   }
 
   List<RowChange> readRows(Revision revision) {
@@ -76,20 +107,31 @@ final class ChangedDocuments {
    */
   IdList findAffected(List<Atom> atoms, @Nullable Field orderField) {
     IdList.Builder affected = new IdList.Builder(0);
-    revisionsById.forEach(
-        (id, revisions) -> {
-          if (revisions.stream().anyMatch(revision -> affects(revision, atoms, orderField))) {
-            affected.add(id);
-          }
-        });
+    for (DocumentId id : Sets.union(revisionsById.keySet(), pending.changesById().keySet())) {
+      if (getPendingChanges(id).stream().anyMatch(change -> affects(change, atoms, orderField))
+          || revisionsById.getOrDefault(id, List.of()).stream()
+              .anyMatch(revision -> affects(revision, atoms, orderField))) {
+        affected.add(id);
+      }
+    }
     return affected.build();
   }
 
   private boolean affects(Revision revision, List<Atom> atoms, @Nullable Field orderField) {
-    if (!revision.written || revision.importPosition > snapshot) {
-      return true;
-    }
-    for (RowChange change : readRows(revision)) {
+    return !revision.written
+        || revision.importPosition > snapshot
+        || affects(readRows(revision), atoms, orderField);
+  }
+
+  private static boolean affects(
+      PendingChange change, List<Atom> atoms, @Nullable Field orderField) {
+    List<RowChange> rows = change.findRows();
+    return rows == null || affects(rows, atoms, orderField);
+  }
+
+  private static boolean affects(
+      List<RowChange> rows, List<Atom> atoms, @Nullable Field orderField) {
+    for (RowChange change : rows) {
       Row before = change.before();
       Row after = change.after();
       if (atoms.isEmpty() && (before == null || after == null)) {

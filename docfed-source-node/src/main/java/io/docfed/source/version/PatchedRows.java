@@ -15,6 +15,7 @@ import io.docfed.source.store.Store;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +25,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each window of keys is read from the store, and then overlaid with the earliest before-image
  * of every row that changed after the snapshot. That is exact however often the document changes
- * meanwhile, takes no lock, and needs memory for only one window.
+ * meanwhile, takes no lock, and needs memory for only one window. The after-image of a {@link
+ * PendingChange} takes precedence over both, whether or not the store holds it by then.
  */
 final class PatchedRows extends AbstractIterator<Row> {
   private static final int MAX_WINDOW_BYTES = 256 << 10;
   private static final int MAX_WINDOW_IMAGES = 8192;
-  private static final Object HEADER_KEY = 0L;
+  static final Object HEADER_KEY = 0L;
 
   private final Store store;
   private final ChangedDocuments changed;
   private final ReadOptions options;
   private final DocumentId id;
+  private final List<PendingChange> pendingChanges;
   private final RowProjection projection;
   private Iterator<Row> window = Collections.emptyIterator();
   private @Nullable Object afterKey;
@@ -57,6 +60,8 @@ final class PatchedRows extends AbstractIterator<Row> {
     this.id = id;
     this.projection = projection;
     this.afterKey = afterKey;
+    pendingChanges = changed.getPendingChanges(id);
+    finished = pendingChanges.contains(PendingChange.DROP);
   }
 
   @Override
@@ -102,18 +107,58 @@ final class PatchedRows extends AbstractIterator<Row> {
     TreeMap<Object, Row> rows = new TreeMap<>(Values::compare);
     for (Row row : storedRows) {
       Object key = projection.getFragment().isHeader() ? HEADER_KEY : row.getKey();
-      if (isInWindow(key) && !images.containsKey(key)) {
+      if (isInWindow(key) && !images.containsKey(key) && !isPending(key, 0)) {
         rows.put(key, row);
       }
     }
     images.forEach(
         (key, change) -> {
           Row before = change.before();
-          if (before != null && projection.atom().matches(before)) {
+          if (before != null && projection.atom().matches(before) && !isPending(key, 0)) {
             rows.put(key, before);
           }
         });
-    return rows.values().iterator();
+    for (int index = 0; index < pendingChanges.size(); index++) {
+      addPendingRows(index, rows);
+    }
+    return (lastKey == null ? rows : rows.headMap(lastKey, true)).values().iterator();
+  }
+
+  /** Returns whether a pending change from {@code firstIndex} on writes or deletes the key. */
+  private boolean isPending(Object key, int firstIndex) {
+    for (int index = firstIndex; index < pendingChanges.size(); index++) {
+      if (pendingChanges.get(index).containsKey(projection.getFragment(), key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Adds the matching after-images of one pending change, and ends the window early if they are
+   * many.
+   */
+  private void addPendingRows(int changeIndex, Map<Object, Row> rows) {
+    int scannedCount = 0;
+    int addedCount = 0;
+    for (PendingChange.AfterImage image :
+        pendingChanges.get(changeIndex).listImages(projection.getFragment(), afterKey)) {
+      if (!isInWindow(image.key())) {
+        return;
+      }
+      if (++scannedCount % MAX_WINDOW_IMAGES == 0) {
+        options.deadline().check();
+      }
+      Row row = image.row();
+      if (row != null
+          && projection.atom().matches(row)
+          && !isPending(image.key(), changeIndex + 1)) {
+        rows.put(image.key(), row);
+        if (++addedCount == MAX_WINDOW_IMAGES) {
+          lastKey = image.key();
+        }
+      }
+    }
   }
 
   private void collectImages(Revision revision, NavigableMap<Object, RowChange> images) {

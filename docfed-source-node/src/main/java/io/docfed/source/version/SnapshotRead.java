@@ -135,7 +135,7 @@ final class SnapshotRead {
       int storedIndex = 0;
       for (int i = 0; i < ids.size(); i++) {
         DocumentId id = ids.get(i);
-        if (changed.getRevisions(id).isEmpty()) {
+        if (!changed.containsId(id)) {
           storedIndex = stored.ids().advance(storedIndex, ids, i);
           column.set(i, stored.columns().get(columns.size()).get(storedIndex));
         } else {

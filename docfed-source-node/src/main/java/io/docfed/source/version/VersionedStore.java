@@ -98,16 +98,23 @@ public final class VersionedStore {
    * @throws DocfedException SNAPSHOT_EXPIRED if the before-images for {@code snapshot} have expired
    */
   public <R> R execute(Subquery<R> subquery, long snapshot, Deadline deadline) {
-    return executeWithOptions(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY));
+    return executeWithOptions(
+        subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY), PendingChanges.NONE);
   }
 
   /** Like {@link #execute}, with {@link ReadOptions#includesHiddenRows}. */
   public <R> R executeWithHiddenRows(Subquery<R> subquery, long snapshot, Deadline deadline) {
-    return executeWithOptions(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY, true));
+    return executeWithOptions(
+        subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY, true), PendingChanges.NONE);
   }
 
+  /**
+   * Like {@link #execute} at the snapshot {@link ReadOptions#maxImportPosition}, of which the store
+   * may lack the {@code pending} changes.
+   */
   @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
-  private <R> R executeWithOptions(Subquery<R> subquery, ReadOptions options) {
+  public <R> R executeWithOptions(
+      Subquery<R> subquery, ReadOptions options, PendingChanges pending) {
     if (subquery instanceof Subquery.Statistics(int sampleSize)) {
       return (R) store.getStatistics(sampleSize, ReadOptions.createLatest(options.deadline()));
     }
@@ -115,23 +122,24 @@ public final class VersionedStore {
     history.checkReadable(snapshot);
     Object result =
         switch (subquery) {
-          case Subquery.Find find -> beginRead(find.selection(), options).find(find);
+          case Subquery.Find find -> beginRead(find.selection(), options, pending).find(find);
           case Subquery.Count(Selection selection) ->
-              beginRead(selection, options).count(selection);
+              beginRead(selection, options, pending).count(selection);
           case Subquery.Bounds(Selection selection) ->
-              beginRead(selection, options).getBounds(selection);
+              beginRead(selection, options, pending).getBounds(selection);
           case Subquery.Fetch fetch ->
-              beginRead(new Selection(IdRange.ALL, fetch.ids(), List.of()), options).fetch(fetch);
+              beginRead(new Selection(IdRange.ALL, fetch.ids(), List.of()), options, pending)
+                  .fetch(fetch);
           case Subquery.FindAny any ->
               source.readOnly()
                   ? store.findAny(any, options)
                   : any.merge(
                       any.listFinds().stream()
-                          .map(find -> executeWithOptions(find, options))
+                          .map(find -> executeWithOptions(find, options, pending))
                           .toList());
           case Subquery.FetchChunk chunk ->
               ChunkedFetch.execute(
-                  chunk, fetch -> executeWithOptions(fetch, options), options.deadline());
+                  chunk, fetch -> executeWithOptions(fetch, options, pending), options.deadline());
           case Subquery.Statistics _ -> throw new AssertionError();
         };
     history.checkReadable(snapshot);
@@ -156,7 +164,8 @@ public final class VersionedStore {
       return null;
     }
     ChangedDocuments changed =
-        new ChangedDocuments(history, snapshot, selection.range(), selection.ids());
+        new ChangedDocuments(
+            history, snapshot, selection.range(), selection.ids(), PendingChanges.NONE);
     Supplier<Optional<R>> stored =
         changed.refresh().isEmpty()
             ? batch.tryAdd(subquery, new ReadOptions(deadline, snapshot, IdList.EMPTY))
@@ -170,10 +179,10 @@ public final class VersionedStore {
         };
   }
 
-  private SnapshotRead beginRead(Selection selection, ReadOptions options) {
+  private SnapshotRead beginRead(Selection selection, ReadOptions options, PendingChanges pending) {
     ChangedDocuments changed =
         new ChangedDocuments(
-            history, options.maxImportPosition(), selection.range(), selection.ids());
+            history, options.maxImportPosition(), selection.range(), selection.ids(), pending);
     return new SnapshotRead(source, store, changed, options);
   }
 

@@ -198,10 +198,18 @@ final class ShardCluster implements AutoCloseable {
         .toList();
   }
 
+  MemoryStore copyExpectedData() {
+    return expected.copy();
+  }
+
   void commitParts(LogHead head, DocumentChange change, List<ChangePart> parts) {
+    commitParts(head, change, parts, AmendmentInfo.Kind.UPDATE);
+  }
+
+  void commitParts(
+      LogHead head, DocumentChange change, List<ChangePart> parts, AmendmentInfo.Kind kind) {
     AmendmentInfo info =
-        new AmendmentInfo(
-            "a" + random.nextLong(), HashCode.fromInt(0), AmendmentInfo.Kind.UPDATE, "test", null);
+        new AmendmentInfo("a" + random.nextLong(), HashCode.fromInt(0), kind, "test", null);
 
     AmendmentBatch batch =
         new AmendmentBatch(

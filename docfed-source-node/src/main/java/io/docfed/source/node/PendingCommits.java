@@ -1,0 +1,116 @@
+package io.docfed.source.node;
+
+import io.docfed.commitlog.Commit;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.version.PendingChange;
+import io.docfed.source.version.PendingChanges;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard's commits that follow the applied one, without a gap, as far as {@link LogPrefetcher}
+ * has read them. Thread-safe.
+ */
+final class PendingCommits implements AutoCloseable {
+  private static final int MAX_COMMIT_COUNT = 8192;
+
+  private final Source source;
+  private final Runnable loadListener;
+  private final Deque<Commit> commits = new ArrayDeque<>();
+  private final Map<Long, PendingAmendment> amendmentsByNumber = new HashMap<>();
+  private long appliedCommit;
+
+  /** The listener runs when {@link #findChanges} may succeed for a read for which it has failed. */
+  PendingCommits(Source source, long appliedCommit, Runnable loadListener) {
+    this.source = source;
+    this.appliedCommit = appliedCommit;
+    this.loadListener = loadListener;
+  }
+
+  /**
+   * Adds the shard's next commit. Returns false if there are too many, or if it can change any
+   * document. No later commit may then be added.
+   */
+  synchronized boolean tryAdd(Commit commit) {
+    if (commits.size() >= MAX_COMMIT_COUNT
+        || (commit instanceof Commit.Import imported
+            && (AdoptionCommits.isAdoption(imported) || RowAttachment.isAttachment(imported)))) {
+      return false;
+    }
+    if (commit.getNumber() > appliedCommit) {
+      commits.addLast(commit);
+    }
+    return true;
+  }
+
+  synchronized boolean isEmpty() {
+    return commits.isEmpty();
+  }
+
+  /** Removes the commits up to {@code number}, which the store has applied. */
+  synchronized void removeApplied(long number) {
+    appliedCommit = number;
+    while (!commits.isEmpty() && commits.getFirst().getNumber() <= number) {
+      PendingAmendment amendment = amendmentsByNumber.remove(commits.removeFirst().getNumber());
+      if (amendment != null) {
+        amendment.close();
+      }
+    }
+  }
+
+  /**
+   * Returns the changes with which the store can answer the subquery before it has applied {@code
+   * lastCommit}, or null if the subquery must wait. Does not block.
+   */
+  synchronized @Nullable PendingChanges findChanges(
+      Subquery<?> subquery, long snapshot, long lastCommit, boolean includesHiddenRows) {
+    if (commits.isEmpty() || commits.getLast().getNumber() < lastCommit) {
+      return null;
+    }
+    SubqueryIds ids = SubqueryIds.of(subquery);
+    Map<DocumentId, List<PendingChange>> changesById = new HashMap<>();
+    boolean isComplete = true;
+    for (Commit commit : commits) {
+      if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
+        break;
+      }
+      if (commit instanceof Commit.Import imported && ids.overlapsRange(imported.idBounds())) {
+        return null;
+      }
+      if (commit instanceof Commit.Amendment amendment && ids.containsId(amendment.documentId())) {
+        PendingChange change = requestChange(amendment);
+        List<PendingChange> changes =
+            changesById.computeIfAbsent(amendment.documentId(), _ -> new ArrayList<>());
+        // A drop says nothing about hidden rows, which a later change could make visible.
+        if (change == null
+            || (change == PendingChange.DROP && includesHiddenRows)
+            || (!changes.isEmpty() && changes.getLast() == PendingChange.DROP)) {
+          isComplete = false;
+        } else {
+          changes.add(change);
+        }
+      }
+    }
+    return isComplete ? new PendingChanges(appliedCommit, changesById) : null;
+  }
+
+  private @Nullable PendingChange requestChange(Commit.Amendment commit) {
+    return amendmentsByNumber
+        .computeIfAbsent(
+            commit.getNumber(), _ -> new PendingAmendment(source, commit, loadListener))
+        .requestChange();
+  }
+
+  /** Removes all commits, and ignores those that are added later. */
+  @Override
+  public void close() {
+    removeApplied(Long.MAX_VALUE);
+  }
+}
