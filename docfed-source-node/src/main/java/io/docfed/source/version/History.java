@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +75,9 @@ final class History {
     return revisionCount;
   }
 
-  /** Returns the imports that some readable snapshot does not include, newest first. */
-  Iterable<Long> getImportPositions() {
-    return importPositions.descendingSet();
+  /** Returns the imports that some readable snapshot does not include, oldest first. */
+  Set<Long> getImportPositions() {
+    return importPositions;
   }
 
   /** A read must call this after its last use of the history, which may expire meanwhile. */

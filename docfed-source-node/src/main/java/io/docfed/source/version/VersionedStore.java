@@ -253,7 +253,7 @@ public final class VersionedStore {
 
   /** Reads the store once for each document, because an external store needs round trips. */
   private long getImportPosition(DocumentId id) {
-    if (!history.getImportPositions().iterator().hasNext()) {
+    if (history.getImportPositions().isEmpty()) {
       importPositionsById.clear();
       return 0;
     }
@@ -265,13 +265,22 @@ public final class VersionedStore {
    * older than that import to the store, and its before-images would show it to any snapshot.
    */
   private long findImportPosition(DocumentId id) {
-    for (long importPosition : history.getImportPositions()) {
-      if (isStored(id, importPosition - 1)) {
-        continue;
-      }
-      return isStored(id, importPosition) ? importPosition : 0;
+    List<Long> positions = List.copyOf(history.getImportPositions());
+    if (isStored(id, positions.getFirst() - 1)) {
+      return 0;
     }
-    return 0;
+    // A binary search for the last import before which the document is absent.
+    int low = 0;
+    int high = positions.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (isStored(id, positions.get(middle) - 1)) {
+        high = middle - 1;
+      } else {
+        low = middle;
+      }
+    }
+    return isStored(id, positions.get(low)) ? positions.get(low) : 0;
   }
 
   private boolean isStored(DocumentId id, long maxImportPosition) {

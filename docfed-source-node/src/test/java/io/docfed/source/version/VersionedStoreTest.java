@@ -192,6 +192,26 @@ class VersionedStoreTest {
   }
 
   @Test
+  void firstChangeOfADocumentNeedsFewReadsAfterManyImports() {
+    openStore(true);
+    for (int id = 0; id < 300; id++) {
+      commitImport(List.of(orders.drawDocument(id, 1)));
+    }
+    versions.expire(10);
+    AtomicInteger readCount = new AtomicInteger();
+    store.readHook = _ -> readCount.incrementAndGet();
+    for (int numericId : List.of(0, 9, 10, 11, 150, 298, 299, 300)) {
+      DocumentId id = DocumentId.of(numericId);
+      readCount.set(0);
+      commitChanges(List.of(orders.drawChange(id, store.findDocument(id))));
+      assertThat(readCount).hasValueLessThanOrEqualTo(numericId < 10 ? 1 : 11);
+    }
+    for (int snapshot = 10; snapshot < statesBySnapshot.size(); snapshot++) {
+      assertReadsSnapshot(new Subquery.Count(Selection.of()), snapshot);
+    }
+  }
+
+  @Test
   void largeDocumentIsReadInWindowsAfterMostOfItChanged() {
     openStore(true);
     Document document = orders.drawDocument(7, 60_000);
