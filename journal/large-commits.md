@@ -68,7 +68,7 @@ One create takes 5 to 8 s on that machine, because the upload and the segment's 
 
 ### What is left
 
-PostgreSQL and MongoDB sources still apply such a commit row by row while their queries wait. A read at a snapshot before a large drop scans its before-images, as it did before.
+PostgreSQL and MongoDB sources still apply such a commit row by row. Their queries waited until the fix in bugs/large-commits.md. A read at a snapshot before a large drop scans its before-images, as it did before.
 
 ## The resulting design
 
@@ -78,6 +78,6 @@ Changes beyond 256 KiB are uploaded to the log in chunks while they are computed
 |---|---|---|
 | inserts all of a document's rows: a `create`, or a move to it | builds a segment | attaches the segment |
 | deletes all of them: a `drop`, or a move from it | saves the before-images | shadows the document |
-| changes some of them, or the store is PostgreSQL or MongoDB | saves intents | applies the chunks in turn. Queries that need the shard wait meanwhile |
+| changes some of them, or the store is PostgreSQL or MongoDB | saves intents | applies the chunks in turn. Queries are patched with its after-images meanwhile |
 
 A replica that missed the prepare, or has restarted since, does that work when it meets the commit.
