@@ -6,8 +6,10 @@
 
 **Cause.** In a view the user's indexed filters lead, and `HeaderResidual` then reads each match to evaluate the row filter. `SliceSearch.findByOperators` also narrows the id range by the user's filters before the row filter runs.
 
-**Options, none built.**
+**Options.**
 
 - Let the row filter lead, as it once did. Every search then scans every slice: journal/access-policies.md has a p99 of 7.3 s on 600,000 documents, so such users would get timeouts on a large view.
 - Cache each slice's visible ids for each row filter. A slice has a new version after each amendment in it, so the cache needs incremental maintenance and a memory budget. The store would also have to test the user's filters id by id, because an index's time depends on its hidden entries.
 - Omit `elapsed_ms`. A client can measure milliseconds itself, so that would only hide the symptom.
+
+**Attempt.** The first option was built: `needsBarrier` held for any row filter with a residual, and `findByOperators` no longer narrowed the range by the user's filters. With 5,000 hidden matches, the search was slower in 62 of 100 pairs (z = 2.4), against 994 of 1,000 before. So few pairs do not show that the leak is gone, and a run of 500 pairs for each carrier did not end in 150 s. Six sampled searches took 49 to 61 ms on 55,101 documents. Extrapolated, a search would reach the default timeout at about 30 million documents, so the change was dropped. The cache of visible ids is still untried.
