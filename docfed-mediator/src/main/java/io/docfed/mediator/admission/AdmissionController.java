@@ -1,5 +1,7 @@
 package io.docfed.mediator.admission;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -17,6 +19,8 @@ public final class AdmissionController {
   private final FairLane bulkLane;
   private final FairLane amendmentLane;
   private final MemoryBudget memory;
+  private final Cache<String, Ticket> connectionTicketsByUser =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public AdmissionController(AdmissionLimits limits) {
     this(limits, () -> false, System::nanoTime);
@@ -47,6 +51,14 @@ public final class AdmissionController {
 
   public Ticket createAmendmentTicket(String user) {
     return new Ticket(user, amendmentLane, amendmentLane, memory);
+  }
+
+  /**
+   * Returns the ticket for the memory that the user's connections hold between requests. They share
+   * it, so together they have the limit of one request. It must not be closed.
+   */
+  public Ticket getConnectionTicket(String user) {
+    return connectionTicketsByUser.get(user, this::createQueryTicket);
   }
 
   /** Returns the load of each lane by name. */

@@ -66,6 +66,7 @@ public final class SqlValues {
       case Long _ -> 24;
       case BigDecimal number -> 48 + number.precision();
       case RowValue row -> 72 + estimateTupleBytes(row.values().toArray());
+      case List<?> elements -> 32 + estimateTupleBytes(elements.toArray());
       default -> 76;
     };
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.sql.SqlException;
@@ -14,14 +15,26 @@ import io.docfed.server.request.ActiveRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a session's messages to the client, and sends them with flow control. */
 final class BackendWriter {
+  /** The buffer, which grows by doubling, and the previous flush. */
+  private static final long BUFFER_COPY_COUNT = 3;
+
+  /** How long a flush waits for the client with a buffer that does not fit the memory budget. */
+  private static final Duration UNRESERVED_FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A smaller buffer is the normal overhead of an active connection. */
+  private static final int MIN_RESERVED_BUFFER_BYTES = 8 << 10;
+
   private final Channel channel;
+  private final ConnectionMemory memory;
   private final BufferPool buffers;
   private final List<ActiveRequest> answeredRequests = new ArrayList<>();
   private CompletableFuture<Boolean> lastFlush = CompletableFuture.completedFuture(true);
@@ -29,6 +42,11 @@ final class BackendWriter {
   private int messageStart;
 
   BackendWriter(Channel channel, BufferPool buffers) {
+    this(channel, buffers, new ConnectionMemory(0));
+  }
+
+  BackendWriter(Channel channel, BufferPool buffers, ConnectionMemory memory) {
+    this.memory = memory;
     this.channel = channel;
     this.buffers = buffers;
   }
@@ -151,12 +169,28 @@ final class BackendWriter {
     }
   }
 
+  /** Disconnects a client that does not read, if the memory budget cannot hold its output. */
+  private void awaitLastFlush() {
+    try (MemoryReservation reservation = memory.createReservation()) {
+      if (!lastFlush.isDone() && getBuffer().size() >= MIN_RESERVED_BUFFER_BYTES) {
+        reservation.setByteCount(BUFFER_COPY_COUNT * getBuffer().size());
+      }
+      lastFlush.join();
+    } catch (DocfedException _) {
+      if (!lastFlush
+          .completeOnTimeout(false, UNRESERVED_FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join()) {
+        ClientOutput.closeChannel(channel);
+      }
+    }
+  }
+
   /** Sends the buffer, once the client has taken the previous flush, and returns it to the pool. */
   void flush(boolean thenClose) {
     if (buffer == null && !thenClose) {
       return;
     }
-    lastFlush.join();
+    awaitLastFlush();
     ByteBuf content = ClientOutput.drainBuffer(channel, getBuffer());
     buffers.release(getBuffer());
     buffer = null;

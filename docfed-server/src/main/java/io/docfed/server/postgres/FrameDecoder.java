@@ -28,13 +28,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int GSS_REQUEST = 80877104;
 
   private final PostgresProtocol protocol;
+  private final MessageAssembler assembler;
   private int messageCount;
   private int negotiationCount;
   private int startupBytes;
   private boolean failed;
 
-  FrameDecoder(PostgresProtocol protocol) {
+  FrameDecoder(PostgresProtocol protocol, ConnectionMemory inputMemory) {
     this.protocol = protocol;
+    assembler = new MessageAssembler(inputMemory);
   }
 
   @Override
@@ -45,7 +47,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
     try {
       int readableBytes = input.readableBytes();
-      FrontendMessage message = readMessage(input);
+      FrontendMessage message =
+          messageCount < 2 ? readLoginMessage(input) : assembler.readMessage(input);
       if (messageCount < 2) {
         trackLogin(
             context,
@@ -76,21 +79,25 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
+    assembler.discardIncompleteMessage();
     protocol.unauthenticated.remove(context.channel());
   }
 
-  private @Nullable FrontendMessage readMessage(ByteBuf input) {
-    int typeBytes = messageCount == 0 ? 0 : 1;
-    if (input.readableBytes() < typeBytes + Integer.BYTES) {
-      return null;
-    }
-    int length = input.getInt(input.readerIndex() + typeBytes);
-    int maxLength = messageCount < 2 ? MAX_LOGIN_MESSAGE_BYTES : MAX_MESSAGE_BYTES;
+  static void checkLength(int length, int maxLength) {
     if (length < Integer.BYTES || length > maxLength) {
       throw new PostgresException(
           PostgresException.PROTOCOL_VIOLATION,
           "the message length " + length + " is not in 4.." + maxLength);
     }
+  }
+
+  private @Nullable FrontendMessage readLoginMessage(ByteBuf input) {
+    int typeBytes = messageCount == 0 ? 0 : 1;
+    if (input.readableBytes() < typeBytes + Integer.BYTES) {
+      return null;
+    }
+    int length = input.getInt(input.readerIndex() + typeBytes);
+    checkLength(length, MAX_LOGIN_MESSAGE_BYTES);
     if (input.readableBytes() < typeBytes + length) {
       return null;
     }

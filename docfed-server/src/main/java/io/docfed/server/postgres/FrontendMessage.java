@@ -1,19 +1,31 @@
 package io.docfed.server.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.DocfedException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One message from a client, read field by field. A short message is a protocol violation. */
 final class FrontendMessage {
   /** The type given to the first messages of a connection, which have none on the wire. */
   static final char STARTUP = 0;
 
+  static final int OVERHEAD_BYTES = 64;
+  private static final int REFUSAL_BYTES = 2048;
+
   private final char type;
   private final byte[] body;
+  private final @Nullable DocfedException refusal;
   private int position;
 
   FrontendMessage(char type, byte[] body) {
+    this(type, body, null);
+  }
+
+  /** A message with a refusal did not fit the memory budget, and has lost its body. */
+  FrontendMessage(char type, byte[] body, @Nullable DocfedException refusal) {
+    this.refusal = refusal;
     this.type = type;
     this.body = body;
   }
@@ -24,6 +36,16 @@ final class FrontendMessage {
 
   int getByteCount() {
     return body.length;
+  }
+
+  int estimateBytes() {
+    return OVERHEAD_BYTES + (refusal == null ? body.length : REFUSAL_BYTES);
+  }
+
+  void throwIfRefused() {
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   char readByte() {

@@ -1,5 +1,7 @@
 package io.docfed.server.postgres;
 
+import static org.assertj.core.api.Assertions.entry;
+
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
@@ -9,31 +11,48 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A session's prepared statements or portals, bounded in number and total size. */
+/**
+ * A session's prepared statements or portals, bounded in number and total size, and reserved from
+ * the memory budget.
+ */
 final class NamedObjects<T> {
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
-  private record Entry<T>(T value, int sizeBytes) {}
+  private static final int ENTRY_BYTES = 64;
+
+  private record Entry<T>(T value, int sizeBytes, long heapBytes) {}
 
   private final String kind;
   private final int maxCount;
   private final String unknownState;
   private final String duplicateState;
   private final Consumer<T> closer;
+  private final ConnectionMemory memory;
   private final Map<String, Entry<T>> entries = new HashMap<>();
   private int totalBytes;
 
   NamedObjects(
-      String kind, int maxCount, String unknownState, String duplicateState, Consumer<T> closer) {
+      String kind,
+      int maxCount,
+      String unknownState,
+      String duplicateState,
+      Consumer<T> closer,
+      ConnectionMemory memory) {
     this.kind = kind;
     this.maxCount = maxCount;
     this.unknownState = unknownState;
     this.duplicateState = duplicateState;
     this.closer = closer;
+    this.memory = memory;
   }
 
-  /** Adds an object. Only the unnamed one, whose name is empty, may be replaced. */
-  void add(String name, T value, int valueBytes) {
+  /**
+   * Adds an object. Only the unnamed one, whose name is empty, may be replaced.
+   *
+   * @param valueBytes counts toward the session's limit
+   * @param valueHeapBytes is reserved from the memory budget
+   */
+  void add(String name, T value, int valueBytes, long valueHeapBytes) {
     if (name.isEmpty()) {
       remove(name);
     } else if (entries.containsKey(name)) {
@@ -47,7 +66,9 @@ final class NamedObjects<T> {
           "a connection holds at most %d %ss of %d bytes in total"
               .formatted(maxCount, kind, MAX_TOTAL_BYTES));
     }
-    entries.put(name, new Entry<>(value, sizeBytes));
+    long heapBytes = ENTRY_BYTES + SqlValues.estimateBytes(name) + valueHeapBytes;
+    memory.changeBytes(heapBytes);
+    entries.put(name, new Entry<>(value, sizeBytes, heapBytes));
     totalBytes += sizeBytes;
   }
 
@@ -69,6 +90,7 @@ final class NamedObjects<T> {
     Entry<T> entry = entries.remove(name);
     if (entry != null) {
       totalBytes -= entry.sizeBytes();
+      memory.changeBytes(-entry.heapBytes());
       closer.accept(entry.value());
     }
   }

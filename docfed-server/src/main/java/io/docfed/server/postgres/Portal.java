@@ -2,12 +2,16 @@ package io.docfed.server.postgres;
 
 import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.MemoryReservation;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.server.request.ActiveRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values and, once it runs, its position in the result. */
 final class Portal {
+  private static final int OVERHEAD_BYTES = 128;
+
   final PreparedStatement statement;
   final List<@Nullable Object> parameters;
   final boolean[] formats;
@@ -27,6 +31,8 @@ final class Portal {
   /** The rows of a catalog query, once it has run. */
   @Nullable List<List<@Nullable Object>> catalogRows;
 
+  private final MemoryReservation catalogMemory;
+
   long sentRowCount;
   boolean exhausted;
 
@@ -42,13 +48,31 @@ final class Portal {
       boolean[] formats,
       int parameterBytes,
       SettingValues settings,
-      long sequenceNumber) {
+      long sequenceNumber,
+      MemoryReservation catalogMemory) {
+    this.catalogMemory = catalogMemory;
     this.settings = settings;
     this.sequenceNumber = sequenceNumber;
     this.statement = statement;
     this.parameters = parameters;
     this.formats = formats;
     sizeBytes = statement.sizeBytes() + parameterBytes;
+  }
+
+  /**
+   * Returns the heap size without a result. It includes the statement, which a portal can outlive.
+   */
+  long estimateBytes() {
+    return OVERHEAD_BYTES
+        + statement.estimateBytes()
+        + SqlValues.estimateBytes(parameters)
+        + formats.length;
+  }
+
+  /** Reserves the rows until the portal stops, or throws OVERLOADED. */
+  void setCatalogRows(List<List<@Nullable Object>> rows) {
+    catalogMemory.setByteCount(SqlValues.estimateBytes(rows));
+    catalogRows = rows;
   }
 
   ValueEncoder createEncoder() {
@@ -60,6 +84,8 @@ final class Portal {
     ActiveRequest stopped = request;
     request = null;
     exhausted = true;
+    catalogRows = null;
+    catalogMemory.close();
     if (result != null) {
       result.close();
       result = null;

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int MAX_QUEUED_BYTES = 256 << 10;
-  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
   static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
 
   /** Events that the session handles in order with the messages. */
@@ -33,14 +33,16 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Session session;
+  private final ConnectionMemory inputMemory;
   private final Queue<Object> inbox = new ArrayDeque<>();
   private final ScheduledFuture<?> timeoutCheck;
   private int queuedBytes;
   private boolean running;
 
-  PostgresConnection(PostgresProtocol protocol, Channel channel) {
+  PostgresConnection(PostgresProtocol protocol, Channel channel, ConnectionMemory inputMemory) {
     this.channel = channel;
-    session = new Session(protocol, channel);
+    this.inputMemory = inputMemory;
+    session = new Session(protocol, channel, inputMemory);
     long seconds = CHECK_INTERVAL.toSeconds();
     timeoutCheck =
         channel
@@ -95,6 +97,8 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
         } catch (RuntimeException | VirtualMachineError | AssertionError e) {
           LOG.error("closing a PostgreSQL connection after an internal error", e);
           ClientOutput.closeChannel(channel);
+        } finally {
+          inputMemory.changeBytes(-getCost(event));
         }
       }
       session.flush();
@@ -126,8 +130,6 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   }
 
   private static int getCost(Object event) {
-    return event instanceof FrontendMessage message
-        ? message.getByteCount() + MESSAGE_OVERHEAD_BYTES
-        : 0;
+    return event instanceof FrontendMessage message ? message.estimateBytes() : 0;
   }
 }

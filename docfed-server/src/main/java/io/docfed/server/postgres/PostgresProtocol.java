@@ -20,6 +20,9 @@ public final class PostgresProtocol {
   /** The version whose catalog and behaviour clients may assume. */
   public static final String SERVER_VERSION = "15.0";
 
+  /** Enough for the messages with which a client frees memory. */
+  private static final int UNRESERVED_INPUT_BYTES = 4 << 10;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final Schema schema;
@@ -45,7 +48,10 @@ public final class PostgresProtocol {
   }
 
   public void configurePipeline(ChannelPipeline pipeline) {
-    pipeline.addLast(new FrameDecoder(this), new PostgresConnection(this, pipeline.channel()));
+    ConnectionMemory inputMemory = new ConnectionMemory(UNRESERVED_INPUT_BYTES);
+    pipeline.addLast(
+        new FrameDecoder(this, inputMemory),
+        new PostgresConnection(this, pipeline.channel(), inputMemory));
   }
 
   /**

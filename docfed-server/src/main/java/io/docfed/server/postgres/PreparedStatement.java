@@ -1,5 +1,6 @@
 package io.docfed.server.postgres;
 
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An analyzed statement.
  *
- * @param sizeBytes an estimate of its memory, for the session's limit
+ * @param sizeBytes its size, for the session's limit
  * @param wireTypes the type in which each parameter is sent
  * @param declaredTypes the types that the client declared, as the engine takes them
  * @param columns null if it returns no rows
@@ -20,6 +21,36 @@ record PreparedStatement(
     List<PostgresType> wireTypes,
     List<@Nullable DataType> declaredTypes,
     @Nullable List<Column> columns) {
+
+  private static final int OVERHEAD_BYTES = 128;
+
+  /** An element of each of the two lists of types, with their spare capacity. */
+  private static final int BYTES_PER_PARAMETER = 12;
+
+  private static final int BYTES_PER_COLUMN = 32;
+
+  /** Returns the heap size. */
+  long estimateBytes() {
+    long byteCount = OVERHEAD_BYTES + (long) BYTES_PER_PARAMETER * wireTypes.size();
+    if (columns != null) {
+      for (Column column : columns) {
+        byteCount += BYTES_PER_COLUMN + SqlValues.estimateBytes(column.name());
+      }
+    }
+    return byteCount
+        + switch (command) {
+          case Command.Query(String sql) -> SqlValues.estimateBytes(sql);
+          case Command.Catalog catalog ->
+              SqlValues.estimateBytes(catalog.sql()) + catalog.query().getHeapBytes();
+          case Command.OpenCursor(String name, PreparedStatement query) ->
+              SqlValues.estimateBytes(name) + query.estimateBytes();
+          case Command.CopyOut(CopyOptions options, PreparedStatement query) ->
+              SqlValues.estimateBytes(options.nullText())
+                  + SqlValues.estimateBytes(options.forcedQuoteColumns())
+                  + query.estimateBytes();
+          default -> (long) Character.BYTES * sizeBytes;
+        };
+  }
 
   /** Returns a statement without a result, such as DECLARE, that takes this one's parameters. */
   PreparedStatement wrap(Function<PreparedStatement, Command> factory, int addedBytes) {

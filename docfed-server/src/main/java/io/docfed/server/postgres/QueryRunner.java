@@ -9,6 +9,7 @@ import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.query.QuerySummary;
 import io.docfed.mediator.query.ResultColumn;
 import io.docfed.mediator.query.StatementDescription;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -196,8 +197,14 @@ final class QueryRunner {
     request.describe(command.sql(), portal.parameters);
     runningRequest = request;
     try {
-      Deadline deadline = request.start(portal.settings.getTimeoutMillis()).getDeadline();
-      return command.query().execute(createCatalog(user), portal.parameters, deadline);
+      QueryContext context = request.start(portal.settings.getTimeoutMillis());
+      return context
+          .createMeter()
+          .runMetered(
+              () ->
+                  command
+                      .query()
+                      .execute(createCatalog(user), portal.parameters, context.getDeadline()));
     } catch (RuntimeException e) {
       throw request.recordFailure(e);
     } finally {
@@ -254,14 +261,22 @@ final class QueryRunner {
       RowWriter.Factory rowWriters,
       Principal user) {
     if (portal.catalogRows == null) {
-      portal.catalogRows = runOnCatalog(portal, command, user);
+      portal.setCatalogRows(runOnCatalog(portal, command, user));
     }
-    List<List<@Nullable Object>> rows = portal.catalogRows;
-    RowWriter rowWriter = rowWriters.create(() -> {});
-    for (long i = 0; i < maxRows && portal.sentRowCount < rows.size(); i++) {
-      rowWriter.writeRow(rows.get((int) portal.sentRowCount++)::get);
+    List<List<@Nullable Object>> rows = requireNonNull(portal.catalogRows);
+    boolean hasMore = false;
+    try {
+      RowWriter rowWriter = rowWriters.create(() -> {});
+      for (long i = 0; i < maxRows && portal.sentRowCount < rows.size(); i++) {
+        rowWriter.writeRow(rows.get((int) portal.sentRowCount++)::get);
+        writer.flushIfFull();
+      }
+      hasMore = portal.sentRowCount < rows.size();
+    } finally {
+      if (!hasMore) {
+        portal.close();
+      }
     }
-    portal.exhausted = portal.sentRowCount == rows.size();
   }
 
   private void sendEngineRows(

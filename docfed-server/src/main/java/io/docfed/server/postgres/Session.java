@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.admission.Ticket;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.request.Client;
@@ -22,6 +24,9 @@ final class Session {
   static final int MAX_PORTALS = 32;
   private static final boolean[] TEXT_FORMAT = {};
 
+  /** A session with a few ordinary statements reserves nothing. */
+  private static final int UNRESERVED_BYTES = 12 << 10;
+
   private final PostgresProtocol protocol;
   private final Channel channel;
   private final Client client;
@@ -31,33 +36,38 @@ final class Session {
   private final Transaction transaction;
   private final QueryRunner runner;
   private final long cancellationKey;
+  private final ConnectionMemory inputMemory;
+  private final ConnectionMemory memory = new ConnectionMemory(UNRESERVED_BYTES);
   private final NamedObjects<PreparedStatement> statements =
       new NamedObjects<>(
           "prepared statement",
           MAX_STATEMENTS,
           PostgresException.UNKNOWN_STATEMENT,
           PostgresException.DUPLICATE_STATEMENT,
-          _ -> {});
+          _ -> {},
+          memory);
   private final NamedObjects<Portal> portals =
       new NamedObjects<>(
           "portal",
           MAX_PORTALS,
           PostgresException.UNKNOWN_PORTAL,
           PostgresException.DUPLICATE_PORTAL,
-          Portal::close);
+          Portal::close,
+          memory);
   private @Nullable String token;
   private long createdPortalCount;
   private boolean skippingUntilSync;
   private volatile boolean terminated;
 
-  Session(PostgresProtocol protocol, Channel channel) {
+  Session(PostgresProtocol protocol, Channel channel, ConnectionMemory inputMemory) {
+    this.inputMemory = inputMemory;
     this.protocol = protocol;
     this.channel = channel;
     client = new Client("postgresql", ClientOutput.formatRemoteAddress(channel));
-    writer = new BackendWriter(channel, protocol.buffers);
+    writer = new BackendWriter(channel, protocol.buffers, memory);
     login = new Login(protocol, writer);
     settings = new SessionSettings(writer::writeParameterStatus);
-    transaction = new Transaction(settings);
+    transaction = new Transaction(settings, memory.createReservation());
     cancellationKey = protocol.registerCanceller(this::cancelStatement);
     runner =
         new QueryRunner(
@@ -87,6 +97,8 @@ final class Session {
   void close() {
     protocol.unregisterCanceller(cancellationKey);
     portals.remove(null);
+    statements.remove(null);
+    transaction.removeSavepointsFrom(0);
   }
 
   void terminate(DocfedException failure) {
@@ -133,6 +145,9 @@ final class Session {
         return;
       }
       token = login.handlePassword(message, client, settings);
+      Ticket ticket = protocol.tracker.getConnectionTicket(getUser());
+      memory.setTicket(ticket);
+      inputMemory.setTicket(ticket);
       writer.begin('K').addInt((int) (cancellationKey >> 32)).addInt((int) cancellationKey).end();
       finishCycle();
     } catch (DocfedException e) {
@@ -142,6 +157,7 @@ final class Session {
 
   private void handleCommandMessage(FrontendMessage message) {
     try {
+      message.throwIfRefused();
       switch (message.getType()) {
         case 'Q' -> runScript(message.readString());
         case 'P' -> handleParse(message);
@@ -199,16 +215,23 @@ final class Session {
   }
 
   private void runScript(String script) {
-    for (String text : CommandParser.splitStatements(script)) {
-      PreparedStatement statement = prepare(text, List.of());
-      statement.checkParameterCount(0);
-      Portal portal = createPortal(statement, List.of(), TEXT_FORMAT, 0);
-      List<Column> columns = findColumns(statement);
-      if (columns != null) {
-        writer.writeRowDescription(columns, TEXT_FORMAT);
+    List<String> texts = CommandParser.splitStatements(script);
+    long textBytes = SqlValues.estimateBytes(script) + SqlValues.estimateBytes(texts);
+    // Counted as input, so that a session whose objects exhaust the budget can still close them.
+    try (MemoryReservation reservation = inputMemory.createReservation()) {
+      reservation.setByteCount(textBytes);
+      for (String text : texts) {
+        PreparedStatement statement = prepare(text, List.of());
+        statement.checkParameterCount(0);
+        reservation.setByteCount(textBytes + statement.estimateBytes());
+        Portal portal = createPortal(statement, List.of(), TEXT_FORMAT, 0);
+        List<Column> columns = findColumns(statement);
+        if (columns != null) {
+          writer.writeRowDescription(columns, TEXT_FORMAT);
+        }
+        execute(portal, Long.MAX_VALUE);
+        writer.flushIfFull();
       }
-      execute(portal, Long.MAX_VALUE);
-      writer.flushIfFull();
     }
   }
 
@@ -242,7 +265,13 @@ final class Session {
       boolean[] formats,
       int parameterBytes) {
     return new Portal(
-        statement, parameters, formats, parameterBytes, settings.getValues(), createdPortalCount++);
+        statement,
+        parameters,
+        formats,
+        parameterBytes,
+        settings.getValues(),
+        createdPortalCount++,
+        memory.createReservation());
   }
 
   private @Nullable List<Column> findColumns(PreparedStatement statement) {
@@ -264,7 +293,7 @@ final class Session {
           "cannot insert multiple commands into a prepared statement");
     }
     PreparedStatement statement = prepare(texts.getFirst(), typeOids);
-    statements.add(name, statement, statement.sizeBytes());
+    statements.add(name, statement, statement.sizeBytes(), statement.estimateBytes());
     writer.writeEmpty('1');
   }
 
@@ -275,7 +304,7 @@ final class Session {
         statement.readParameters(message, new ValueDecoder(settings.getValues().getTimeZone()));
     Portal portal =
         createPortal(statement, parameters, message.readFormats(), message.getByteCount());
-    portals.add(name, portal, portal.sizeBytes);
+    portals.add(name, portal, portal.sizeBytes, portal.estimateBytes());
     writer.writeEmpty('2');
   }
 
@@ -377,7 +406,8 @@ final class Session {
       }
       case Command.OpenCursor(String name, PreparedStatement query) -> {
         transaction.requireBlock("DECLARE CURSOR");
-        portals.add(name, createPortal(query, portal.parameters, TEXT_FORMAT, 0), portal.sizeBytes);
+        Portal cursor = createPortal(query, portal.parameters, TEXT_FORMAT, 0);
+        portals.add(name, cursor, portal.sizeBytes, cursor.estimateBytes());
         return "DECLARE CURSOR";
       }
       case Command.CopyOut(CopyOptions options, PreparedStatement query) -> {

@@ -3,6 +3,7 @@ package io.docfed.server.postgres;
 import com.google.common.base.Ascii;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.expression.SqlValues;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,10 +19,16 @@ final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 10_000;
   private static final int MAX_NAME_LENGTH = 63;
 
-  private record Savepoint(String name, SettingValues settings, long portalCount) {}
+  private static final int SAVEPOINT_BYTES = 224;
+  private static final int SETTINGS_BYTES = 1280;
+
+  /** The totalBytes are the heap size of this savepoint and all earlier ones. */
+  private record Savepoint(
+      String name, SettingValues settings, long portalCount, long totalBytes) {}
 
   private final SessionSettings settings;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final MemoryReservation savepointMemory;
   private SettingValues settingsAtStart;
   private boolean inBlock;
   private boolean failed;
@@ -32,7 +39,8 @@ final class Transaction {
   /** Whether the last statement changed a setting for this transaction only. */
   private boolean endsWithLocalAssignment;
 
-  Transaction(SessionSettings settings) {
+  Transaction(SessionSettings settings, MemoryReservation savepointMemory) {
+    this.savepointMemory = savepointMemory;
     this.settings = settings;
     settingsAtStart = settings.getValues();
   }
@@ -77,7 +85,7 @@ final class Transaction {
     boolean commits = commit && !failed;
     settings.restore((commits ? settings.getValues() : settingsAtStart).dropLocalValues());
     settingsAtStart = settings.getValues();
-    savepoints.clear();
+    removeSavepointsFrom(0);
     inBlock = false;
     failed = false;
     hasRunQuery = false;
@@ -120,18 +128,32 @@ final class Transaction {
           ErrorCode.LIMIT_EXCEEDED,
           "a transaction holds at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
-    savepoints.add(new Savepoint(truncateName(name), settings.getValues(), portalCount));
+    Savepoint last = savepoints.isEmpty() ? null : savepoints.getLast();
+    SettingValues values = settings.getValues();
+    long totalBytes = (last == null ? 0 : last.totalBytes()) + SAVEPOINT_BYTES;
+    if (last != null && last.settings().equals(values)) {
+      values = last.settings();
+    } else {
+      totalBytes += SETTINGS_BYTES;
+    }
+    savepointMemory.setByteCount(totalBytes);
+    savepoints.add(new Savepoint(truncateName(name), values, portalCount, totalBytes));
+  }
+
+  void removeSavepointsFrom(int index) {
+    savepoints.subList(index, savepoints.size()).clear();
+    savepointMemory.setByteCount(savepoints.isEmpty() ? 0 : savepoints.getLast().totalBytes());
   }
 
   void releaseSavepoint(String name) {
     requireBlock("RELEASE SAVEPOINT");
-    savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+    removeSavepointsFrom(getSavepointIndex(name));
   }
 
   /** Returns the number of portals that the session had created at the savepoint. */
   long rollBackToSavepoint(String name) {
     requireBlock("ROLLBACK TO SAVEPOINT");
-    savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+    removeSavepointsFrom(getSavepointIndex(name) + 1);
     settings.restore(savepoints.getLast().settings());
     failed = false;
     return savepoints.getLast().portalCount();

@@ -57,6 +57,11 @@ public final class RequestTracker {
     this.slowQueryNanos = slowQueryThreshold.toNanos();
   }
 
+  /** See {@link AdmissionController#getConnectionTicket}. */
+  public Ticket getConnectionTicket(Principal principal) {
+    return admission.getConnectionTicket(principal.name());
+  }
+
   /** Registers a request, on which the caller must call {@link ActiveRequest#finish}. */
   public ActiveRequest begin(Operation operation, Principal principal, Client client) {
     Ticket ticket =

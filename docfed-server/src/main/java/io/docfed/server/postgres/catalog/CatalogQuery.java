@@ -27,6 +27,12 @@ public final class CatalogQuery {
   private static final int MAX_NESTING_DEPTH = 32;
   private static final int MAX_COLUMN_COUNT = 1664;
 
+  /** A token with its text, and its share of the parse tree's nodes. */
+  private static final long BYTES_PER_TOKEN = 400;
+
+  /** The lexer's input, and the tokens' texts. */
+  private static final long BYTES_PER_CHARACTER = 6;
+
   /** Words of constructs outside the grammar, none of which may be read as an alias. */
   private static final Set<String> RESERVED_WORDS =
       Set.of(
@@ -39,16 +45,19 @@ public final class CatalogQuery {
   private final List<@Nullable PostgresType> declaredTypes;
   private final List<PostgresType> parameterTypes;
   private final List<Column> columns;
+  private final long heapBytes;
 
   private CatalogQuery(
       QueryContext query,
       List<@Nullable PostgresType> declaredTypes,
       List<PostgresType> parameterTypes,
-      List<Column> columns) {
+      List<Column> columns,
+      long heapBytes) {
     this.query = query;
     this.declaredTypes = declaredTypes;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
+    this.heapBytes = heapBytes;
   }
 
   /**
@@ -79,7 +88,8 @@ public final class CatalogQuery {
               compilation.listParameterTypes(),
               columns.stream()
                   .map(column -> new Column(column.name(), Casts.getWireType(column.type())))
-                  .toList())
+                  .toList(),
+              BYTES_PER_TOKEN * tokens.size() + BYTES_PER_CHARACTER * sql.length())
           : null;
     } catch (DocfedException e) {
       if (tokens.stream().anyMatch(CatalogQuery::namesSystemTable)) {
@@ -97,7 +107,14 @@ public final class CatalogQuery {
     return columns;
   }
 
-  /** Returns the rows, whose values have the types of {@link #columns}. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /**
+   * Returns the rows, whose values have the types of {@link #columns}. Reports memory to the
+   * enclosing meter.
+   */
   public List<List<@Nullable Object>> execute(
       SystemCatalog catalog, List<@Nullable Object> parameters, Deadline deadline) {
     Compilation compilation = new Compilation(catalog, declaredTypes, parameters, deadline);

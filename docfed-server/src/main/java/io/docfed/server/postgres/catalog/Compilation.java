@@ -53,7 +53,7 @@ final class Compilation {
       List<@Nullable PostgresType> declaredTypes,
       List<@Nullable Object> parameters,
       @Nullable Deadline deadline) {
-    meter = new WorkMeter(deadline, () -> {}, _ -> {});
+    meter = WorkMeter.getCurrent(deadline);
     engineContext = new EvaluationContext(engineArguments, deadline);
     this.catalog = catalog;
     this.declaredTypes = declaredTypes;
@@ -79,12 +79,17 @@ final class Compilation {
     meter.addWork(steps * NANOSECONDS_PER_STEP);
   }
 
-  /** Counts the size of values that stay in memory toward the limit, and returns them. */
+  /**
+   * Counts and reserves the size of values that stay in memory, a step for each byte, and returns
+   * them.
+   */
   <T extends List<?>> T retain(T values) {
-    countSteps(STEPS_PER_RETAINED_VALUE);
+    long byteCount = STEPS_PER_RETAINED_VALUE;
     for (Object value : values) {
-      countSteps(STEPS_PER_RETAINED_VALUE + STEPS_PER_RETAINED_CHARACTER * measureSize(value));
+      byteCount += STEPS_PER_RETAINED_VALUE + STEPS_PER_RETAINED_CHARACTER * measureSize(value);
     }
+    countSteps(byteCount);
+    meter.changeMemory(byteCount);
     return values;
   }
 
