@@ -24,6 +24,7 @@ public sealed interface Commit {
    *     COMMIT_LOG_UNAVAILABLE. A row that moves is a delete at one shard and an insert at another,
    *     in either order
    * @param uploadId the {@link ChangePart#findUploadId} of the parts behind changes
+   * @param inlineByteCount the size of the encoded changes that this object holds
    */
   record Amendment(
       LogPosition position,
@@ -31,7 +32,8 @@ public sealed interface Commit {
       DocumentId documentId,
       AmendmentInfo info,
       Iterable<ShardChange> changes,
-      long uploadId)
+      long uploadId,
+      long inlineByteCount)
       implements Commit {
     /** Returns whether iterating over changes reads from the log. */
     public boolean isChunked() {

@@ -413,7 +413,11 @@ final class CommitLogClient implements CommitLog {
               body.documentId(),
               body.info(),
               Iterables.transform(body.parts(), part -> loadChange(part, number)),
-              ChangePart.findUploadId(body.parts()));
+              ChangePart.findUploadId(body.parts()),
+              body.parts().stream()
+                  .mapToLong(
+                      part -> part instanceof ChangePart.Inline inline ? inline.bytes().length : 0)
+                  .sum());
     };
   }
 

@@ -9,6 +9,9 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.admission.TemporaryDiskBudget;
+import io.docfed.mediator.io.SpooledOutput;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -28,8 +31,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,9 @@ public final class AmendmentCoordinator implements AmendmentService {
   private static final Duration INVALID_REQUEST_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_CACHED_POLICIES = 1000;
 
+  /** For the temporary files of all creates, previews and histories. */
+  private static final long TEMPORARY_DISK_BYTES = 4 * MAX_BODY_BYTES;
+
   private final Schema schema;
   private final CommitLog log;
   private final CoordinatorContext context;
@@ -48,6 +56,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   private final Forwarder forwarder;
   private final DocumentLeases leases;
   private final DocumentQueues queues;
+  private final LargeWritePermits parsePermits = new LargeWritePermits();
   private final LargeWritePermits largeRequests = new LargeWritePermits();
   private final Cache<AccessPolicy, PolicyGuard> guards =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_POLICIES).build();
@@ -70,9 +79,9 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
-  private interface BodyHandler<T> {
+  private interface RequestHandler<T> {
     /** The bytes are the whole body if it is small, and else null. */
-    T handle(InputStream body, byte @Nullable [] bytes) throws IOException;
+    T handle(AmendmentRequest request, byte @Nullable [] bytes) throws IOException;
   }
 
   public AmendmentCoordinator(
@@ -111,7 +120,8 @@ public final class AmendmentCoordinator implements AmendmentService {
             new PageFetcher(federation, sources),
             new HeaderLocator(router.getHeaderGroups(), hint),
             new UnusedIds(federation, sources),
-            new LargeWritePermits());
+            new LargeWritePermits(),
+            new TemporaryDiskBudget(TEMPORARY_DISK_BYTES));
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     leases = new DocumentLeases(peers.ownName(), peers.otherMediators());
@@ -141,32 +151,70 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   @Override
-  public AmendmentOutcome amend(InputStream body, Principal principal, StartListener listener)
+  public AmendmentOutcome amend(
+      InputStream body, Principal principal, StartListener listener, LongConsumer memoryBudget)
       throws IOException {
-    RequestParser parser = new RequestParser(schema, documents);
+    LongConsumer memory = byteCount -> changeAmendmentMemory(memoryBudget, byteCount);
+    RequestParser parser = new RequestParser(schema, documents, memory);
     try {
       return handleBody(
           body,
-          (input, bytes) -> {
-            try (AmendmentRequest request = parser.parse(input, principal.name())) {
-              return submitRequest(request, bytes, principal, listener);
-            }
-          });
+          parser,
+          principal,
+          memory,
+          Deadline.createUnlimited(),
+          (request, bytes) -> submitRequest(request, bytes, principal, listener));
     } catch (DocfedException e) {
-      return refuseUnparsed(parser.getAmendmentId(), e);
+      return e.getCode() == ErrorCode.OVERLOADED
+          ? new AmendmentOutcome.Aborted(e)
+          : refuseUnparsed(parser.getAmendmentId(), e);
     }
   }
 
-  private <T> T handleBody(InputStream body, BodyHandler<T> handler) throws IOException {
+  /**
+   * Throws only OVERLOADED, because a mediator with more memory may have committed the same body.
+   */
+  private static void changeAmendmentMemory(LongConsumer memoryBudget, long byteCount) {
+    try {
+      memoryBudget.accept(byteCount);
+    } catch (DocfedException e) {
+      throw new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Takes a large request's permit only once the body has arrived. The handler must not wait for
+   * the client.
+   */
+  private <T> T handleBody(
+      InputStream body,
+      RequestParser parser,
+      Principal principal,
+      LongConsumer memory,
+      Deadline deadline,
+      RequestHandler<T> handler)
+      throws IOException {
     byte[] start = body.readNBytes(SMALL_BODY_BYTES);
     if (start.length < SMALL_BODY_BYTES) {
-      return handler.handle(new ByteArrayInputStream(start), start);
+      try (AmendmentRequest request =
+          parser.parse(new ByteArrayInputStream(start), principal.name())) {
+        return handler.handle(request, start);
+      }
     }
-    largeRequests.acquire();
-    try {
-      return handler.handle(new SequenceInputStream(new ByteArrayInputStream(start), body), null);
-    } finally {
-      largeRequests.release();
+    try (LargeBodyInput input =
+            new LargeBodyInput(
+                new SequenceInputStream(new ByteArrayInputStream(start), body),
+                parser,
+                parsePermits,
+                memory,
+                context.diskBudget().createReservation(principal.name()));
+        AmendmentRequest request = input.parseRequest(principal.name())) {
+      largeRequests.acquire(deadline);
+      try {
+        return handler.handle(request, null);
+      } finally {
+        largeRequests.release();
+      }
     }
   }
 
@@ -347,20 +395,30 @@ public final class AmendmentCoordinator implements AmendmentService {
       ChangeFormat format,
       Principal principal,
       StartListener listener,
-      OutputStream output)
+      OutputStream output,
+      QueryContext limits)
       throws IOException {
-    RequestParser parser = new RequestParser(schema, documents);
+    LongConsumer memory = limits.getGovernor()::changeMemory;
+    RequestParser parser = new RequestParser(schema, documents, memory);
     parser.setDefaultAmendmentId("preview");
-    ChangeReport report = new ChangeReport(context, getGuard(principal), format);
-    handleBody(
-        body,
-        (input, _) -> {
-          try (AmendmentRequest request = parser.parse(input, principal.name())) {
+    // The whole request is validated before a byte is sent.
+    try (SpooledOutput preview =
+        new SpooledOutput(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            context.diskBudget().createReservation(principal.name()))) {
+      handleBody(
+          body,
+          parser,
+          principal,
+          memory,
+          limits.getDeadline(),
+          (request, _) -> {
             listener.onStart(request.info().amendmentId(), request.id());
-            report.writePreview(request, output);
+            createReport(principal, format, limits).writePreview(request, preview);
             return true;
-          }
-        });
+          });
+      preview.copyTo(output);
+    }
   }
 
   @Override
@@ -370,10 +428,15 @@ public final class AmendmentCoordinator implements AmendmentService {
       int limit,
       ChangeFormat format,
       Principal principal,
-      OutputStream output)
+      OutputStream output,
+      QueryContext limits)
       throws IOException {
-    new ChangeReport(context, getGuard(principal), format)
-        .writeHistory(id, beforeVersion, limit, output);
+    createReport(principal, format, limits).writeHistory(id, beforeVersion, limit, output);
+  }
+
+  private ChangeReport createReport(Principal principal, ChangeFormat format, QueryContext limits) {
+    return new ChangeReport(
+        context, principal.name(), getGuard(principal), format, limits.createMeter());
   }
 
   private PolicyGuard getGuard(Principal principal) {

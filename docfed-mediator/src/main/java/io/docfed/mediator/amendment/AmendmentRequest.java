@@ -1,6 +1,7 @@
 package io.docfed.mediator.amendment;
 
 import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -11,9 +12,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed request. Closing it frees the items of a create. */
+/**
+ * A parsed request. Closing it frees the items of a create.
+ *
+ * @param storedItemMemory covers the stored items that an update edits, until the client's request
+ *     ends
+ */
 record AmendmentRequest(
-    AmendmentInfo info, DocumentId id, @Nullable Long expectedVersion, Operation operation)
+    AmendmentInfo info,
+    DocumentId id,
+    @Nullable Long expectedVersion,
+    Operation operation,
+    MemoryReservation storedItemMemory)
     implements AutoCloseable {
   /** What the request does. */
   sealed interface Operation {}
@@ -54,6 +64,12 @@ record AmendmentRequest(
       }
       return result;
     }
+  }
+
+  boolean editsItem(Fragment collection, Object key) {
+    Map<Object, ItemEdit> edits =
+        operation instanceof Update update ? update.edits().get(collection) : null;
+    return edits != null && edits.containsKey(key);
   }
 
   @Override

@@ -1,10 +1,13 @@
 package io.docfed.mediator.amendment;
 
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.function.LongConsumer;
 
 /**
  * Amends documents. Methods block and are thread-safe. The caller has checked the principal's role;
@@ -28,10 +31,19 @@ public interface AmendmentService extends AutoCloseable {
    * outcome. The service applies its own timeout, because a disconnect must not leave an outcome
    * undecided.
    *
+   * @param memoryBudget receives each change in the bytes that the request holds, and may throw for
+   *     an increase
    * @throws IOException if body cannot be read, in which case nothing has changed
    */
-  AmendmentOutcome amend(InputStream body, Principal principal, StartListener listener)
+  AmendmentOutcome amend(
+      InputStream body, Principal principal, StartListener listener, LongConsumer memoryBudget)
       throws IOException;
+
+  /** Runs an amendment without a memory budget. */
+  default AmendmentOutcome amend(InputStream body, Principal principal, StartListener listener)
+      throws IOException {
+    return amend(body, principal, listener, _ -> {});
+  }
 
   /** Returns the final outcome of amendmentId, or Pending while the commit log is unavailable. */
   AmendmentOutcome getStatus(String amendmentId);
@@ -47,8 +59,26 @@ public interface AmendmentService extends AutoCloseable {
       ChangeFormat format,
       Principal principal,
       StartListener listener,
-      OutputStream output)
+      OutputStream output,
+      QueryContext limits)
       throws IOException;
+
+  /** Writes a preview without a deadline or a memory budget. */
+  default void writePreview(
+      InputStream body,
+      ChangeFormat format,
+      Principal principal,
+      StartListener listener,
+      OutputStream output)
+      throws IOException {
+    writePreview(
+        body,
+        format,
+        principal,
+        listener,
+        output,
+        QueryContext.createUnlimited(Deadline.createUnlimited()));
+  }
 
   /**
    * Writes a page of a document's amendments, newest first, as {@code {"amendments": [{"version",
@@ -62,8 +92,28 @@ public interface AmendmentService extends AutoCloseable {
       int limit,
       ChangeFormat format,
       Principal principal,
-      OutputStream output)
+      OutputStream output,
+      QueryContext limits)
       throws IOException;
+
+  /** Writes a history without a deadline or a memory budget. */
+  default void writeHistory(
+      DocumentId id,
+      long beforeVersion,
+      int limit,
+      ChangeFormat format,
+      Principal principal,
+      OutputStream output)
+      throws IOException {
+    writeHistory(
+        id,
+        beforeVersion,
+        limit,
+        format,
+        principal,
+        output,
+        QueryContext.createUnlimited(Deadline.createUnlimited()));
+  }
 
   @Override
   void close();

@@ -41,8 +41,13 @@ final class ChangeList {
     }
   }
 
+  /** The size of an entry with its sets, without its rows. */
+  private static final int ENTRY_BYTES = 600;
+
   private final Schema schema;
   private final SequencedMap<RowId, Entry> entries = new LinkedHashMap<>();
+
+  private long rowBytes;
 
   ChangeList(Schema schema) {
     this.schema = schema;
@@ -55,6 +60,7 @@ final class ChangeList {
         entries.computeIfAbsent(RowId.of(change), rowId -> new Entry(fragment, rowId.key()));
     FragmentView view = source == null ? null : source.findView(fragment);
     List<Field> fields = view == null ? fragment.fields() : view.fields();
+    rowBytes += change.estimateBytes();
     entry.sourceNames.add(sourceName);
     entry.knownFields.addAll(fields);
     entry.before = mergeRows(entry.before, change.before(), fields);
@@ -89,8 +95,9 @@ final class ChangeList {
     }
   }
 
-  void removeLast() {
-    entries.pollLastEntry();
+  /** Returns an upper estimate of the heap size. */
+  long estimateBytes() {
+    return rowBytes + (long) ENTRY_BYTES * entries.size();
   }
 
   int size() {
@@ -101,6 +108,7 @@ final class ChangeList {
   List<Entry> takeEntries() {
     List<Entry> removed = List.copyOf(entries.values());
     entries.clear();
+    rowBytes = 0;
     return removed;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
@@ -11,9 +12,14 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonInput;
@@ -25,8 +31,8 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -38,8 +44,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one user's view of past or proposed changes as JSON. */
 final class ChangeReport {
-  /** Rows that are joined at a time, and the most that a preview lists. */
+  /** A commit with fewer rows is joined as a whole, and a preview lists no more. */
   private static final int WINDOW_SIZE = 10_000;
+
+  /** The heap size of the rows of a preview or a larger commit that are joined at a time. */
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  private static final int RESERVATION_STEP_BYTES = 64 << 10;
+  private static final int BYTES_PER_COMMIT = 512;
+  private static final int WORK_PER_ROW = 1024;
 
   private static final int MIN_SCANNED_COMMITS = 100;
 
@@ -50,7 +63,24 @@ final class ChangeReport {
   private final Map<String, Source> sourcesByShardName;
   private final ByteWriter scratch = new ByteWriter();
 
-  ChangeReport(CoordinatorContext context, PolicyGuard guard, ChangeFormat format) {
+  private final String userName;
+  private final WorkMeter meter;
+  private final MemoryReservation memory;
+  private long pageBytes;
+  private long partBytes;
+  private long sorterBytes;
+  private long peakBytes;
+
+  /** The memory that the report reserves from the meter stays reserved until the request ends. */
+  ChangeReport(
+      CoordinatorContext context,
+      String userName,
+      PolicyGuard guard,
+      ChangeFormat format,
+      WorkMeter meter) {
+    this.userName = userName;
+    this.meter = meter;
+    memory = new MemoryReservation(meter::changeMemory, RESERVATION_STEP_BYTES);
     this.context = context;
     schema = context.federation().getSchema();
     this.guard = guard;
@@ -60,7 +90,7 @@ final class ChangeReport {
             .collect(Collectors.toMap(Shard::getName, Shard::source));
   }
 
-  /** Validates the whole request before it writes a byte, so it keeps at most one window. */
+  /** May refuse the request after it has written part of the output. */
   void writePreview(AmendmentRequest request, OutputStream output) throws IOException {
     guard.checkOperation(request.operation());
     Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
@@ -68,31 +98,126 @@ final class ChangeReport {
     draft.checkPreconditions(request, guard);
     Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
     draft.readItems(List.of(request));
-    ChangeList changes = new ChangeList(schema);
 
-    draft.previewChanges(
-        request,
-        guard,
-        (source, change) -> {
-          // The two halves of a row that moves are consecutive. One entry beyond the window may yet
-          // prove unchanged.
-          if (changes.size() <= WINDOW_SIZE || changes.contains(change)) {
-            changes.add(source.name(), source, change);
-            changes.removeLastIfMoved();
-          }
-        });
-    boolean isTruncated = changes.size() > WINDOW_SIZE;
-    if (isTruncated) {
-      changes.removeLast();
-    }
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
     json.writeNumberField("snapshot", snapshot.number());
     json.writeObjectField("version", header == null ? null : header.get(Schema.VERSION_FIELD));
-    writeChanges(
-        json, changes, Iterators.peekingIterator(Collections.emptyIterator()), isTruncated);
+    PreviewSink sink = new PreviewSink(new ChangeArray(json));
+    draft.previewChanges(request, guard, sink);
+    sink.finishArray();
     json.writeEndObject();
     json.flush();
+  }
+
+  /** Writes the first changes of a preview, a window at a time. */
+  private final class PreviewSink implements ChangeRouter.Sink {
+    private final ChangeArray array;
+    private final ChangeList changes = new ChangeList(schema);
+    private long entryCount;
+
+    PreviewSink(ChangeArray array) {
+      this.array = array;
+    }
+
+    @Override
+    public void accept(Source source, RowChange change) {
+      countPart(List.of(change));
+      // The two halves of a row that moves are consecutive.
+      if (changes.estimateBytes() >= WINDOW_BYTES && !changes.contains(change)) {
+        writeWindow();
+      }
+      if (entryCount <= WINDOW_SIZE && !array.isTruncated()) {
+        changes.add(source.name(), source, change);
+        changes.removeLastIfMoved();
+        reserveMemory(changes.estimateBytes());
+      }
+    }
+
+    void finishArray() throws IOException {
+      writeWindow();
+      array.writeEnd(entryCount > WINDOW_SIZE);
+    }
+
+    private void writeWindow() {
+      try {
+        for (ChangeList.Entry entry : changes.takeEntries()) {
+          if (++entryCount <= WINDOW_SIZE) {
+            array.addEntry(entry);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** The fields "changes" and "changes_truncated", with the entries that the format selects. */
+  private final class ChangeArray {
+    private final JsonGenerator json;
+    private long shownCount = -format.changeOffset();
+
+    ChangeArray(JsonGenerator json) throws IOException {
+      this.json = json;
+      json.writeArrayFieldStart("changes");
+    }
+
+    boolean isTruncated() {
+      return shownCount > format.maxChangeCount();
+    }
+
+    void addEntry(ChangeList.Entry entry) throws IOException {
+      if (isShown(entry) && ++shownCount > 0 && !isTruncated()) {
+        writeEntry(json, entry);
+      }
+    }
+
+    void writeEnd(boolean hasMore) throws IOException {
+      json.writeEndArray();
+      json.writeBooleanField("changes_truncated", hasMore || isTruncated());
+    }
+  }
+
+  /** Accounts for decoded rows, which replace the previous ones. */
+  private void countPart(List<RowChange> rows) {
+    partBytes = 0;
+    for (RowChange row : rows) {
+      partBytes += row.estimateBytes();
+    }
+    reserveMemory(0);
+    rows.forEach(row -> meter.addWork(WORK_PER_ROW + row.estimateBytes()));
+  }
+
+  /** The reservation never shrinks, so that an answer that has started rarely needs more. */
+  private void reserveMemory(long windowBytes) {
+    peakBytes = Math.max(peakBytes, pageBytes + partBytes + sorterBytes + windowBytes);
+    memory.setByteCount(peakBytes);
+  }
+
+  /** A request holds at most one page while it reads another. */
+  private List<Commit.Amendment> readCommits(DocumentId id, long beforeVersion, int limit) {
+    List<Commit.Amendment> commits =
+        context.log().readHistory(id, beforeVersion, limit, Deadline.createUnlimited());
+    long byteCount = 0;
+    for (Commit.Amendment commit : commits) {
+      byteCount +=
+          BYTES_PER_COMMIT
+              + commit.inlineByteCount()
+              + SqlValues.estimateBytes(commit.info().reason());
+    }
+    reserveMemory(byteCount);
+    pageBytes = Math.max(pageBytes, byteCount);
+    meter.addWork(byteCount);
+    return commits;
+  }
+
+  private Iterable<ShardChange> readParts(Commit.Amendment commit) {
+    return Iterables.transform(
+        commit.changes(),
+        part -> {
+          countPart(part.change().rows());
+          return part;
+        });
   }
 
   void writeHistory(DocumentId id, long beforeVersion, int limit, OutputStream output)
@@ -100,8 +225,7 @@ final class ChangeReport {
     PageReader reader =
         guard.hasRowFilter()
             ? new VisibleHistory(id)
-            : (before, count) ->
-                context.log().readHistory(id, before, count, Deadline.createUnlimited());
+            : (before, count) -> readCommits(id, before, count);
     List<Commit.Amendment> page = reader.readPage(beforeVersion, limit);
     // The log alone answers an unrestricted user, so history stays readable when a source is down.
     if (page.isEmpty() && beforeVersion == Long.MAX_VALUE && !guard.hasRowFilter()) {
@@ -163,14 +287,7 @@ final class ChangeReport {
       List<Commit.Amendment> page = new ArrayList<>();
       List<Commit.Amendment> commits;
       do {
-        commits =
-            context
-                .log()
-                .readHistory(
-                    id,
-                    undoneVersion,
-                    Math.max(limit, MIN_SCANNED_COMMITS),
-                    Deadline.createUnlimited());
+        commits = readCommits(id, undoneVersion, Math.max(limit, MIN_SCANNED_COMMITS));
         for (Commit.Amendment commit : commits) {
           if (page.size() < limit && undoCommit(commit) && commit.getNumber() < beforeVersion) {
             page.add(commit);
@@ -183,7 +300,10 @@ final class ChangeReport {
     /** Returns whether the commit is visible. */
     private boolean undoCommit(Commit.Amendment commit) {
       ChangeList changes = new ChangeList(schema);
-      fillWindow(changes, Iterators.peekingIterator(commit.changes().iterator()));
+      fillWindow(
+          changes,
+          Iterators.peekingIterator(readParts(commit).iterator()),
+          getWindowBytes(commit.isChunked()));
       undoneVersion = commit.getNumber();
       ChangeList.Entry change = changes.findHeader();
       if (change == null) {
@@ -205,26 +325,56 @@ final class ChangeReport {
   }
 
   private void writeAmendment(JsonGenerator json, Commit.Amendment commit) throws IOException {
-    try (ChangeSorter sorter = new ChangeSorter(commit.documentId())) {
-      // Only an update moves rows. A commit holds the two halves in the parts of different sources.
-      boolean needsSorting =
-          commit.info().kind() == AmendmentInfo.Kind.UPDATE
-              && (commit.isChunked() || countRows(commit) >= WINDOW_SIZE);
-      Iterator<ShardChange> parts =
-          needsSorting ? sorter.sortRows(commit.changes()) : commit.changes().iterator();
-      writeParts(json, commit, Iterators.peekingIterator(parts));
+    boolean isLarge = commit.isChunked() || countRows(commit) >= WINDOW_SIZE;
+    try (ChangeSorter sorter =
+        new ChangeSorter(
+            commit.documentId(),
+            this::setSorterBytes,
+            context.diskBudget().createReservation(userName))) {
+      Iterator<ShardChange> parts = readParts(commit).iterator();
+      if (isLarge) {
+        // Only an update moves rows. A commit holds the two halves in the parts of different
+        // sources.
+        parts =
+            commit.info().kind() == AmendmentInfo.Kind.UPDATE
+                ? sorter.sortRows(readParts(commit))
+                : Iterators.concat(Iterators.transform(parts, ChangeReport::splitItems));
+      }
+      writeParts(json, commit, Iterators.peekingIterator(parts), getWindowBytes(isLarge));
     }
+    sorterBytes = 0;
   }
 
-  private static long countRows(Commit.Amendment commit) {
-    return Streams.stream(commit.changes()).mapToLong(part -> part.change().rows().size()).sum();
+  private static long getWindowBytes(boolean isLargeCommit) {
+    return isLargeCommit ? WINDOW_BYTES : Long.MAX_VALUE;
+  }
+
+  private void setSorterBytes(long byteCount) {
+    sorterBytes = byteCount;
+    reserveMemory(0);
+  }
+
+  /** Returns one part for each row, unless the part has a header row. */
+  private static Iterator<ShardChange> splitItems(ShardChange part) {
+    return hasHeaderRow(part)
+        ? Iterators.singletonIterator(part)
+        : Iterators.transform(
+            part.change().rows().iterator(),
+            row ->
+                new ShardChange(
+                    part.shardName(), new DocumentChange(part.change().id(), List.of(row))));
+  }
+
+  private long countRows(Commit.Amendment commit) {
+    return Streams.stream(readParts(commit)).mapToLong(part -> part.change().rows().size()).sum();
   }
 
   private void writeParts(
-      JsonGenerator json, Commit.Amendment commit, PeekingIterator<ShardChange> parts)
+      JsonGenerator json,
+      Commit.Amendment commit,
+      PeekingIterator<ShardChange> parts,
+      long windowBytes)
       throws IOException {
-    ChangeList changes = new ChangeList(schema);
-    fillWindow(changes, parts);
     AmendmentInfo info = commit.info();
     json.writeStartObject();
     json.writeNumberField("version", commit.getNumber());
@@ -233,44 +383,35 @@ final class ChangeReport {
     json.writeStringField("time", commit.time().toString());
     json.writeStringField("reason", info.reason());
     json.writeStringField("operation", info.kind().name().toLowerCase(Locale.ROOT));
-    writeChanges(json, changes, parts, false);
+    ChangeArray array = new ChangeArray(json);
+    ChangeList changes = new ChangeList(schema);
+    while (!array.isTruncated() && parts.hasNext()) {
+      fillWindow(changes, parts, windowBytes);
+      for (ChangeList.Entry entry : changes.takeEntries()) {
+        array.addEntry(entry);
+      }
+    }
+    array.writeEnd(false);
     json.writeEndObject();
   }
 
   /** The parts with header rows come first in a commit, and always share the first window. */
-  private void fillWindow(ChangeList changes, PeekingIterator<ShardChange> parts) {
+  private void fillWindow(
+      ChangeList changes, PeekingIterator<ShardChange> parts, long windowBytes) {
     while (parts.hasNext()
-        && (changes.size() < WINDOW_SIZE
+        && (changes.estimateBytes() < windowBytes
             || hasHeaderRow(parts.peek())
             || changes.contains(parts.peek().change().rows().getFirst()))) {
       ShardChange part = parts.next();
       Source source = sourcesByShardName.get(part.shardName());
       String sourceName = source == null ? part.shardName() : source.name();
       part.change().rows().forEach(row -> changes.add(sourceName, source, row));
+      reserveMemory(changes.estimateBytes());
     }
   }
 
   private static boolean hasHeaderRow(ShardChange part) {
     return part.change().rows().getFirst().fragmentIndex() == Schema.HEADER_INDEX;
-  }
-
-  private void writeChanges(
-      JsonGenerator json, ChangeList changes, PeekingIterator<ShardChange> parts, boolean hasMore)
-      throws IOException {
-    json.writeArrayFieldStart("changes");
-    long count = -format.changeOffset();
-    while (changes.size() > 0 && count <= format.maxChangeCount()) {
-      for (ChangeList.Entry entry : changes.takeEntries()) {
-        if (isShown(entry) && ++count > 0 && count <= format.maxChangeCount()) {
-          writeEntry(json, entry);
-        }
-      }
-      if (count <= format.maxChangeCount()) {
-        fillWindow(changes, parts);
-      }
-    }
-    json.writeEndArray();
-    json.writeBooleanField("changes_truncated", hasMore || count > format.maxChangeCount());
   }
 
   /** Omits a row in which the user can see no difference, such as a header's new version. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.mediator.io.RecordSpool;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Sorts the rows of one large commit by fragment and key, in runs in temporary files. */
@@ -48,10 +50,24 @@ final class ChangeSorter implements Closeable {
     }
   }
 
+  /** The buffers of a run's writer and reader each hold a chunk, which ends with a whole row. */
+  private static final long RUN_BUFFER_COUNT = 2;
+
   private final DocumentId id;
+  private final LongConsumer heapListener;
+  private final MemoryReservation diskSpace;
   private final Closer spools = Closer.create();
 
-  ChangeSorter(DocumentId id) {
+  private long runHeapBytes;
+  private long spooledBytes;
+
+  /**
+   * The listener receives the sorter's heap size as it changes. Closing the sorter closes
+   * diskSpace.
+   */
+  ChangeSorter(DocumentId id, LongConsumer heapListener, MemoryReservation diskSpace) {
+    this.heapListener = heapListener;
+    this.diskSpace = diskSpace;
     this.id = id;
   }
 
@@ -60,10 +76,20 @@ final class ChangeSorter implements Closeable {
     List<Iterator<ShardRow>> runs = new ArrayList<>();
     List<ShardRow> rows = new ArrayList<>();
     long byteCount = 0;
+    long rowHeapBytes = 0;
     for (ShardChange part : parts) {
       part.change().rows().forEach(change -> rows.add(new ShardRow(part.shardName(), change)));
       byteCount += Codecs.encode(part.change()::write).length;
+      rowHeapBytes += part.change().rows().stream().mapToLong(RowChange::estimateBytes).sum();
+      heapListener.accept(runHeapBytes + rowHeapBytes);
       if (byteCount >= RUN_BYTES || rows.size() >= MAX_RUN_ROW_COUNT) {
+        spooledBytes += byteCount;
+        diskSpace.setByteCount(spooledBytes);
+        runHeapBytes +=
+            RUN_BUFFER_COUNT
+                * (SPOOL_CHUNK_BYTES
+                    + rows.stream().mapToLong(row -> row.change().estimateBytes()).max().orElse(0));
+        rowHeapBytes = 0;
         runs.add(writeRun(rows));
         rows.clear();
         byteCount = 0;
@@ -98,6 +124,7 @@ final class ChangeSorter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    diskSpace.close();
     spools.close();
   }
 }

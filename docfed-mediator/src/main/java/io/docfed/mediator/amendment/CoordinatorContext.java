@@ -1,6 +1,7 @@
 package io.docfed.mediator.amendment;
 
 import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
@@ -16,7 +17,8 @@ record CoordinatorContext(
     PageFetcher fetcher,
     HeaderLocator locator,
     UnusedIds unusedIds,
-    LargeWritePermits uploadPermits) {
+    LargeWritePermits uploadPermits,
+    TemporaryDiskBudget diskBudget) {
   /** Returns a reader that prefetches nothing. */
   SourceReader createReader(DocumentId id, Snapshot snapshot) {
     return new SourceReader(this, id, snapshot, List.of());

@@ -30,6 +30,9 @@ final class ItemSpool implements AutoCloseable {
   private static final int MEMORY_THRESHOLD_BYTES = 256 << 10;
   private static final int ITEMS_PER_YIELD = 256;
 
+  /** A set of keys while it doubles its capacity. */
+  private static final long BYTES_PER_KEY = 24;
+
   private final Schema schema;
   private final RecordSpool items =
       new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), MEMORY_THRESHOLD_BYTES);
@@ -74,6 +77,19 @@ final class ItemSpool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  int getItemCount() {
+    return itemCount;
+  }
+
+  long getSpooledBytes() {
+    return items.getByteCount();
+  }
+
+  /** Returns the heap size during the input, without the largest item. */
+  long estimateBytes() {
+    return BYTES_PER_KEY * itemCount + 2 * Math.min(getSpooledBytes(), MEMORY_THRESHOLD_BYTES);
   }
 
   /** Ends the input. */

@@ -1,6 +1,7 @@
 package io.docfed.mediator.amendment;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.mediator.admission.CancellableWait;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
@@ -15,7 +16,12 @@ final class LargeWritePermits {
 
   /** Waits for a permit, or throws OVERLOADED. */
   void acquire() {
-    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
+    acquire(Deadline.createUnlimited());
+  }
+
+  /** Like {@link #acquire()}, but throws TIMEOUT if the deadline ends first. */
+  void acquire(Deadline deadline) {
+    if (!CancellableWait.tryAcquire(permits::tryAcquire, TIMEOUT.toNanos(), deadline)) {
       throw new DocfedException(
           ErrorCode.OVERLOADED,
           "all %d permits for large amendments stayed in use for %d s"

@@ -14,7 +14,9 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.Suggestions;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
 import io.docfed.model.json.JsonInput;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,11 @@ final class RequestParser {
   static final int MAX_EDIT_COUNT = 100_000;
 
   static final long MAX_EDIT_BYTES = 16 << 20;
+
+  /** An edit's map entry and patch, without its key and values. */
+  private static final int BYTES_PER_EDIT = 144;
+
+  private static final int STORED_ITEM_STEP_BYTES = 256 << 10;
 
   private static final List<String> FIELD_NAMES =
       List.of(
@@ -67,7 +75,9 @@ final class RequestParser {
   private final Map<Fragment, NavigableMap<Object, AmendmentRequest.ItemEdit>> edits =
       new TreeMap<>(Comparator.comparingInt(Fragment::index));
   private AmendmentRequest.Patch headerPatch = AmendmentRequest.Patch.EMPTY;
+  private final LongConsumer memoryBudget;
   private int editCount;
+  private long editBytes;
   private boolean hasType;
   private boolean dropsDocument;
   private @Nullable String amendmentId;
@@ -78,6 +88,12 @@ final class RequestParser {
   private DocumentParser.@Nullable Header createdHeader;
 
   RequestParser(Schema schema, DocumentParser documents) {
+    this(schema, documents, _ -> {});
+  }
+
+  /** The request reserves the stored items that it reads from memoryBudget. */
+  RequestParser(Schema schema, DocumentParser documents, LongConsumer memoryBudget) {
+    this.memoryBudget = memoryBudget;
     this.schema = schema;
     this.documents = documents;
   }
@@ -85,6 +101,20 @@ final class RequestParser {
   /** Returns the id if parsing got that far, also after a failure. */
   @Nullable String getAmendmentId() {
     return amendmentId;
+  }
+
+  /** Returns the number of edits and created items so far. */
+  long getItemCount() {
+    return (long) editCount + (createdItems == null ? 0 : createdItems.getItemCount());
+  }
+
+  /** Returns the heap size of the edits and created items so far. */
+  long estimateItemBytes() {
+    return editBytes + (createdItems == null ? 0 : createdItems.estimateBytes());
+  }
+
+  long getSpooledBytes() {
+    return createdItems == null ? 0 : createdItems.getSpooledBytes();
   }
 
   /** Sets the id of a request that has none. A preview needs none. */
@@ -270,6 +300,9 @@ final class RequestParser {
     if (key == null) {
       throw Refusals.createInvalid("the key " + keyField + " is required");
     }
+    editBytes +=
+        BYTES_PER_EDIT
+            + (patch == null ? SqlValues.estimateBytes(key) : patch.values().estimateBytes());
     AmendmentRequest.ItemEdit earlier =
         edits
             .computeIfAbsent(collection, _ -> new TreeMap<>(Values::compare))
@@ -307,7 +340,8 @@ final class RequestParser {
         new AmendmentInfo(amendmentId, hash, kind, user, reason),
         documentId,
         expectedVersion,
-        operation);
+        operation,
+        new MemoryReservation(memoryBudget, STORED_ITEM_STEP_BYTES));
   }
 
   private AmendmentRequest.Operation buildOperation() {

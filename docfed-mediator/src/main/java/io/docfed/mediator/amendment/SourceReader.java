@@ -318,6 +318,7 @@ final class SourceReader {
                 searches.add(new ItemSearch(source, collection, keys));
               }
             });
+    long[] itemBytesByRequest = new long[requests.size()];
     while (!searches.isEmpty()) {
       SourceCalls<Page> calls = new SourceCalls<>();
       searches.forEach(search -> calls.add(search.source(), fetchPage(search.createRequest())));
@@ -330,6 +331,12 @@ final class SourceReader {
         for (Row row : rows) {
           if (search.keys().contains(row.getKey())) {
             requireNonNull(found.get(search.collection())).put(row.getKey(), row);
+            for (int i = 0; i < itemBytesByRequest.length; i++) {
+              if (requests.get(i).editsItem(search.collection(), row.getKey())) {
+                itemBytesByRequest[i] += row.estimateBytes();
+                requests.get(i).storedItemMemory().setByteCount(itemBytesByRequest[i]);
+              }
+            }
           }
         }
         Object lastKey = page.hasMore() ? rows.getLast().getKey() : null;

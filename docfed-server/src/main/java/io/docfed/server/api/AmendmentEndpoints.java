@@ -5,6 +5,7 @@ import io.docfed.mediator.access.Role;
 import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.ChangeFormat;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
@@ -22,6 +23,10 @@ import java.util.List;
 /** Amendments, their status and preview, and the history of a document. */
 public final class AmendmentEndpoints {
   private static final long QUEUE_TIMEOUT_MILLIS = 30_000;
+
+  /** Includes the upload of a body of up to 1 GiB. */
+  private static final long PREVIEW_TIMEOUT_MILLIS = 600_000;
+
   private static final int MAX_HISTORY_PAGE = 1000;
 
   private final Schema schema;
@@ -60,7 +65,12 @@ public final class AmendmentEndpoints {
         };
     AmendmentOutcome outcome;
     try {
-      outcome = amendments.amend(exchange.getBodyStream(), exchange.getPrincipal(), auditor);
+      outcome =
+          amendments.amend(
+              exchange.getBodyStream(),
+              exchange.getPrincipal(),
+              auditor,
+              request.getTicket()::changeMemory);
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       // The commit may have been sent, so the answer must not say "aborted".
       exchange.request().recordFailure(e);
@@ -111,11 +121,15 @@ public final class AmendmentEndpoints {
     ChangeFormat format =
         parseFormat(exchange.getQueryParameters("max_changes", "numbers_as_strings"));
     ActiveRequest request = exchange.request();
-    request.start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
+    QueryContext limits = request.start(PREVIEW_TIMEOUT_MILLIS);
+    if (exchange.hasStreamedBody()) {
+      request.getTicket().suspend();
+    }
     AmendmentService.StartListener auditor =
         (amendmentId, documentId) -> {
           request.describe(request.getText(), List.of(amendmentId, documentId.getStoredValue()));
           request.auditStart();
+          request.getTicket().resume(limits.getDeadline());
           exchange.checkAccess();
         };
     amendments.writePreview(
@@ -123,7 +137,8 @@ public final class AmendmentEndpoints {
         format,
         exchange.getPrincipal(),
         auditor,
-        exchange.asOutputStream());
+        exchange.asOutputStream(),
+        limits);
   }
 
   private void readHistory(Exchange exchange) throws IOException {
@@ -133,14 +148,15 @@ public final class AmendmentEndpoints {
             "before", "limit", "change_offset", "max_changes", "numbers_as_strings");
     long before = parameters.getLong("before", 0, Long.MAX_VALUE, Long.MAX_VALUE);
     int limit = (int) parameters.getLong("limit", 1, MAX_HISTORY_PAGE, 100);
-    exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
+    QueryContext limits = exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
     amendments.writeHistory(
         id,
         before,
         limit,
         parseFormat(parameters),
         exchange.getPrincipal(),
-        exchange.asOutputStream());
+        exchange.asOutputStream(),
+        limits);
   }
 
   private static ChangeFormat parseFormat(JsonFields parameters) {

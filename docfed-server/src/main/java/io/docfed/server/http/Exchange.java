@@ -143,6 +143,11 @@ public final class Exchange implements JsonSink {
     BufferedBody.checkSize(getBody().length, BufferedBody.MAX_BYTES);
   }
 
+  /** Returns whether reading the body may wait for the client. */
+  public boolean hasStreamedBody() {
+    return body instanceof StreamedBody;
+  }
+
   public InputStream getBodyStream() {
     return body instanceof StreamedBody streamed ? streamed : new ByteArrayInputStream(getBody());
   }

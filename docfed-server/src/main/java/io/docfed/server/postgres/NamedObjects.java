@@ -1,7 +1,5 @@
 package io.docfed.server.postgres;
 
-import static org.assertj.core.api.Assertions.entry;
-
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
