@@ -67,7 +67,7 @@ class AmendmentResourcesTest extends ClusterTestBase {
 
   @Test
   void historyAndPreviewReserveLargeRows() throws IOException {
-    admin.post("/v1/amendments", formatInsert(6, 1, 7_000_000)).getOk();
+    admin.post("/v1/amendments", formatInsert(6, 12, 1_000_000)).getOk();
     ApiClient small =
         new ApiClient(cluster.startServer("{memory_budget_mib: 16}"), TestCluster.ADMIN_TOKEN);
 
@@ -75,13 +75,15 @@ class AmendmentResourcesTest extends ClusterTestBase {
         .get("/v1/documents/orders/6/history?max_changes=0")
         .assertError(ErrorCode.LIMIT_EXCEEDED, "memory limit");
     small
-        .post("/v1/amendment-previews?max_changes=0", formatDrop(6))
+        .post(
+            "/v1/amendment-previews?max_changes=0",
+            "{\"type\": \"orders\", \"id\": 6, \"delete\": {\"lines\": [10, 11, 12, 13, 14, 15]}}")
         .assertError(ErrorCode.LIMIT_EXCEEDED, "memory limit");
     assertThat(admin.get("/v1/documents/orders/6/history").getOk().at("/amendments/0/changes"))
         .hasSize(1);
     // The resend of a committed amendment must not be taken for an invalid body.
     small
-        .post("/v1/amendments", formatInsert(6, 1, 7_000_000))
+        .post("/v1/amendments", formatInsert(6, 12, 1_000_000))
         .assertError(ErrorCode.OVERLOADED, "memory limit");
   }
 

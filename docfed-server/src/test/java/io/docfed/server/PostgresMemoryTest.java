@@ -73,7 +73,10 @@ class PostgresMemoryTest extends ClusterTestBase {
   void savepointsAreReservedUntilTheTransactionEnds() throws IOException {
     Socket socket = logIn();
 
-    assertThat(runQuery(socket, "BEGIN;" + "SET jit = on; SAVEPOINT a;".repeat(2000)))
+    assertThat(
+            runQuery(
+                socket,
+                "BEGIN;" + "SET jit = on; SAVEPOINT a; SET jit = off; SAVEPOINT a;".repeat(1000)))
         .doesNotContain("ERROR");
     assertThat(readReservedBytes()).isGreaterThan(1_000_000);
     assertThat(runQuery(socket, "COMMIT")).contains("COMMIT");
@@ -82,7 +85,7 @@ class PostgresMemoryTest extends ClusterTestBase {
 
   @Test
   void incompleteMessagesAreReservedAndThoseBeyondTheBudgetFail() throws IOException {
-    byte[] message = encodeMessage("Q", "SELECT 1" + " ".repeat(1_000_000) + "\0");
+    byte[] message = encodeMessage("Q", "SELECT 1" + " ".repeat(999_000) + "\0");
     for (int i = 1; i <= 8; i++) {
       logIn().getOutputStream().write(message, 0, message.length - 1);
       long expectedBytes = i * 950_000L;

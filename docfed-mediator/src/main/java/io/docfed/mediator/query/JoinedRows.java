@@ -10,7 +10,6 @@ import io.docfed.planner.logical.ItemJoin;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,8 +101,7 @@ final class JoinedRows {
     private @Nullable Row readItem() {
       try {
         if (items == null) {
-          items =
-              Objects.requireNonNull(document).getItems(join.variable().collection()).iterator();
+          items = values.findCandidates(join.variable(), join.condition(), true).iterator();
         }
         return items.hasNext() ? items.next() : null;
       } catch (DocfedException e) {

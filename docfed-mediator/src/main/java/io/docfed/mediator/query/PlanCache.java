@@ -3,9 +3,13 @@ package io.docfed.mediator.query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.primitives.Ints;
 import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.admission.CancellableWait;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import io.docfed.planner.sql.AnalyzedStatement;
@@ -39,7 +43,7 @@ final class PlanCache {
           .build();
 
   /** A parse tree takes up to tens of megabytes, so large statements are parsed one at a time. */
-  private final ReentrantLock largeStatementLock = new ReentrantLock(true);
+  @VisibleForTesting final ReentrantLock largeStatementLock = new ReentrantLock(true);
 
   private record Key(String sql, List<@Nullable DataType> parameterTypes, AccessPolicy policy) {}
 
@@ -107,7 +111,10 @@ final class PlanCache {
 
   private Entry prepareLarge(
       String sql, List<@Nullable DataType> parameterTypes, AccessPolicy policy) {
-    largeStatementLock.lock();
+    Deadline deadline = WorkMeter.getCurrent(null).getDeadline();
+    if (!CancellableWait.tryAcquire(largeStatementLock::tryLock, Long.MAX_VALUE, deadline)) {
+      throw deadline.toException();
+    }
     try {
       return prepare(sql, parameterTypes, policy);
     } finally {

@@ -1,6 +1,7 @@
 package io.docfed.mediator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
 import com.google.common.reflect.Reflection;
@@ -11,6 +12,7 @@ import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.mediator.read.Scan;
+import io.docfed.model.Deadline;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Order;
@@ -20,12 +22,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Evaluation reports its work and its memory to the query's governor. */
@@ -109,6 +115,62 @@ class EvaluationLimitsTest {
                 "SELECT l.number FROM orders o, o.lines l WHERE o.id = 2"
                     + " AND (SELECT count(*) FROM o.lines m WHERE m.number > l.number) = 7"))
         .containsExactly("{'number':493}");
+  }
+
+  /** A nested loop over the 5,000 lines takes hundreds of slices. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "lines JOIN (SELECT id, max(number) AS highest FROM lines GROUP BY 1) t USING (id) WHERE number = highest | 1",
+        "orders o, o.lines a WHERE a.number + 1 = (SELECT max(b.number * 1) FROM o.lines b) | 1",
+        "lines a JOIN lines b USING (id) WHERE b.number = a.number + 1 | 4999",
+        "lines a LEFT JOIN lines b ON a.id = b.id AND b.number = 2 * a.number WHERE b.number IS NULL | 2500",
+        "lines a JOIN lines b USING (id) WHERE b.number BETWEEN a.number - 1 AND a.number + 1 | 14998",
+        "lines a JOIN lines b USING (id) WHERE a.number / 2 = b.number / 2 AND a.number < b.number | 2499",
+        "lines a JOIN lines b USING (id) WHERE b.number > a.number AND b.number < a.number - 9 | 0",
+        "lines a JOIN lines b USING (id) WHERE nullif(b.number, 70) = nullif(a.number, 80) | 4998",
+        "orders o, o.lines a WHERE NOT EXISTS (SELECT 1 FROM o.lines b WHERE b.number > a.number) | 1",
+        "orders o, o.lines a WHERE (SELECT count(*) FROM o.lines b WHERE b.number / 2 = a.number / 2) = 1 | 2"
+      })
+  void workOfASelfJoinIsNotQuadratic(String from, int expectedCount, @TempDir Path directory) {
+    OrdersFixture large =
+        new OrdersFixture(
+            List.of(OrdersFixture.createOrder(1, 5000)), SpillSettings.createDefault(directory));
+    large.governor = governor;
+
+    assertThat(large.query("SELECT count(*) AS n FROM " + from))
+        .containsExactly("{'n':" + expectedCount + "}");
+    assertThat(governor.sliceCount).isLessThan(50);
+    assertThat(governor.reservedBytes).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitForAnotherLargeStatementEndsWithTheDeadline(boolean isCancelled) {
+    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA);
+    Deadline deadline = isCancelled ? Deadline.createUnlimited() : Deadline.afterMillis(1);
+    Supplier<PlanCache.Entry> preparation =
+        () ->
+            cache.get("SELECT 1" + " ".repeat(10_000), List.of(), Principal.ADMINISTRATOR.policy());
+    cache.largeStatementLock.lock();
+    try {
+      CompletableFuture<PlanCache.Entry> result =
+          CompletableFuture.supplyAsync(
+              () -> QueryContext.createUnlimited(deadline).createMeter().runMetered(preparation),
+              Thread::startVirtualThread);
+      if (isCancelled) {
+        while (!cache.largeStatementLock.hasQueuedThreads() && !result.isDone()) {
+          Thread.onSpinWait();
+        }
+        deadline.cancel();
+      }
+      assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS))
+          .hasMessageContaining(isCancelled ? "was cancelled" : "exceeded its timeout");
+    } finally {
+      cache.largeStatementLock.unlock();
+    }
+    assertThat(preparation.get().getParameterTypes()).isEmpty();
   }
 
   @Test

@@ -23,6 +23,9 @@ public final class EvaluationContext {
 
   private static final long MAX_COMPILED_BYTES = 16 << 20;
 
+  /** A document whose items were read fewer times gets no index. */
+  private static final int MIN_INDEXED_BINDING_COUNT = 1024;
+
   private final @Nullable Object[] parameters;
   private final WorkMeter meter;
   private @Nullable DocumentData document;
@@ -41,6 +44,13 @@ public final class EvaluationContext {
 
   private long cachedBytes;
   private long bindingCount;
+  private long documentStartBindingCount;
+
+  /** By condition, the indexes of the current document. */
+  private @Nullable IdentityHashMap<Expression, ItemIndex> itemIndexes;
+
+  /** Without an enclosing meter, no budget would cover an index. */
+  private final boolean canIndex = WorkMeter.hasCurrent();
 
   /** The value holds while the parameters with the indexes have the arguments as their values. */
   record CachedValue(@Nullable Object value, int[] indexes, @Nullable Object[] arguments) {}
@@ -66,6 +76,42 @@ public final class EvaluationContext {
     documentValues = null;
     release(cachedBytes);
     cachedBytes = 0;
+    documentStartBindingCount = bindingCount;
+    if (itemIndexes != null) {
+      itemIndexes.values().forEach(ItemIndex::releaseEntries);
+      itemIndexes = null;
+    }
+  }
+
+  /** Returns the variable's items for which the condition may be true. It may bind the variable. */
+  public Iterable<Row> findCandidates(
+      Variable variable, Expression condition, boolean needsKeyOrder) {
+    List<Row> candidates = null;
+    if (canIndex && bindingCount - documentStartBindingCount >= MIN_INDEXED_BINDING_COUNT) {
+      if (itemIndexes == null) {
+        itemIndexes = new IdentityHashMap<>();
+      }
+      ItemIndex index = itemIndexes.get(condition);
+      if (index == null || !index.isValidFor(variable)) {
+        if (index != null) {
+          index.releaseEntries();
+        }
+        index = new ItemIndex(this, variable, condition);
+        itemIndexes.put(condition, index);
+      }
+      candidates = index.findCandidates(needsKeyOrder);
+    }
+    return candidates != null ? candidates : getDocument().getItems(variable.collection());
+  }
+
+  private void releaseIndexesBelow(Expression node) {
+    if (itemIndexes != null) {
+      ItemIndex index = itemIndexes.remove(node);
+      if (index != null) {
+        index.releaseEntries();
+      }
+      node.children().forEach(this::releaseIndexesBelow);
+    }
   }
 
   @Nullable CachedValue findCachedValue(Expression node) {
@@ -86,12 +132,13 @@ public final class EvaluationContext {
       if (documentValues == null) {
         documentValues = new IdentityHashMap<>();
       }
+      releaseIndexesBelow(node);
       cachedBytes += retain(value);
       documentValues.put(node, new CachedValue(value, indexes, getParameters(indexes)));
     }
   }
 
-  private @Nullable Object[] getParameters(int[] indexes) {
+  @Nullable Object[] getParameters(int[] indexes) {
     return Arrays.stream(indexes).<@Nullable Object>mapToObj(index -> parameters[index]).toArray();
   }
 
@@ -103,8 +150,7 @@ public final class EvaluationContext {
   }
 
   /** Returns false if the node reads a variable that is bound outside it and not in the list. */
-  private static boolean collectParameters(
-      Expression node, List<Variable> bound, Set<Integer> indexes) {
+  static boolean collectParameters(Expression node, List<Variable> bound, Set<Integer> indexes) {
     if (node instanceof Expression.ItemField item) {
       return bound.contains(item.variable());
     }

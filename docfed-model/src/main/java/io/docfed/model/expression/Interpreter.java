@@ -172,7 +172,7 @@ public final class Interpreter {
 
   private static boolean evaluateExists(Exists exists, EvaluationContext context) {
     DocfedException unknown = null;
-    for (Row item : context.getDocument().getItems(exists.variable().collection())) {
+    for (Row item : context.findCandidates(exists.variable(), exists.condition(), false)) {
       context.setItem(exists.variable(), item);
       try {
         if (isTrue(exists.condition(), context)) {
@@ -194,7 +194,7 @@ public final class Interpreter {
     Set<Object> seenValues = aggregate.distinct() ? new TreeSet<>(SqlValues::compare) : null;
     long heldBytes = 0;
     try {
-      for (Row item : context.getDocument().getItems(aggregate.variable().collection())) {
+      for (Row item : context.findCandidates(aggregate.variable(), aggregate.condition(), true)) {
         context.setItem(aggregate.variable(), item);
         Object value =
             isTrue(aggregate.condition(), context) ? evaluate(aggregate.argument(), context) : null;

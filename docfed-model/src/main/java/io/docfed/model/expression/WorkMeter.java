@@ -50,6 +50,10 @@ public final class WorkMeter {
     return ScopedValue.where(CURRENT, this).call(task::get);
   }
 
+  public Deadline getDeadline() {
+    return deadline != null ? deadline : Deadline.createUnlimited();
+  }
+
   /** Counts work. Throws TIMEOUT if that ends a slice after the deadline. */
   public void addWork(long work) {
     sliceWork += work;

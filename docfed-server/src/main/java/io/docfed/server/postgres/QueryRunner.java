@@ -13,6 +13,7 @@ import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.DataType;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.postgres.catalog.CatalogQuery;
@@ -42,6 +43,7 @@ final class QueryRunner {
   private final SessionState session;
   private final Supplier<@Nullable String> token;
   private volatile @Nullable ActiveRequest runningRequest;
+  private volatile @Nullable Deadline lastAnalysisDeadline;
 
   QueryRunner(
       PostgresProtocol protocol,
@@ -62,14 +64,30 @@ final class QueryRunner {
 
   /** Cancels the statement that is running, if any. Thread-safe. */
   void cancel() {
+    Deadline analysisDeadline = lastAnalysisDeadline;
+    if (analysisDeadline != null) {
+      analysisDeadline.cancel();
+    }
     ActiveRequest request = runningRequest;
     if (request != null) {
       request.cancel();
     }
   }
 
-  /** Analyzes a query. One that the engine rejects may still be a query of the system catalog. */
-  PreparedStatement prepare(String sql, List<Integer> typeOids, Principal user) {
+  /**
+   * Analyzes a query, which may wait for that of another large statement until it is cancelled or
+   * times out.
+   */
+  PreparedStatement prepare(
+      String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
+    Deadline deadline = Deadline.afterMillis(timeoutMillis);
+    lastAnalysisDeadline = deadline;
+    return new WorkMeter(deadline, () -> {}, _ -> {})
+        .runMetered(() -> analyzeQuery(sql, typeOids, user));
+  }
+
+  /** A query that the engine rejects may still be one of the system catalog. */
+  private PreparedStatement analyzeQuery(String sql, List<Integer> typeOids, Principal user) {
     List<@Nullable PostgresType> declared = new ArrayList<>();
     for (int oid : typeOids) {
       PostgresType type = UNSPECIFIED_OIDS.contains(oid) ? null : PostgresType.findByOid(oid);

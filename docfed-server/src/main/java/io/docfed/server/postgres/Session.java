@@ -238,15 +238,16 @@ final class Session {
   private PreparedStatement prepare(String text, List<Integer> typeOids) {
     Command command = CommandParser.parse(text);
     transaction.checkUsable(command);
+    long timeoutMillis = settings.getValues().getTimeoutMillis();
     return switch (command) {
-      case Command.Query query -> runner.prepare(query.sql(), typeOids, getUser());
+      case Command.Query query -> runner.prepare(query.sql(), typeOids, getUser(), timeoutMillis);
       case Command.Declare(String name, String sql) ->
           runner
-              .prepare(sql, typeOids, getUser())
+              .prepare(sql, typeOids, getUser(), timeoutMillis)
               .wrap(query -> new Command.OpenCursor(name, query), text.length());
       case Command.Copy(CopyOptions options, String sql) ->
           runner
-              .prepare(sql, typeOids, getUser())
+              .prepare(sql, typeOids, getUser(), timeoutMillis)
               .wrap(query -> new Command.CopyOut(options, query), text.length());
       case Command.Show show ->
           new PreparedStatement(
