@@ -80,7 +80,7 @@ class AmendmentResourcesTest extends ClusterTestBase {
             "{\"type\": \"orders\", \"id\": 6, \"delete\": {\"lines\": [10, 11, 12, 13, 14, 15]}}")
         .assertError(ErrorCode.LIMIT_EXCEEDED, "memory limit");
     assertThat(admin.get("/v1/documents/orders/6/history").getOk().at("/amendments/0/changes"))
-        .hasSize(1);
+        .hasSize(12);
     // The resend of a committed amendment must not be taken for an invalid body.
     small
         .post("/v1/amendments", formatInsert(6, 12, 1_000_000))
