@@ -8,8 +8,8 @@
 
 **Cause.** The planner inlines such a value as an aggregate or `EXISTS` over the collection, which the interpreter evaluated for every joined row.
 
-**Fix.** `EvaluationContext` keeps the value until the next document, if it took at least 64 items and reads no outer item. It is reused only while the parameters that it reads are equal. A join of a collection with itself is still a nested loop.
+**Fix.** `EvaluationContext` keeps the value until the next document, if it took at least 64 items and reads no outer item. It is reused only while the parameters that it reads are equal. For a self-join or a correlated subquery, `ItemIndex` sorts the items by the equalities and one range of the condition. It is reserved from the memory budget, and the nested loop remains if it does not fit.
 
-**Test.** `EvaluationLimitsTest.aggregateOfADocumentIsComputedOnceForAllItsRows`. It also passes without the fix, so only the script of the bug shows the difference.
+**Test.** `EvaluationLimitsTest.aggregateOfADocumentIsComputedOnceForAllItsRows`. It also passes without the fix, so `workOfASelfJoinIsNotQuadratic` counts slices of work instead.
 
 **Cost.** Not measured.
