@@ -71,20 +71,22 @@ final class EmbeddedStore implements Store {
   static EmbeddedStore open(
       StoreSchema schema, Path path, boolean durable, StoreSettings settings) {
     try {
-      SegmentDirectory directory =
-          new SegmentDirectory(
-              Files.createDirectories(path.resolve("segments")),
-              schema,
-              settings,
-              durable,
-              new ReadValidator(path));
+      Path segments = Files.createDirectories(path.resolve("segments"));
       Manifest manifest = new Manifest(path.resolve("manifest"), durable);
       try {
         if (durable) {
           DurableFiles.syncFile(path);
           DurableFiles.syncFile(path.resolve(".."));
         }
-        return new EmbeddedStore(directory, manifest);
+        return new EmbeddedStore(
+            new SegmentDirectory(
+                segments,
+                schema,
+                new RecordedSchema(schema, manifest),
+                settings,
+                durable,
+                new ReadValidator(path)),
+            manifest);
       } catch (IOException | RuntimeException e) {
         manifest.close();
         throw e;
@@ -140,6 +142,7 @@ final class EmbeddedStore implements Store {
     scrubber.verifyChecksums();
     List<DocumentChange> changes = List.copyOf(write.changes());
     checkChanges(changes);
+    directory.recorded().recordFieldsOf(changes);
     long previousPosition = getPosition();
     Manifest.Batch batch = manifest.beginBatch();
     write.journalPuts().forEach(batch::putJournal);
@@ -192,6 +195,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public BulkLoad beginLoad(String importId) {
+    directory.recorded().recordAllFields();
     return new SegmentLoad(importId, directory, staging, manifest);
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 record SegmentDirectory(
     Path path,
     StoreSchema schema,
+    RecordedSchema recorded,
     StoreSettings settings,
     boolean durable,
     ReadValidator validator) {
@@ -32,7 +33,7 @@ record SegmentDirectory(
   }
 
   SegmentWriter createWriter() {
-    return new SegmentWriter(path, schema, settings.segmentLimits(), durable);
+    return new SegmentWriter(path, recorded.getSchema(), settings.segmentLimits(), durable);
   }
 
   List<Path> listFiles() throws IOException {
@@ -86,7 +87,7 @@ record SegmentDirectory(
     try {
       validator.runRead(
           () -> {
-            new SegmentReindexer(schema, segment)
+            new SegmentReindexer(recorded.getSchema(), segment)
                 .writeCopy(file, settings.segmentLimits().maxHeapBytes(), durable);
             return file;
           });
@@ -118,7 +119,7 @@ record SegmentDirectory(
           throw SegmentWriter.createDuplicateIdException(position.id());
         }
         lastId = position.id();
-        view.copyDocument(position.ordinal(), schema, writer);
+        view.copyDocument(position.ordinal(), writer.getSchema(), writer);
       }
       int next = position.ordinal() + 1;
       if (next < view.getDocumentCount()) {

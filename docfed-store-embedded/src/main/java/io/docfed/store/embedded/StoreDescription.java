@@ -74,7 +74,7 @@ final class StoreDescription {
     return description.replaceFirst(" DECIMAL\\(\\d+,", " DECIMAL(");
   }
 
-  private static String getName(Field field) {
+  static String getName(Field field) {
     return "field " + field.index() + " of fragment " + field.fragmentIndex();
   }
 

@@ -45,6 +45,10 @@ public final class SegmentWriter implements AutoCloseable {
     this.durable = durable;
   }
 
+  public StoreSchema getSchema() {
+    return schema;
+  }
+
   public static Path createSegmentPath(Path directory) {
     return directory.resolve(UUID.randomUUID() + ".segment");
   }
