@@ -143,9 +143,14 @@ public final class AmendmentCoordinator implements AmendmentService {
             PolicyGuard guard = getGuard(principal);
             SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
             LogHead head = log.readHead(call.getDeadline());
+            PendingAmendment.Result result =
+                queues.run(new PendingAmendment(request, guard, head, forwarded.epoch(), reader));
+            // After this refusal the sender runs its own copy, which an abort would fence.
             return Forwarder.encodeOutcome(
-                runAmendment(
-                    new PendingAmendment(request, guard, head, forwarded.epoch(), reader)));
+                result instanceof PendingAmendment.Refused(DocfedException error)
+                        && error.getCode() == ErrorCode.SOURCE_UNREACHABLE
+                    ? new AmendmentOutcome.Aborted(error)
+                    : resolveResult(request, result));
           }
         });
   }
@@ -264,7 +269,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return runAmendment(amendment);
+    return resolveResult(request, queues.run(amendment));
   }
 
   /**
@@ -308,10 +313,9 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
-  private AmendmentOutcome runAmendment(PendingAmendment amendment) {
-    AmendmentRequest request = amendment.request;
+  private AmendmentOutcome resolveResult(AmendmentRequest request, PendingAmendment.Result result) {
     String amendmentId = request.info().amendmentId();
-    return switch (queues.run(amendment)) {
+    return switch (result) {
       case PendingAmendment.Accepted(long number) -> new AmendmentOutcome.Committed(number);
       case PendingAmendment.Unknown() -> new AmendmentOutcome.Pending();
       case PendingAmendment.Refused(DocfedException error) -> refuseRequest(request, error);

@@ -87,7 +87,8 @@ final class Forwarder implements AutoCloseable {
 
   /**
    * Returns the owner's outcome, or null if this mediator is to run the request itself. It does so
-   * too if an abort has fenced the owner's copy, since that abort may precede the request.
+   * too if an abort has fenced the owner's copy, since that abort may precede the request, and if
+   * the owner reaches no source, since the fault may be its own link.
    */
   @Nullable AmendmentOutcome forward(Peer owner, ForwardedRequest request) {
     try {
@@ -99,9 +100,9 @@ final class Forwarder implements AutoCloseable {
           outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
               ? requireNonNull(error).getCode()
               : null;
-      // The fault may be the owner's own link, so the client's resend must not go there.
       if (refusal == ErrorCode.SOURCE_UNREACHABLE) {
         cutOffOwners.put(owner, true);
+        return null;
       }
       return refusal == ErrorCode.COMMIT_LOG_UNAVAILABLE ? null : outcome;
     } catch (DocfedException _) {

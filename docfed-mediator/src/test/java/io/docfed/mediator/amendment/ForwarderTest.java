@@ -17,15 +17,10 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class ForwarderTest {
+class ForwarderTest extends AmendmentFixture {
   @Test
   void resendRunsLocallyAfterTheOwnerReachedNoSource() throws IOException {
-    Topology.Node node;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      node =
-          new Topology.Node(
-              "owner", Topology.Role.MEDIATOR, null, 0, "127.0.0.1", socket.getLocalPort());
-    }
+    Topology.Node node = createOwnerNode();
     AmendmentOutcome refusal =
         new AmendmentOutcome.Aborted(
             DocfedException.createSourceUnreachable(List.of("north"), "cut off"));
@@ -43,8 +38,49 @@ class ForwarderTest {
       assertThat(
               forwarder.forward(
                   owner, new Forwarder.ForwardedRequest(new byte[0], Principal.ADMINISTRATOR, 0)))
-          .isInstanceOf(AmendmentOutcome.Aborted.class);
+          .isNull();
       assertThat(ids).allMatch(id -> forwarder.findOwner(id) == null);
+    }
+  }
+
+  @Test
+  void amendmentCommitsAlthoughItsOwnerReachesNoSource() throws IOException {
+    ReplayingSources cutOff = new ReplayingSources(log);
+    federation.getSources().forEach(source -> cutOff.unreachable.add(source.name()));
+    Routes routes = new Routes();
+    new AmendmentCoordinator(
+            federation, cutOff, cutOff, log, AmendmentCoordinator.Peers.NONE, (_, _) -> null)
+        .addRoutes(routes);
+    commit(ORDER);
+    Topology.Node node = createOwnerNode();
+    try (Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-test"), 1)) {
+      var _ = transport.listen(node, routes);
+      // The names decide which mediator owns the document.
+      for (String name : List.of("a", "b", "c", "d", "e", "f", "g", "h")) {
+        AmendmentCoordinator receiver =
+            createCoordinator(
+                new AmendmentCoordinator.Peers(name, List.of(transport.connect(node))));
+        stepListener =
+            step -> {
+              if (step == Step.PREPARED) {
+                stepListener = _ -> {};
+                commit("'set': {'note': 'conflict'}");
+              }
+            };
+        for (String note : List.of(name + "-contended", name + "-forwarded")) {
+          String body = createBody(note, "'set': {'note': '" + note + "'}");
+          assertThat(send(receiver, body, Principal.ADMINISTRATOR))
+              .isInstanceOf(AmendmentOutcome.Committed.class);
+          assertThat(listRows("notes").getFirst()).contains(note);
+        }
+      }
+    }
+  }
+
+  private static Topology.Node createOwnerNode() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Topology.Node(
+          "owner", Topology.Role.MEDIATOR, null, 0, "127.0.0.1", socket.getLocalPort());
     }
   }
 }
