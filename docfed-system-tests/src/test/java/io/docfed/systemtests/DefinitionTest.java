@@ -117,6 +117,60 @@ class DefinitionTest {
   }
 
   @Test
+  void refusesToReadAnAppendedFieldThatTheSourceDeclaresDifferently() throws Exception {
+    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 2);
+    ApiClient client = federation.getClient(0);
+    federation.restartNodes(appendField("fee", "DECIMAL(9,2)?"), NORTH_NODE);
+    for (ObjectNode wrong :
+        List.of(
+            appendField("fee", "DECIMAL(9,3)?"),
+            appendField("fee", "DATE?"),
+            appendField("tax", "DECIMAL(9,2)?"))) {
+      federation.restartNodes(wrong, "mediator-1");
+      client.waitUntilSourcesAreReachable();
+      assertThat(client.sendQuery(SEARCH).body().toString())
+          .contains("SOURCE_ERROR", "current federation file");
+      assertThat(client.sendQuery("SELECT total FROM orders").getColumn("total")).hasSize(1);
+    }
+    federation.restartNodes(appendField("fee", "DECIMAL(9,2)?"), "mediator-1");
+    client.waitUntilSourcesAreReachable();
+    assertThat(client.sendQuery(SEARCH).requireSuccess().at("/rows/0/fee").isNull()).isTrue();
+  }
+
+  @Test
+  void withdrawsAppendedFieldsThatHaveNotTakenEffect() throws Exception {
+    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 2);
+    ApiClient client = federation.getClient(0);
+    ObjectNode appended = appendField("fee", "DATE?");
+    appended.withObject("/collections/payments").put("number", "INTEGER");
+    appended.withObject("/sources/warehouse").put("view", "SELECT id, items, payments FROM orders");
+    String[] nodes = {
+      NORTH_NODE, "warehouse-s0-r0", "warehouse-s1-r0", "warehouse-s2-r0", "mediator-1"
+    };
+    int quantity = 0;
+    for (ObjectNode file : List.of(appended, parseEdited(), appendField("fee", "VARCHAR?"))) {
+      federation.restartNodes(file, nodes);
+      client.waitUntilSourcesAreReachable();
+      quantity++;
+      client
+          .sendAmendment("orders", 600, Json.parse("{\"set\": {\"quantity\": " + quantity + "}}"))
+          .requireSuccess();
+      assertThat(client.sendQuery(SEARCH).getColumn("quantity")).containsExactly("" + quantity);
+    }
+    federation.restartNodes(appendField("fee", "VARCHAR?"), "mediator-2");
+    JsonNode change = Json.parse("{\"set\": {\"fee\": \"none\"}}");
+    Polling.waitUntil(
+        "the edit is in effect", () -> client.sendAmendment("orders", 600, change).status() == 200);
+    assertThat(client.sendQuery(SEARCH).getColumn("fee")).containsExactly("none");
+  }
+
+  private static ObjectNode appendField(String name, String type) throws IOException {
+    ObjectNode edited = parseEdited();
+    edited.withObject("/fields").put(name, type);
+    return edited;
+  }
+
+  @Test
   void keepsAnswersRightWhileEditsRollThroughTheCluster() throws Exception {
     ObjectNode original = parseEdited("shards: 3", "shards: 1");
     original.withObject("/sources/north").put("replicas", 2);

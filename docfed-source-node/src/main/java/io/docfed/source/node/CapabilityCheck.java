@@ -150,6 +150,10 @@ public final class CapabilityCheck {
   private DocfedException refuse(String format, Object... arguments) {
     return new DocfedException(
         ErrorCode.SOURCE_ERROR,
-        "source " + source.name() + " refuses the subquery: " + String.format(format, arguments));
+        "source "
+            + source.name()
+            + " refuses the subquery: "
+            + String.format(format, arguments)
+            + "; after an edit, restart its nodes and then the mediator with the current federation file");
   }
 }

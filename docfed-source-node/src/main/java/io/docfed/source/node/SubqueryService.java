@@ -121,7 +121,7 @@ final class SubqueryService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     RequestHeader header = RequestHeader.read(input, includesHiddenRows);
     Visibility visibility = state.getVisibility();
-    Subquery<?> subquery = SubqueryCodec.read(schema, input);
+    Subquery<?> subquery = SubqueryCodec.readRequest(schema, source, input);
     if (visibility.hidesRows(header.lastCommit())) {
       Thread.startVirtualThread(() -> call.runHandler(_ -> respondWithoutRows(call, subquery)));
       return;
@@ -154,7 +154,7 @@ final class SubqueryService implements AutoCloseable {
     scheduleSubquery(
         call,
         RequestHeader.read(input, false),
-        SubqueryCodec.read(schema, input),
+        SubqueryCodec.readRequest(schema, source, input),
         IdConflicts.NONE);
   }
 
