@@ -13,3 +13,16 @@
 **Test.** `ChangeTrialTest.answersForOtherDocumentsWhileTheStoreRefusesACommit`.
 
 **Cost.** Every 10 s the node repeats the write itself, and reopens its store if that fails.
+
+## A shorter interval, and what stays open
+
+**Fix.** While a node holds intents, `RuleMonitor` reads a hash of the tables' constraints, triggers, indexes and columns every 100 ms. When it changes, the node commits a fence, so the mediators prepare their amendments again. The bug's script now gets 400 for the amendment, and the node stays `ready`.
+
+**Test.** `ChangeTrialTest.fencesAPreparedChangeWhenTheRulesChange`, which failed without the fix, and `TrialTest.ruleVersionChangesWithConstraintsButNotWithRows`.
+
+**Cost.** Ten catalog queries a second while intents exist, and one for a prepare on a shard that has none.
+
+**Open.** A constraint still stops the shard if it arrives just before the commit, between the commit and its write, or after an import's trial. The script `constraint-after-commit-stops-shard` shows the second case, and is expected to fail. Two complete designs were considered and not built:
+
+- `override_constraints` as the default changes the owner's schema without consent, and cannot pass a unique index.
+- Side tables could hold the refused documents, and reads could unite them with the owner's tables. That changes reads, trials, checksums and the release of a database, and risks wrong answers in place of an outage.
