@@ -28,16 +28,10 @@ These come from reading the code. None was built or measured.
 
 - **One entry for the whole schema.** A source that restarts first would record an appended field that its holder then refuses, and the field's type could not be corrected.
 - **Comparing hashes of the files.** Every rolling restart would stop the processes that have not restarted yet.
-- **Sending the definition with each subquery.** It costs every call, and does not protect the commit log, imports or backups.
+- **Sending the definition with each subquery.** It costs every call, and does not protect the commit log, imports or backups. A subquery has only a [hash of its own fields](bugs/appended-field-misread-before-edit.md).
 - **A fence for the first entry.** It would give a new cluster a commit before its first import. A source instead refuses writes until it has an entry.
 - **Restoring the previous files when `cluster up` fails.** Some nodes may have accepted the edit by then. Comparing with the nodes' copies is right in both cases.
 
 ## Upgrade
 
 A source without an entry fits every file, and its first shard writes one when it becomes ready. The federation file that an earlier release left in the node's directory is compared once, narrowed to what the log confirms: the registered views, and `read_only` unless the source has adopted its rows. A required field may have become nullable there, because commit 77807e3b accepted that.
-
-## What remains
-
-- An embedded store records an appended field when it opens. After that, the earlier file no longer starts that node, although the edit has not taken effect.
-- A mediator whose file has a wrong type for a field that no entry has yet can misread that field until the entry exists.
-- A node that restarts after its narrower capabilities were recorded refuses an outdated mediator's subquery with 502.

@@ -8,8 +8,8 @@
 
 **Cause.** A mediator chose the owner only by its own link to it, and each resend renewed the contention record.
 
-**Fix.** A mediator that has answered `SOURCE_UNREACHABLE` owns no document for a minute, so the resend runs elsewhere.
+**Fix.** An owner that reaches no source says so without aborting the amendment's id, and the first mediator runs its own copy. That owner then owns no document for a minute. A first fix did only the latter, and still refused one amendment a minute.
 
-**Test.** `ForwarderTest`.
+**Test.** `ForwarderTest`. `amendmentCommitsAlthoughItsOwnerReachesNoSource` failed before the fix. The other case asserted that refusal, and now asserts that the request runs locally.
 
-**Cost.** The first forwarded request of each minute is still refused, because the owner has aborted its id.
+**Cost.** One forwarded request a minute waits for the owner's failure first.

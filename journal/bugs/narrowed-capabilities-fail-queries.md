@@ -12,4 +12,4 @@
 
 **Test.** `DefinitionTest.keepsAnswersRightWhileEditsRollThroughTheCluster`.
 
-**Cost.** A removed capability is in use until the mediators have restarted, without its index.
+**Cost.** A removed capability is in use until the mediators have restarted, without its index. After that, a restarted node enforces the removal, as the edit asked. A mediator that missed the rolling restart then gets 502 for such subqueries, with a message that says to restart it.
