@@ -18,10 +18,11 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -39,13 +40,16 @@ final class CopyLoad implements BulkLoad {
   private final String importId;
   private final String name = "load_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final StringBuilder idBuffer = new StringBuilder();
-  private final List<StringBuilder> rowBuffers;
+  private final Map<RowTarget, StringBuilder> rowBuffers = new LinkedHashMap<>();
 
   /** The staged codes of the columns that {@link MappedColumn#mayRespell}. */
   private final SetMultimap<MappedColumn, String> codesByColumn = HashMultimap.create();
 
   private boolean isCreated;
   private boolean isFinished;
+
+  /** The leading columns of a table that a buffer's rows have values for. */
+  private record RowTarget(int tableIndex, int columnCount) {}
 
   private interface Step {
     void run(Connection connection) throws SQLException, IOException;
@@ -58,7 +62,6 @@ final class CopyLoad implements BulkLoad {
     this.tables = tables;
     this.importId = importId;
     loads = new StagedLoads(settings);
-    rowBuffers = Stream.generate(StringBuilder::new).limit(tables.size()).toList();
   }
 
   @Override
@@ -76,7 +79,10 @@ final class CopyLoad implements BulkLoad {
             codesByColumn.put(columns.get(index), literal);
           }
         }
-        appendLine(rowBuffers.get(i), literals);
+        int columnCount = countWrittenColumns(columns, row);
+        appendLine(
+            rowBuffers.computeIfAbsent(new RowTarget(i, columnCount), _ -> new StringBuilder()),
+            literals.subList(0, columnCount));
       }
     }
     appendLine(
@@ -84,6 +90,16 @@ final class CopyLoad implements BulkLoad {
         Arrays.asList(
             tables.getFirst().getMapping().toExternalId(document.id()).toString(),
             Objects.toString(version, "0")));
+  }
+
+  /**
+   * A replayed import takes the defaults of the columns that were mapped after it, as it first did.
+   */
+  private int countWrittenColumns(List<MappedColumn> columns, Row row) {
+    return importId.startsWith(BulkLoad.COPY_ID_PREFIX)
+        ? columns.size()
+        : (int)
+            columns.stream().filter(column -> row.hasField(column.getMapping().getField())).count();
   }
 
   /** Appends CSV, in which only an empty value without quotes is NULL. */
@@ -106,14 +122,14 @@ final class CopyLoad implements BulkLoad {
       loads.create(connection, name, importId, tables);
     }
     copyBuffer(connection, loads.getIdTable(name), idBuffer);
-    for (int i = 0; i < tables.size(); i++) {
-      MappedTable table = tables.get(i);
+    for (Map.Entry<RowTarget, StringBuilder> entry : rowBuffers.entrySet()) {
+      MappedTable table = tables.get(entry.getKey().tableIndex());
       String target =
           loads.getRowTable(name, table.getMapping())
               + " ("
-              + MappedTable.joinNames(table.listColumns())
+              + MappedTable.joinNames(table.listColumns().subList(0, entry.getKey().columnCount()))
               + ")";
-      copyBuffer(connection, target, rowBuffers.get(i));
+      copyBuffer(connection, target, entry.getValue());
     }
   }
 

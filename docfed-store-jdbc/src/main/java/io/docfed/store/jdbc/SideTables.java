@@ -1,11 +1,13 @@
 package io.docfed.store.jdbc;
 
+import io.docfed.store.jdbc.table.CatalogTable;
 import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,15 @@ final class SideTables {
     return true;
   }
 
+  /** Returns the quoted names of the side tables and of the tables that are mapped now. */
+  static List<String> listUsedTables(PostgresSettings settings) {
+    return Stream.concat(
+            Stream.concat(TABLE_NAMES.stream(), Stream.of(CHECKSUMS)).map(settings::getSideTable),
+            settings.mappings().stream()
+                .map(mapping -> CatalogTable.quoteTableName(mapping.name())))
+        .toList();
+  }
+
   /** Creates whatever is missing, in the caller's transaction. */
   static void install(Connection connection, PostgresSettings settings) throws SQLException {
     if (checkState(connection, settings)) {
@@ -132,8 +143,9 @@ final class SideTables {
             settings.getSource());
         table.checkValues(connection);
         table.checkIdLengths(connection);
-        WriteGuard.recordGuard(connection, settings, table.getSqlName());
       }
+      // A renamed table has its guard already.
+      WriteGuard.recordGuard(connection, settings, table.getSqlName());
     }
   }
 

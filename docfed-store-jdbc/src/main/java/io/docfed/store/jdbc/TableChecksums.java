@@ -65,6 +65,23 @@ final class TableChecksums {
           CatalogTable.readList(row, 4));
     }
 
+    /** Omits the versions of the triggers that no longer exist. A disabled one keeps its id. */
+    Layout retainTriggersOf(Layout later) {
+      Set<String> triggerIds =
+          Set.copyOf(Lists.transform(later.guardVersions, Layout::parseTriggerId));
+      return new Layout(
+          relationIds,
+          columns,
+          files,
+          guardVersions.stream()
+              .filter(version -> triggerIds.contains(parseTriggerId(version)))
+              .toList());
+    }
+
+    private static String parseTriggerId(String guardVersion) {
+      return guardVersion.substring(0, guardVersion.lastIndexOf(' ') + 1);
+    }
+
     /** Returns whether the rows that existed in the earlier layout are certainly unchanged. */
     boolean keepsRowsOf(Layout earlier) {
       return Set.copyOf(relationIds).containsAll(earlier.relationIds)
@@ -142,9 +159,8 @@ final class TableChecksums {
 
   /** Sums the table as the mapping with the signature did. A renamed column keeps its index. */
   private Sql sumHashesAsOf(String signature) {
-    int end = signature.lastIndexOf("] ");
-    List<String> names = Splitter.on(", ").splitToList(signature.substring(1, end));
-    String zone = signature.substring(end + 2);
+    List<String> names = parseColumnNames(signature);
+    String zone = signature.substring(signature.lastIndexOf("] ") + 2);
     List<MappedColumn> columns = table.listColumns();
     List<String> currentNames = listColumnNames();
     return sumHashes(
@@ -153,6 +169,10 @@ final class TableChecksums {
             ? Lists.transform(names, name -> columns.get(currentNames.indexOf(name)))
             : columns.subList(0, Math.min(names.size(), columns.size())),
         zone.equals("null") ? null : ZoneId.of(zone));
+  }
+
+  private static List<String> parseColumnNames(String signature) {
+    return Splitter.on(", ").splitToList(signature.substring(1, signature.lastIndexOf("] ")));
   }
 
   private Sql selectAllRows() {
@@ -176,7 +196,13 @@ final class TableChecksums {
     Layout layout =
         readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
     Entry entry = readEntry(connection);
-    if (entry != null && mayHaveChanged(connection, entry.layout())) {
+    if (entry != null
+        && mayHaveChanged(
+            connection,
+            // The node has replaced the row trigger, and cannot sum a withdrawn field's column.
+            parseColumnNames(entry.signature()).size() > names.size()
+                ? entry.layout().retainTriggersOf(layout)
+                : entry.layout())) {
       LOG.info("Verifying the rows of table {}", table.getSqlName());
       if (!sumHashesAsOf(entry.signature()).queryStrings(connection).contains(entry.checksum())) {
         throw Database.createUnreachable(

@@ -213,8 +213,9 @@ final class WriteGuard {
   static void checkGuards(Connection connection, PostgresSettings settings) throws SQLException {
     List<String> names =
         Sql.of(
-                "SELECT name FROM {}, unnest(guarded_tables) name WHERE NOT {}",
+                "SELECT name FROM {}, unnest(guarded_tables) name WHERE name = ANY({}) AND NOT {}",
                 settings.getSideTable(SideTables.STATE),
+                Sql.bindArray(SideTables.listUsedTables(settings), "text"),
                 matchGuarded("to_regclass(name)"))
             .queryStrings(connection);
     if (!names.isEmpty()) {

@@ -10,7 +10,9 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreWrite;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The values that a write leaves alone, and a mapping that gains a column. */
@@ -41,6 +43,16 @@ class AppendedFieldTest extends ManagedFixture {
           createWrite(
               6, updateFirstOrder(Row.of(5L, "N", 250L, "kept"), Row.of(6L, "N", 250L, null))));
       assertThat(wider.readValues(store, "memo")).containsExactly("null", "new");
+    }
+  }
+
+  @Test
+  void importThatPrecedesAFieldTakesItsDefault() {
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      stageAndCheck(store, "replayed", createImport(2, "N", 10));
+      store.write(new StoreWrite(5, List.of(), "replayed", Map.of(), List.of(), true));
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept", "new");
     }
   }
 
@@ -99,6 +111,28 @@ class AppendedFieldTest extends ManagedFixture {
     try (Store store = wider.openManaged("", directory)) {
       assertThat(wider.readValues(store, "weight")).containsExactly("1.01");
     }
+  }
+
+  @Test
+  void opensAfterAFieldWithValuesIsWithdrawn() {
+    source.openManaged("", directory).close();
+    appendField("memo", "VARCHAR").openManaged("", directory).close();
+    try (Store store = source.openManaged("", directory)) {
+      assertThat(source.readValues(store, "total")).containsExactly("1.50");
+    }
+  }
+
+  @Test
+  void opensARenamedTableAndRequiresItsGuard() {
+    source.openManaged("", directory).close();
+    source.execute("ALTER TABLE orders RENAME TO sales");
+    String options = "mapping: {orders: {name: sales}}";
+    try (Store store = source.openManaged(options, directory)) {
+      assertThat(source.readValues(store, "total")).containsExactly("1.50");
+    }
+    source.execute("DROP TRIGGER docfed_guard ON sales");
+    assertFails(
+        () -> source.openManaged(options, directory), ErrorCode.SOURCE_UNREACHABLE, "sales");
   }
 
   @Test
