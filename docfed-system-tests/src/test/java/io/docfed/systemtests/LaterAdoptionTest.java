@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
@@ -115,6 +116,28 @@ class LaterAdoptionTest {
       waitForStatus(federation, "lacks the values");
       startOnDatabase(federation, "north");
       assertThat(queryColumn(federation, "reference")).hasSize(6);
+    }
+  }
+
+  @Test
+  void forcedAdoptionKeepsTheFinalRowsAndExpiresEarlierSnapshots() throws Exception {
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      amendReference(federation, "reused").requireSuccess();
+      amendReference(federation, "last").requireSuccess();
+      client
+          .sendAmendment("orders", 2, Json.parse("{\"set\": {\"reference\": \"reused\"}}"))
+          .requireSuccess();
+      client.sendAmendment("orders", 4, Json.parse("{\"drop\": true}")).requireSuccess();
+      ObjectNode query = ApiClient.createQuery("SELECT id FROM orders");
+      query.set("snapshot", client.sendQuery(query).requireSuccess().get("snapshot"));
+      federation.eraseNode(NODE);
+      server.execute("north", "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (6, 'N', 6)");
+      startOnDatabase(federation, "north");
+      forceAdoption(federation, "did not begin with the rows");
+
+      assertThat(queryColumn(federation, "reference")).containsExactly("last", "reused", "3", "6");
+      client.sendQuery(query).requireError(410, "SNAPSHOT_EXPIRED");
     }
   }
 

@@ -166,6 +166,76 @@ class ManagedBackupTest {
     queryOrders().requireError(503, "SOURCE_UNREACHABLE");
   }
 
+  @Test
+  void forcedAdoptionKeepsAnImportOfADroppedId() throws Exception {
+    for (int id = 1; id <= 2; id++) {
+      client.sendAmendment("orders", id, Json.parse("{\"drop\": true}")).requireSuccess();
+    }
+    Path file =
+        Files.writeString(cluster.resolvePath("orders.jsonl"), "{\"id\": 2, \"total\": 21}");
+    cluster.runCommand("import", file.toString()).requireSuccess();
+    cluster.runCommand("cluster", "stop", "mediator-1", "shop").requireSuccess();
+    server.execute(
+        DATABASE, "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (1, 10), (3, 30)");
+    MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
+    requestForcedAdoption();
+    cluster.runUp().requireSuccess();
+
+    assertThat(readOrders().findValuesAsText("total")).containsExactly("21", "30");
+  }
+
+  @Test
+  void backupFromBeforeAForcedMappingDoesNotRestoreItsNode() throws Exception {
+    runBackup().requireSuccess();
+    forceUnit();
+    cluster.runCommand("cluster", "stop", "shop").requireSuccess();
+    MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
+    createEmptyDatabase();
+    cluster.runCommand("restore", "--from", backup.toString(), "shop").requireSuccess();
+    cluster.runCommand("cluster", "start", "shop").requireSuccess();
+
+    Polling.waitUntil(
+        "shop is ready or lacks values",
+        () ->
+            cluster
+                .fetchStatus()
+                .get("shop")
+                .toString()
+                .matches(".*(\"ready\"|lacks the values).*"));
+    queryOrders().requireError(503, "SOURCE_UNREACHABLE");
+  }
+
+  @Test
+  void restoresTheClusterWithTheMappingOfItsBackup() throws Exception {
+    runBackup().requireSuccess();
+    forceUnit();
+    deleteNodes();
+    createEmptyDatabase();
+    runRestore().requireSuccess();
+    cluster
+        .runCommand("cluster", "up", "--config", backup.resolve("federation.yaml").toString())
+        .requireSuccess();
+
+    assertThat(readOrders().findValuesAsText("total")).containsExactly("10", "20");
+  }
+
+  private void forceUnit() throws Exception {
+    cluster.runCommand("cluster", "stop", "mediator-1", "shop").requireSuccess();
+    requestForcedAdoption();
+    Path file = cluster.getDataDirectory().resolve("federation.yaml");
+    JsonNode edited = new YAMLMapper().readTree(Files.readString(file));
+    edited.withObject("/sources/shop/store/options/mapping/orders/fields/total").put("unit", 10);
+    Files.writeString(file, edited.toString());
+    cluster.runCommand("cluster", "up").requireSuccess();
+    assertThat(readOrders().findValuesAsText("total")).containsExactly("100", "200");
+  }
+
+  private void requestForcedAdoption() throws Exception {
+    Files.createFile(
+        Files.createDirectories(cluster.getDataDirectory().resolve("nodes/shop/data"))
+            .resolve("force-adoption"));
+  }
+
   private void createEmptyDatabase() throws Exception {
     copyDatabase("template1", DATABASE);
     server.execute(

@@ -9,6 +9,7 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.raft.CommitLogBackup;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -21,9 +22,11 @@ import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.node.DefinitionFile;
+import io.docfed.source.node.MappingChange;
 import io.docfed.source.node.ShardStorage;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -270,11 +273,15 @@ public final class RestoreCommand implements Callable<Integer> {
    * Fills an embedded store under the backup's schema. It then opens with the backup's federation
    * file and with every later one, but a store cannot go back to an earlier file.
    */
-  private static boolean tryRestoreEarlier(Path file, Federation backedUp, Shard shard, Path path)
-      throws IOException {
+  private static boolean tryRestoreEarlier(
+      Path file, Federation backedUp, Schema schema, Shard shard, Path path) throws IOException {
     Source earlier = backedUp.findSource(shard.source().name());
-    if (earlier == null || earlier.store().getProperties().hasExternalDatabase()) {
+    if (earlier == null) {
       return false;
+    }
+    if (earlier.store().getProperties().hasExternalDatabase()) {
+      return tryRestoreEarlierMapping(
+          file, SourceDefinition.of(backedUp.getSchema(), earlier), schema, shard, path);
     }
     Source placed = earlier.withPlacement(shard.source().ranges(), shard.source().replicaCount());
     try {
@@ -290,6 +297,32 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * Fills a database under the backup's mapping, which the restored commit log has recorded.
+   * Returns false if the current mapping is equal, or only follows renamed tables and columns.
+   */
+  private static boolean tryRestoreEarlierMapping(
+      Path file, SourceDefinition earlier, Schema schema, Shard shard, Path path)
+      throws IOException {
+    if (!MappingChange.exists(earlier, SourceDefinition.of(schema, shard.source()))) {
+      return false;
+    }
+    MappingChange change = new MappingChange(earlier, schema, shard, Deadline.createUnlimited());
+    Shard earlierShard = change.createRecordedShard();
+    try {
+      var _ =
+          StoreProvider.forSource(shard.source())
+              .checkSource(earlier.schema(), earlierShard, false);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR || change.findDifference() != null) {
+        throw e;
+      }
+      return false;
+    }
+    ShardBackup.restore(file, earlier.schema(), earlierShard, path);
+    return true;
+  }
+
   private void restoreNode(
       ClusterConfig config,
       NodeConfig node,
@@ -302,7 +335,8 @@ public final class RestoreCommand implements Callable<Integer> {
       directory.beginRestore();
       Shard shard = SourceNode.getShard(config.federation(), node.node());
       Path file = backup.getShardFile(shard);
-      if (!restoresAllNodes || !tryRestoreEarlier(file, backedUp, shard, path)) {
+      if (!restoresAllNodes
+          || !tryRestoreEarlier(file, backedUp, config.federation().getSchema(), shard, path)) {
         ShardBackup.restore(file, config.federation().getSchema(), shard, path);
       }
     } else {

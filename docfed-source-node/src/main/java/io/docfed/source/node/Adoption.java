@@ -63,7 +63,11 @@ final class Adoption {
   /** The log's head at the last forced adoption, or -1. */
   private long forcedSnapshot = -1;
 
+  /** The log's head when force-adoption last replaced the rows or the mapping, or -1. */
+  private long changedSnapshot = -1;
+
   private boolean isForcedAdoptionPending;
+  private @Nullable ForcedReplay forcedReplay;
 
   Adoption(
       Shard shard,
@@ -114,9 +118,17 @@ final class Adoption {
     }
     byte[] forced = entry.metadata().get(FORCED_PREFIX + shard.getName());
     forcedSnapshot = forced == null ? -1 : Longs.fromByteArray(forced);
+    // The store may have been reopened at an earlier position.
+    forcedReplay = null;
+    changedSnapshot =
+        Math.max(
+            forcedSnapshot, DefinitionCheck.findForcedSnapshot(shard.source(), entry.metadata()));
     isForcedAdoptionPending =
-        forced != null && !commits.isForcedAdoptionRecorded(forcedSnapshot, entry.metadata());
-    if (isForcedAdoptionPending && ownChecksum.equals(COPY_MARKER)) {
+        changedSnapshot >= 0
+            && !commits.isForcedAdoptionRecorded(changedSnapshot, entry.metadata());
+    if (isForcedAdoptionPending
+        && changedSnapshot == forcedSnapshot
+        && ownChecksum.equals(COPY_MARKER)) {
       return Result.DIFFERENT;
     }
     if (entry.checksum() != null) {
@@ -152,7 +164,19 @@ final class Adoption {
 
   /** Returns whether the rows of a forced adoption have replaced those of the import. */
   boolean replacesImport(Commit.Import commit) {
+    return precedesForcedAdoption(commit);
+  }
+
+  boolean precedesForcedAdoption(Commit commit) {
     return commit.getNumber() <= forcedSnapshot;
+  }
+
+  /** Applies an amendment that {@link #precedesForcedAdoption}. */
+  void replayAmendment(ShardData data, Commit.Amendment amendment) {
+    if (forcedReplay == null) {
+      forcedReplay = new ForcedReplay(storage.getSchema(), shard, log, forcedSnapshot, lifetime);
+    }
+    forcedReplay.applyAmendment(data, amendment);
   }
 
   boolean isForceRequested() {
@@ -180,10 +204,17 @@ final class Adoption {
     // A commit would make the rows of an unattached shard visible.
     if (isForcedAdoptionPending && !state.hidesRows(lastCommit)) {
       if (state.showsRows(lastCommit)) {
-        commits.recordForcedAdoption(forcedSnapshot, lifetime);
+        commits.recordForcedAdoption(changedSnapshot, lifetime);
       }
       return false;
     }
+    storage.run(
+        data -> {
+          // No before-images lead back to the rows that the earlier snapshots had.
+          if (data.versions.getOldestSnapshot() < changedSnapshot) {
+            data.versions.applyWithoutCommit(List.of(), changedSnapshot);
+          }
+        });
     Files.deleteIfExists(overrideFile);
     return true;
   }

@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -133,10 +134,26 @@ final class DefinitionCheck {
           ErrorCode.SOURCE_UNREACHABLE,
           "it adopts its new mapping after the stop of " + String.join(", ", outdatedNames));
     }
+    log.putMetadata(
+        formatForcedKey(shard.source(), entry.generation() + 1),
+        Longs.toByteArray(log.commitFence(deadline)),
+        deadline);
     DefinitionRegistry.replaceEntry(
         log,
         metadata,
         entry.createSuccessor(entry.definition().withOptions(own.getMappingOptions()), true, true),
         deadline);
+  }
+
+  /** Returns the log's head when the source's mapping was last forced, or -1. */
+  static long findForcedSnapshot(Source source, Map<String, byte[]> metadata) {
+    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(source, metadata);
+    byte[] snapshot =
+        entry == null ? null : metadata.get(formatForcedKey(source, entry.generation()));
+    return snapshot == null ? -1 : Longs.fromByteArray(snapshot);
+  }
+
+  private static String formatForcedKey(Source source, int generation) {
+    return CommitLog.WRITE_ONCE_PREFIX + "forced-mapping/" + source.name() + "/" + generation;
   }
 }

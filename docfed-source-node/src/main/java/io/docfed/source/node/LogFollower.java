@@ -331,6 +331,10 @@ final class LogFollower implements Runnable, AutoCloseable {
     state.setApplying(true);
     try {
       return switch (commits.getFirst()) {
+        case Commit.Amendment amendment when adoption.precedesForcedAdoption(amendment) -> {
+          storage.run(data -> adoption.replayAmendment(data, amendment));
+          yield 1;
+        }
         case Commit.Amendment _ -> {
           ReplayBatch batch = ReplayBatch.collectPrefix(commits);
           storage.run(batch::applyTo);

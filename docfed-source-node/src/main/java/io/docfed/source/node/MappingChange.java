@@ -80,7 +80,8 @@ public final class MappingChange {
     }
   }
 
-  private @Nullable String findDifference() {
+  /** Returns what the edit changes, or null if it keeps all values. */
+  public @Nullable String findDifference() {
     List<FragmentMapping> before;
     List<FragmentMapping> after;
     try {
@@ -140,17 +141,20 @@ public final class MappingChange {
         SourceDefinition.of(schema, shard.source()).getMappingOptions().get(key));
   }
 
-  /** Reads the rows under both mappings. */
-  private @Nullable String compareDatabases() {
-    StoreProvider provider = StoreProvider.forSource(shard.source());
+  /** Returns the recorded definition's shard, with the edited options for the connection. */
+  public Shard createRecordedShard() {
     Map<String, Object> options = new HashMap<>(shard.source().store().options());
     options.keySet().removeAll(SourceDefinition.MAPPING_OPTIONS);
     options.putAll(recorded.getMappingOptions());
-    Shard recordedShard =
-        new Shard(shard.index(), recorded.withOptions(options).source(), shard.number());
+    return new Shard(shard.index(), recorded.withOptions(options).source(), shard.number());
+  }
+
+  /** Reads the rows under both mappings. */
+  private @Nullable String compareDatabases() {
+    StoreProvider provider = StoreProvider.forSource(shard.source());
     Store before;
     try {
-      before = provider.openReadOnly(recorded.schema(), recordedShard);
+      before = provider.openReadOnly(recorded.schema(), createRecordedShard());
     } catch (DocfedException e) {
       throwIfUnreachable(e);
       // The owner has renamed a table or a column, and the store verifies its rows after such DDL.

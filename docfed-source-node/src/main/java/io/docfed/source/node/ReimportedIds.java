@@ -1,0 +1,107 @@
+package io.docfed.source.node;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Document;
+import io.docfed.source.store.BulkLoad;
+import io.docfed.source.wire.DocumentDecoder;
+import io.docfed.source.wire.LoggedImport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the ids that a shard has imported after an amendment had deleted rows of them. */
+final class ReimportedIds {
+  private final Schema schema;
+  private final Shard shard;
+  private final CommitLog log;
+  private final Deadline deadline;
+  private final Set<DocumentId> deletedIds = new HashSet<>();
+  private final Map<DocumentId, Long> importNumbersById = new HashMap<>();
+
+  private ReimportedIds(Schema schema, Shard shard, CommitLog log, Deadline deadline) {
+    this.schema = schema;
+    this.shard = shard;
+    this.log = log;
+    this.deadline = deadline;
+  }
+
+  /** Returns the number of each such id's last import up to snapshot. */
+  static Map<DocumentId, Long> collect(
+      Schema schema, Shard shard, CommitLog log, long snapshot, Deadline deadline) {
+    ReimportedIds ids = new ReimportedIds(schema, shard, log, deadline);
+    for (LogPosition position = LogPosition.START; position.number() < snapshot; ) {
+      CommitPage page = log.readCommits(shard.getName(), position, deadline);
+      page.commits().stream()
+          .filter(commit -> commit.getNumber() <= snapshot)
+          .forEach(ids::addCommit);
+      position = page.position();
+    }
+    return ids.importNumbersById;
+  }
+
+  private void addCommit(Commit commit) {
+    if (commit instanceof Commit.Amendment amendment && onlyDeletesRows(amendment)) {
+      deletedIds.add(amendment.documentId());
+    } else if (commit instanceof Commit.Amendment amendment) {
+      deletedIds.remove(amendment.documentId());
+    } else if (commit instanceof Commit.Import imported
+        && !deletedIds.isEmpty()
+        && !AdoptionCommits.isAdoption(imported)
+        && !RowAttachment.isAttachment(imported)) {
+      addImport(imported);
+    }
+  }
+
+  private static boolean onlyDeletesRows(Commit.Amendment amendment) {
+    return Iterables.all(
+        amendment.changes(),
+        part -> part.change().rows().stream().allMatch(row -> row.after() == null));
+  }
+
+  private void addImport(Commit.Import imported) {
+    byte[] manifest = imported.manifestsByShard().get(shard.getName());
+    if (manifest == null) {
+      return;
+    }
+    LoggedImport logged = LoggedImport.tryDecode(manifest);
+    if (logged == null) {
+      // The log has only the bounds of the ids, so no row within them may be deleted.
+      deletedIds.stream()
+          .filter(imported.idBounds()::contains)
+          .forEach(id -> importNumbersById.put(id, imported.getNumber()));
+      return;
+    }
+    BulkLoad collector =
+        new BulkLoad() {
+          @Override
+          public void add(Document document) {
+            if (deletedIds.remove(document.id())) {
+              importNumbersById.put(document.id(), imported.getNumber());
+            }
+          }
+
+          @Override
+          public void finish() {}
+
+          @Override
+          public void close() {}
+        };
+    DocumentDecoder decoder = new DocumentDecoder(schema, shard.source(), collector);
+    logged.readLoad(
+        log,
+        imported.importId(),
+        shard.getName(),
+        deadline,
+        chunk -> decoder.readChunk(chunk.documents()));
+    var _ = decoder.finish();
+  }
+}
