@@ -8,8 +8,8 @@
 
 **Cause.** `MappingChange` compares only the current database, and no commit records the field's values. `TableChecksums` verifies the dump with the earlier columns, and then starts a new sum.
 
-**Fix.** None yet. `AdoptionCommits` should record the field's values, as it does for an appended field.
+**Fix.** `AdoptionCommits` records the field's values before the edit takes effect, as it does for an appended field.
 
-**Test.** The script of this name in `docfed-system-tests/src/test/known-issues`, which is expected to fail.
+**Test.** `ManagedBackupTest.databaseMustHoldTheValuesOfAReplacedConstant`.
 
-**Cost.** None.
+**Cost.** A scan of the field. Until the edit takes effect, the source refuses to change it, and to create, move or drop documents.

@@ -219,6 +219,38 @@ class ManagedBackupTest {
     assertThat(readOrders().findValuesAsText("total")).containsExactly("10", "20");
   }
 
+  @Test
+  void databaseMustHoldTheValuesOfAReplacedConstant() throws Exception {
+    Path file = cluster.getDataDirectory().resolve("federation.yaml");
+    JsonNode edited = new YAMLMapper().readTree(Files.readString(file));
+    edited.withObject("/fields").put("memo", "VARCHAR?");
+    edited.withObject("/sources/shop").put("view", "SELECT id, total, memo FROM orders");
+    ObjectNode fields = edited.withObject("/sources/shop/store/options/mapping/orders/fields");
+    fields.putObject("memo").put("constant", "none");
+    Files.writeString(file, edited.toString());
+    cluster.runCommand("cluster", "up").requireSuccess();
+    cluster.runCommand("cluster", "stop", "shop").requireSuccess();
+    copyDatabase(DATABASE, "unfilled");
+    server.execute(DATABASE, "SET docfed.writer = on; UPDATE orders SET memo = 'none'");
+    fields.put("memo", "memo");
+    Files.writeString(file, edited.toString());
+    cluster.runCommand("cluster", "up").requireSuccess();
+    assertThat(readOrders().findValuesAsText("memo")).containsExactly("none", "none");
+
+    cluster.runCommand("cluster", "stop", "shop").requireSuccess();
+    copyDatabase("unfilled", DATABASE);
+    cluster.runCommand("cluster", "start", "shop").requireSuccess();
+    Polling.waitUntil(
+        "shop is ready or lacks values",
+        () ->
+            cluster
+                .fetchStatus()
+                .get("shop")
+                .toString()
+                .matches(".*(\"ready\"|lacks the values).*"));
+    queryOrders().requireError(503, "SOURCE_UNREACHABLE");
+  }
+
   private void forceUnit() throws Exception {
     cluster.runCommand("cluster", "stop", "mediator-1", "shop").requireSuccess();
     requestForcedAdoption();

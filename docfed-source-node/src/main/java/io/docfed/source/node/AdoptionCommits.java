@@ -15,6 +15,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,22 +108,31 @@ final class AdoptionCommits {
   }
 
   /**
-   * Records this shard's values of the appended fields and the newly selected rows, and returns
-   * whether all shards of the source have. Every replica must refuse the changes that {@link
-   * Visibility} does.
+   * Records this shard's values of the appended fields, the replaced constants and the newly
+   * selected rows, and returns whether all shards of the source have. Every replica must refuse the
+   * changes that {@link Visibility} does.
    */
-  boolean tryRecordEdit(SourceViews registered, List<Shard> sourceShards, Deadline deadline) {
+  boolean tryRecordEdit(SourceDefinition inEffect, List<Shard> sourceShards, Deadline deadline) {
     Source source = shard.source();
     if (source.readOnly() || !source.store().getProperties().hasExternalDatabase()) {
       return true;
     }
+    SourceViews registered = SourceViews.of(inEffect.source());
     Widening widening = new Widening(registered, SourceViews.of(source));
-    return tryRecordValues(listAppendedFields(source, registered), null, sourceShards, deadline)
+    return tryRecordValues("", listAppendedFields(source, registered), null, sourceShards, deadline)
+        && tryRecordValues(
+            "constant-",
+            MappingChange.listReplacedConstants(inEffect, SourceDefinition.of(schema, source)),
+            null,
+            sourceShards,
+            deadline)
         && (storage.call(data -> data.store.refusesUnselectedRows())
-            || tryRecordValues(widening.listAffectedFields(), widening, sourceShards, deadline));
+            || tryRecordValues(
+                "", widening.listAffectedFields(), widening, sourceShards, deadline));
   }
 
   private boolean tryRecordValues(
+      String namePrefix,
       List<Field> fields,
       @Nullable Widening widening,
       List<Shard> sourceShards,
@@ -134,7 +144,9 @@ final class AdoptionCommits {
     if (widening != null) {
       widening.write(description);
     }
-    String name = Hashing.farmHashFingerprint64().hashBytes(description.toByteArray()).toString();
+    String name =
+        namePrefix
+            + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray()).toString();
     if (!isRecorded(shard, name, log.readMetadata(deadline))) {
       if (!state.isReady()) {
         return false;

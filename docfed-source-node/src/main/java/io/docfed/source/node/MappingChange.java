@@ -14,6 +14,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
@@ -114,6 +115,30 @@ public final class MappingChange {
       }
     }
     return needsScan ? compareDatabases() : null;
+  }
+
+  /** Returns the fields of a managed source whose constant the edit replaces by a column. */
+  static List<Field> listReplacedConstants(SourceDefinition recorded, SourceDefinition edited) {
+    if (!exists(recorded, edited)) {
+      return List.of();
+    }
+    List<Field> remaining = listConstantFields(edited);
+    return listConstantFields(recorded).stream()
+        .filter(field -> !remaining.contains(field))
+        .toList();
+  }
+
+  private static List<Field> listConstantFields(SourceDefinition definition) {
+    try {
+      return FragmentMapping.readAll(definition.schema(), definition.source()).stream()
+          .flatMap(fragment -> fragment.fields().stream())
+          .filter(FieldMapping::isConstant)
+          .map(FieldMapping::getField)
+          .toList();
+    } catch (DocfedException _) {
+      // A store may have its own syntax.
+      return List.of();
+    }
   }
 
   /** Allows added codes. */

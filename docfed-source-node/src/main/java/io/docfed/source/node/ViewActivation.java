@@ -167,9 +167,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
         && !steps
             .adoptionCommits()
             .tryRecordEdit(
-                SourceViews.of(Objects.requireNonNull(inEffect).source()),
-                federation.getShards(source),
-                lifetime)) {
+                Objects.requireNonNull(inEffect), federation.getShards(source), lifetime)) {
       return false;
     }
     if (entry == null || isEdited) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isAttachmentPending whether that commit is still to come
  * @param inEffect the source as every mediator knows it, or null until the log has recorded it
  * @param narrowerViews the views of inEffect, if the node's own definition is wider
+ * @param replacedConstants the fields that have a constant in inEffect, and a column in source
  * @param earlierCapabilities allows what mediators planned before an edit removed a capability
  */
 record Visibility(
@@ -32,6 +33,7 @@ record Visibility(
     boolean isAttachmentPending,
     @Nullable Source inEffect,
     @Nullable SourceViews narrowerViews,
+    List<Field> replacedConstants,
     @Nullable CapabilityCheck earlierCapabilities) {
   static Visibility create(
       SourceDefinition own,
@@ -45,6 +47,7 @@ record Visibility(
         isAttachmentPending,
         inEffect == null ? null : inEffect.source(),
         inEffect == null || inEffect.covers(own) ? null : SourceViews.of(inEffect.source()),
+        inEffect == null ? List.of() : MappingChange.listReplacedConstants(inEffect, own),
         earlierCapabilities);
   }
 
@@ -81,7 +84,8 @@ record Visibility(
     }
     List<Field> appendedFields = AdoptionCommits.listAppendedFields(source, narrowerViews);
     for (RowChange row : change.rows()) {
-      if (!appendedFields.isEmpty() && mayChangeValues(row, appendedFields)) {
+      if ((!appendedFields.isEmpty() && mayChangeValues(row, appendedFields))
+          || (!replacedConstants.isEmpty() && mayChangeValues(row, replacedConstants))) {
         throw createRefusal();
       }
       if (row.before() != null && isNewlySelected(row.fragmentIndex(), row.before())) {
