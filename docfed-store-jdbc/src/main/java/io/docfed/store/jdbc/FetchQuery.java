@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * that counts rows if a block is truncated.
  *
  * <p>A small result comes in one round trip. A large one comes through a cursor, which is closed
- * once the result is full. For one use.
+ * once the result is full. The driver buffers rows of any size, so the server omits the texts that
+ * cannot fit the result. For one use.
  */
 final class FetchQuery {
   private static final int MAX_ROWS_WITHOUT_CURSOR = 4096;
@@ -45,6 +47,11 @@ final class FetchQuery {
 
   private final List<RowProjection> projections;
   private final Sql idRelation;
+
+  /** By value column of the statement, whether it counts towards the limit of text bytes. */
+  private final List<Boolean> isTextByColumn;
+
+  private final boolean hasTexts;
 
   /**
    * By block, which is a document's index times the projection count, plus a projection's index.
@@ -64,6 +71,19 @@ final class FetchQuery {
     idMapping = scope.tables().getFirst().getMapping().ids();
     ids = idMapping.toExternalIds(fetch.ids().subtract(scope.options().excludedIds()));
     projections = fetch.projections();
+    isTextByColumn =
+        projections.stream()
+            .flatMap(
+                projection ->
+                    projection.fields().stream()
+                        .map(
+                            field ->
+                                scope
+                                    .getTable(projection.getFragment())
+                                    .getField(field)
+                                    .isVerbatimText()))
+            .toList();
+    hasTexts = isTextByColumn.contains(true);
     idRelation =
         Sql.of(
             "unnest({}) WITH ORDINALITY t(id, n)",
@@ -77,7 +97,7 @@ final class FetchQuery {
       return null;
     }
     return new ReadStatement<>(
-        Sql.of("{} LIMIT {}", selectBlocks(this::selectRows), MAX_ROWS_WITHOUT_CURSOR),
+        Sql.of("{} LIMIT {}", selectResult(), MAX_ROWS_WITHOUT_CURSOR),
         true,
         ReadStatement.classifySize(ids.size()),
         rows -> {
@@ -95,12 +115,52 @@ final class FetchQuery {
     this.connection = connection;
     // The driver uses a cursor only in a transaction, which the pool rolls back.
     connection.setAutoCommit(false);
-    try (PreparedStatement statement = selectBlocks(this::selectRows).prepare(connection)) {
+    try (PreparedStatement statement = selectResult().prepare(connection)) {
       statement.setFetchSize(CURSOR_ROW_COUNT);
       try (ResultSet rows = statement.executeQuery()) {
         return readResult(rows);
       }
     }
+  }
+
+  /**
+   * Selects the block and the values of each row. If there are texts, a last column tells whether
+   * the row has them. They are NULL in a row beyond maxRows, and once the result must be full.
+   */
+  private Sql selectResult() {
+    if (!hasTexts) {
+      return selectBlocks(this::selectRows);
+    }
+    StringJoiner names = new StringJoiner(", ");
+    StringJoiner values = new StringJoiner(", ");
+    StringJoiner textBytes = new StringJoiner(" + ");
+    for (int i = 0; i < isTextByColumn.size(); i++) {
+      String name = "v" + i;
+      names.add(name);
+      values.add(isTextByColumn.get(i) ? "CASE WHEN has_texts THEN " + name + " END" : name);
+      if (isTextByColumn.get(i)) {
+        textBytes.add("coalesce(octet_length(" + name + "), 0)");
+      }
+    }
+    return Sql.of(
+        "SELECT block, {}, has_texts FROM (SELECT *, is_needed AND coalesce(sum({}) FILTER (WHERE is_needed)"
+            + " OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), 0) <= {} AS has_texts"
+            + " FROM ({}) f(block, {}, is_needed)) f",
+        values.toString(),
+        textBytes.toString(),
+        Sql.bindLong(fetch.maxBytes()),
+        selectBlocks(this::selectFlaggedRows),
+        names.toString());
+  }
+
+  /** Adds a column that is false in the row beyond maxRows. */
+  private Sql selectFlaggedRows(int projectionIndex) {
+    RowProjection projection = projections.get(projectionIndex);
+    return Sql.of(
+        "(SELECT p.*, {} <= {} FROM {} p)",
+        projection.getFragment().isHeader() ? "1" : "row_number() OVER (ROWS UNBOUNDED PRECEDING)",
+        Sql.bindLong(projection.maxRows()),
+        selectRows(projectionIndex));
   }
 
   /**
@@ -201,6 +261,10 @@ final class FetchQuery {
     MappedTable table = scope.getTable(projection.getFragment());
     int rowCount = 0;
     while (nextBlock == block && rowCount < projection.maxRows() && !result.isFull()) {
+      verify(
+          !hasTexts || rows.getBoolean(FIRST_VALUE_INDEX + isTextByColumn.size()),
+          "a row of block %s lacks its texts",
+          block);
       table.encodeRow(projection.fields(), rows, firstIndex, result.getData());
       rowCount++;
       advance(rows);

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Forwards loopback connections to a port, and can drop the bytes of the established ones. */
 final class TcpRelay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> blackholedSockets = ConcurrentHashMap.newKeySet();
+  private final AtomicLong byteCount = new AtomicLong();
 
   TcpRelay(int targetPort) throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(targetPort));
@@ -21,6 +23,11 @@ final class TcpRelay implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  /** Returns the number of bytes received in both directions. */
+  long getByteCount() {
+    return byteCount.get();
   }
 
   void blackholeConnections() {
@@ -45,6 +52,7 @@ final class TcpRelay implements AutoCloseable {
     byte[] buffer = new byte[8192];
     try {
       for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
+        byteCount.addAndGet(length);
         if (!blackholedSockets.contains(input)) {
           output.getOutputStream().write(buffer, 0, length);
         }

@@ -21,6 +21,13 @@ public interface SqlField {
   /** Returns the SQL type of {@link #getValue}. */
   String getValueType();
 
+  /**
+   * Returns whether {@link #getValue} is a text of any length, which is read without conversion.
+   */
+  default boolean isVerbatimText() {
+    return false;
+  }
+
   /** Returns an expression that orders and groups like the stored values. */
   default Sql getSortKey(String alias) {
     return Sql.of("{}", getValue(alias));

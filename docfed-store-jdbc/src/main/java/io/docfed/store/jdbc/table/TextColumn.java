@@ -45,6 +45,11 @@ class TextColumn extends MappedColumn {
     return "text";
   }
 
+  @Override
+  public boolean isVerbatimText() {
+    return !mapping.hasCodes() && mapping.getDateFormat() == null;
+  }
+
   /** Names a collation only where needed, because an index serves only its own. */
   String getOrderedValue(String alias) {
     return getValue(alias) + (isPlainText && column.hasCodePointOrder() ? "" : " COLLATE \"C\"");
@@ -132,8 +137,7 @@ class TextColumn extends MappedColumn {
   @Override
   public void encodeValue(ResultSet row, int index, Field field, ByteWriter output)
       throws SQLException {
-    byte[] bytes =
-        mapping.hasCodes() || mapping.getDateFormat() != null ? null : row.getBytes(index);
+    byte[] bytes = isVerbatimText() ? row.getBytes(index) : null;
     if (bytes == null || bytes.length > Values.MAX_STRING_BYTES) {
       super.encodeValue(row, index, field, output);
     } else {
