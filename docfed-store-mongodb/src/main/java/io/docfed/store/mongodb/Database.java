@@ -74,6 +74,8 @@ final class Database implements AutoCloseable {
   /** For the writer, reads of the journal and cancellations, which need no permit of the gate. */
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
+  final ScanBatches scanBatches = new ScanBatches();
+
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
 
   /**

@@ -37,6 +37,7 @@ final class ImportStaging {
   private static final String LOAD = "load";
   private static final String ROW = "row";
   private static final int BATCH_SIZE = 2000;
+  private static final int MAX_PENDING_BYTES = 8 << 20;
 
   private final Database database;
   private final List<MappedFragment> fragments;
@@ -167,6 +168,10 @@ final class ImportStaging {
     private final BsonObjectId loadId = new BsonObjectId();
     private final Map<String, List<BsonDocument>> pendingByCollection = new HashMap<>();
     private final Map<String, OwnerValidator> validatorsByCollection = new HashMap<>();
+
+    /** The estimated size of the rows that were added since all collections were last flushed. */
+    private long pendingByteCount;
+
     private boolean finished;
 
     Load(String importId) {
@@ -191,6 +196,10 @@ final class ImportStaging {
                   ROW,
                   fragment.createDocument(
                       document.id(), row, path -> refusesNull(fragment, path))));
+          pendingByteCount += row.estimateBytes();
+          if (pendingByteCount >= MAX_PENDING_BYTES) {
+            flushPendingRecords();
+          }
         }
       }
       enqueue(side.getStagedIdsName(importId), record);
@@ -198,7 +207,7 @@ final class ImportStaging {
 
     @Override
     public void finish() {
-      pendingByCollection.forEach(this::insert);
+      flushPendingRecords();
       database.run(
           () ->
               database
@@ -234,6 +243,11 @@ final class ImportStaging {
               fragment.collectionName(),
               _ -> database.call(() -> new OwnerValidator(database, fragment)))
           .refusesNull(path);
+    }
+
+    private void flushPendingRecords() {
+      pendingByCollection.forEach(this::insert);
+      pendingByteCount = 0;
     }
 
     private void enqueue(String collectionName, BsonDocument record) {

@@ -383,7 +383,7 @@ final class ManagedMongoStore extends MongoStore {
       Stream<ScannedRow> rows = super.scanRows(removeHiddenIds(scan));
       boolean needsVersion = scan.fields().contains(Schema.VERSION_FIELD);
       Iterator<List<ScannedRow>> batches =
-          Iterators.partition(
+          ScanBatches.partitionRows(
               rows.iterator(), Math.clamp(scan.expectedRowCount(), 1, VERSION_BATCH_SIZE));
       return Streams.stream(
               Iterators.concat(

@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * that is running.
  */
 abstract class MongoScanner implements RowScanner {
-  private static final int MIN_BATCH_SIZE = 101;
-  private static final int MAX_BATCH_SIZE = 10_000;
 
   /** MongoDB's limit on an operation's timeout is about 24 days. */
   private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(1);
@@ -82,12 +80,19 @@ abstract class MongoScanner implements RowScanner {
                 FilterTranslator.translate(fragment, scan, database.getSource().readOnly()))
             .projection(fragment.createProjection(fields))
             .sort(scan.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
-            .batchSize(Math.clamp(scan.expectedRowCount() + 1L, MIN_BATCH_SIZE, MAX_BATCH_SIZE))
+            .batchSize(database.scanBatches.chooseBatchSize(scan))
             .cursor();
+    ScanBatches.LengthRecorder lengths = database.scanBatches.new LengthRecorder(scan);
     return Streams.stream(
             Iterators.concat(
                 Iterators.transform(
-                    cursor, document -> fragment.readRows(document, fields).iterator())))
+                    cursor,
+                    document -> {
+                      List<ScannedRow> rows = fragment.readRows(document, fields);
+                      lengths.addDocument(rows);
+                      return rows.iterator();
+                    })))
+        .onClose(lengths::publishLengths)
         .onClose(cursor::close);
   }
 
