@@ -109,7 +109,7 @@ public final class ClientServer implements AutoCloseable {
     Schema schema = federation.getSchema();
     ClusterMonitor cluster = new ClusterMonitor(federation, mediator.commitLog(), sourcePeers);
     cluster.registerGauges(metrics);
-    ViewEndpoint viewEndpoint = new ViewEndpoint(views);
+    ViewEndpoint viewEndpoint = new ViewEndpoint(federation, views);
     viewEndpoint.registerGauges(metrics);
     WarmUp warmUp =
         new WarmUp(

@@ -74,6 +74,20 @@ class AccessControlTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void omitsCountersIfAPartitioningFieldIsHidden() {
+    String definition = "{\"role\": \"analyst\", \"hidden_fields\": [\"%s\"]}";
+    for (String field : List.of("region", "total")) {
+      ApiClient client =
+          new ApiClient(cluster.server, cluster.createUser("counter", definition.formatted(field)));
+      boolean showsCounters = field.equals("total");
+      assertThat(client.get("/v1/metrics").status()).isEqualTo(showsCounters ? 200 : 403);
+      assertThat(client.get("/v1/cluster").getOk().findValues("served_request_count"))
+          .isNotEmpty()
+          .matches(counts -> counts.stream().anyMatch(JsonNode::isNumber) == showsCounters);
+    }
+  }
+
   private static ApiClient.Answer call(ApiClient client, OpenApi.Operation operation) {
     return client.send(
         operation.method(),

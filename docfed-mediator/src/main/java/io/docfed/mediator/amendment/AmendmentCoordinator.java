@@ -144,7 +144,7 @@ public final class AmendmentCoordinator implements AmendmentService {
             SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
             LogHead head = log.readHead(call.getDeadline());
             PendingAmendment.Result result =
-                queues.run(new PendingAmendment(request, guard, head, forwarded.epoch(), reader));
+                runAmendment(new PendingAmendment(request, guard, head, forwarded.epoch(), reader));
             // After this refusal the sender runs its own copy, which an abort would fence.
             return Forwarder.encodeOutcome(
                 result instanceof PendingAmendment.Refused(DocfedException error)
@@ -269,7 +269,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return resolveResult(request, queues.run(amendment));
+    return resolveResult(request, runAmendment(amendment));
   }
 
   /**
@@ -311,6 +311,15 @@ public final class AmendmentCoordinator implements AmendmentService {
       draft.checkPreconditions(request, guard);
       draft.readItems(List.of(request));
     }
+  }
+
+  /** Returns the result as the amendment's user may see it. */
+  private PendingAmendment.Result runAmendment(PendingAmendment amendment) {
+    PendingAmendment.Result result = queues.run(amendment);
+    return result instanceof PendingAmendment.Refused(DocfedException error)
+        ? new PendingAmendment.Refused(
+            amendment.guard.redactRefusal(amendment.request.id(), error, context.federation()))
+        : result;
   }
 
   private AmendmentOutcome resolveResult(AmendmentRequest request, PendingAmendment.Result result) {

@@ -112,7 +112,7 @@ final class BatchWriter {
               writer.prepareUploaded(
                   federation.getShard(source, id), id, parts, snapshot, deadline));
         });
-    calls.awaitAll();
+    calls.awaitWrites();
     return members;
   }
 
@@ -128,7 +128,7 @@ final class BatchWriter {
             calls.add(
                 source,
                 writer.prepare(federation.getShard(source, id), List.of(), snapshot, deadline)));
-    calls.awaitAll();
+    calls.awaitWrites();
   }
 
   private ShardChange createChange(Source source, List<RowChange> rows) {

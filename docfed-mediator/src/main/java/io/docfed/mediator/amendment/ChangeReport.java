@@ -12,6 +12,7 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.MemoryReservation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -104,7 +105,11 @@ final class ChangeReport {
     json.writeNumberField("snapshot", snapshot.number());
     json.writeObjectField("version", header == null ? null : header.get(Schema.VERSION_FIELD));
     PreviewSink sink = new PreviewSink(new ChangeArray(json));
-    draft.previewChanges(request, guard, sink);
+    try {
+      draft.previewChanges(request, guard, sink);
+    } catch (DocfedException e) {
+      throw guard.redactRefusal(request.id(), e, context.federation());
+    }
     sink.finishArray();
     json.writeEndObject();
     json.flush();

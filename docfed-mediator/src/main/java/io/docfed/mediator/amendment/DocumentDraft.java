@@ -210,6 +210,7 @@ final class DocumentDraft {
     if (before != null && after != null) {
       guard.checkResult(id, readFilterValues(guard).applyTo(after));
     }
+    guard.checkRowSize(schema.getHeader(), before, after);
     Set<Source> joinedSources = checkOrphanRows(request, guard, before, after);
     StoredHeader result =
         router.routeHeader(
@@ -222,7 +223,7 @@ final class DocumentDraft {
             });
     RowChange headerChange = new RowChange(Schema.HEADER_INDEX, before, after);
     switch (request.operation()) {
-      case AmendmentRequest.Update update -> applyEdits(update, headerChange, sink);
+      case AmendmentRequest.Update update -> applyEdits(update, guard, headerChange, sink);
       case AmendmentRequest.Create create ->
           create
               .items()
@@ -263,7 +264,10 @@ final class DocumentDraft {
   }
 
   private void applyEdits(
-      AmendmentRequest.Update update, RowChange headerChange, ChangeRouter.Sink sink) {
+      AmendmentRequest.Update update,
+      PolicyGuard guard,
+      RowChange headerChange,
+      ChangeRouter.Sink sink) {
     List<RowChange> changes = new ArrayList<>();
     update
         .edits()
@@ -272,6 +276,10 @@ final class DocumentDraft {
               router.checkWritable(collection.getKeyField());
               edits.forEach((key, edit) -> changes.addAll(editItem(collection, key, edit)));
             });
+    changes.forEach(
+        change ->
+            guard.checkRowSize(
+                schema.getFragment(change.fragmentIndex()), change.before(), change.after()));
     changes.forEach(change -> router.routeItem(headerChange, change, sink));
     evictItems(headerChange, update.edits(), sink);
     for (RowChange change : changes) {
@@ -300,10 +308,13 @@ final class DocumentDraft {
             .map(copy -> new RowChange(collection.index(), copy, null))
             .toList();
     if (edit.patch() != null || deletes.isEmpty()) {
-      throw new DocfedException(
+      String problem =
+          " hold an item of %s with %s; delete it first"
+              .formatted(collection, Refusals.describeKey(collection, key));
+      throw RedactableRefusal.createNamingSources(
           ErrorCode.SOURCE_ERROR,
-          "two of the sources %s hold an item of %s with %s; delete it first"
-              .formatted(holders, collection, Refusals.describeKey(collection, key)));
+          "two of the sources " + holders + problem,
+          "two sources" + problem);
     }
     return deletes;
   }

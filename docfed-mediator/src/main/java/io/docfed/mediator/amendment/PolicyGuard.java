@@ -6,6 +6,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -13,9 +14,14 @@ import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.planner.sql.DocumentAccess;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies a user's {@link AccessPolicy} to amendments and their history. */
 final class PolicyGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(PolicyGuard.class);
+
   private final Schema schema;
   private final AccessPolicy policy;
   private final DocumentAccess access;
@@ -51,6 +57,30 @@ final class PolicyGuard {
 
   boolean hidesPlacement(Federation federation) {
     return access.hidesPlacement(federation.getPartitioningFields());
+  }
+
+  /** Returns the error as the user may see it. A source's reason that is omitted is logged. */
+  DocfedException redactRefusal(DocumentId id, DocfedException error, Federation federation) {
+    if (!(error instanceof RedactableRefusal refusal) || policy.isUnrestricted()) {
+      return error;
+    }
+    if (refusal.disclosure == RedactableRefusal.Disclosure.STORED_VALUES) {
+      LOG.info(
+          "a source refused changes to document {}: {}",
+          id,
+          error.getMessage().replaceAll("\\p{Cntrl}", " "));
+    } else if (!hidesPlacement(federation)) {
+      return error;
+    }
+    return new DocfedException(error.getCode(), refusal.redactedMessage);
+  }
+
+  /** Must precede the check of the whole row's size, whose outcome depends on hidden texts. */
+  void checkRowSize(Fragment fragment, @Nullable Row before, @Nullable Row after) {
+    if (before != null && after != null && !policy.hiddenFields().isEmpty()) {
+      DocumentValidator.checkVisibleRowSize(
+          fragment, access.getVisibleFields(fragment), before, after);
+    }
   }
 
   /** A user cannot put a document where they could not see it. */

@@ -54,6 +54,6 @@ final class PreviewTrial implements ChangeRouter.Sink {
                         List.of(new DocumentChange(id, rows)),
                         snapshot,
                         Deadline.after(PageFetcher.CALL_TIMEOUT))));
-    calls.awaitAll();
+    calls.awaitWrites();
   }
 }

@@ -27,7 +27,9 @@ final class Refusals {
   }
 
   static DocfedException readOnly(Source source) {
-    return createInvalid("source " + source + " is read-only, and its data cannot be amended");
+    String problem = " is read-only, and its data cannot be amended";
+    return RedactableRefusal.createNamingSources(
+        ErrorCode.INVALID_REQUEST, "source " + source + problem, "a source" + problem);
   }
 
   static String describeDocument(Schema schema, DocumentId id) {

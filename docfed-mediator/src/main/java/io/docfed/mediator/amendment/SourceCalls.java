@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 
 /**
  * Concurrent calls to sources, which fail together with one error that names all unreachable ones.
@@ -25,6 +26,16 @@ final class SourceCalls<T> {
   /** Returns the results in order. A timeout counts as unreachable: an amendment never gets 504. */
   @CanIgnoreReturnValue
   List<T> awaitAll() {
+    return awaitResults(UnaryOperator.identity());
+  }
+
+  /** Like {@link #awaitAll}, for prepares and trials, whose errors may quote stored values. */
+  void awaitWrites() {
+    awaitResults(RedactableRefusal::wrapSourceError);
+  }
+
+  @CanIgnoreReturnValue
+  private List<T> awaitResults(UnaryOperator<DocfedException> wrapError) {
     List<T> results = new ArrayList<>();
     List<String> unreachable = new ArrayList<>();
     String reason = "";
@@ -37,7 +48,7 @@ final class SourceCalls<T> {
         }
         if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE
             && failure.getCode() != ErrorCode.TIMEOUT) {
-          throw failure;
+          throw wrapError.apply(failure);
         }
         unreachable.add(sources.get(i).name());
         reason = failure.getMessage();

@@ -63,6 +63,10 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   final List<String> queriedSources = new CopyOnWriteArrayList<>();
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
+
+  /** If set, every prepare and every trial fails with it. */
+  volatile DocfedException refusal;
+
   private final CommitLog log;
   private final Set<String> prepared = ConcurrentHashMap.newKeySet();
   private final Map<RowId, NavigableMap<Object, List<Version>>> versions = new HashMap<>();
@@ -191,15 +195,19 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       prepared.add(shard.getName() + "/" + change.id());
       largestPrepareRowCount.accumulateAndGet(change.rows().size(), Math::max);
     }
-    return CompletableFuture.completedFuture(null);
+    return answerWrite();
   }
 
   @Override
   public CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
-    return unreachable.contains(shard.source().name())
-        ? failUnreachable(shard)
-        : CompletableFuture.completedFuture(null);
+    return unreachable.contains(shard.source().name()) ? failUnreachable(shard) : answerWrite();
+  }
+
+  private CompletableFuture<Void> answerWrite() {
+    return refusal == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(refusal);
   }
 
   @Override

@@ -40,7 +40,7 @@ class RowSizeTest extends AmendmentFixture {
     commit("'set': {'text_8': 'small'}");
   }
 
-  private static String formatFields(int count, String format) {
+  static String formatFields(int count, String format) {
     return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
   }
 }

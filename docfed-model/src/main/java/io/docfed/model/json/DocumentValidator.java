@@ -6,6 +6,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -32,6 +33,9 @@ public final class DocumentValidator {
 
   /** For a row that is already larger, of which a commit holds one copy and the changed values. */
   private static final int MAX_ADOPTED_ROW_TEXT_BYTES = 14 << 20;
+
+  /** What a user may write into a row, however many of its texts are hidden. */
+  private static final int MIN_VISIBLE_TEXT_BYTES = 1 << 19;
 
   private final Federation federation;
 
@@ -84,23 +88,49 @@ public final class DocumentValidator {
   /** Throws LIMIT_EXCEEDED if the row is, or grows, too large for a later amendment. */
   public static void checkRowSize(Fragment fragment, @Nullable Row before, Row after) {
     // A character has at most three bytes, so most rows need no count.
-    if (3 * measureText(fragment, after, String::length) <= MAX_ROW_TEXT_BYTES) {
+    if (3 * measureText(fragment.fields(), after, String::length) <= MAX_ROW_TEXT_BYTES) {
       return;
     }
-    long byteCount = measureText(fragment, after, Utf8::encodedLength);
-    long oldByteCount = before == null ? 0 : measureText(fragment, before, Utf8::encodedLength);
+    long byteCount = measureText(fragment.fields(), after, Utf8::encodedLength);
+    long oldByteCount =
+        before == null ? 0 : measureText(fragment.fields(), before, Utf8::encodedLength);
     int limit = oldByteCount > MAX_ROW_TEXT_BYTES ? MAX_ADOPTED_ROW_TEXT_BYTES : MAX_ROW_TEXT_BYTES;
     if (byteCount > Math.max(limit, oldByteCount)) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
-          "a row of %s has %d bytes of text, and the limit is %d"
+          "a row of %s exceeds the limit of %d bytes of text".formatted(fragment, limit));
+    }
+  }
+
+  /**
+   * Throws LIMIT_EXCEEDED if the visible texts grow into the space that the hidden ones could take.
+   * {@link #checkRowSize} then depends on no hidden length, unless those exceed 7 MiB together.
+   */
+  public static void checkVisibleRowSize(
+      Fragment fragment, List<Field> visibleFields, Row before, Row after) {
+    long hiddenTextCount =
+        fragment.fields().stream()
+            .filter(
+                field -> field.type().equals(DataType.VARCHAR) && !visibleFields.contains(field))
+            .count();
+    if (hiddenTextCount == 0) {
+      return;
+    }
+    long limit =
+        Math.max(
+            MIN_VISIBLE_TEXT_BYTES, MAX_ROW_TEXT_BYTES - hiddenTextCount * Values.MAX_STRING_BYTES);
+    long byteCount = measureText(visibleFields, after, Utf8::encodedLength);
+    if (byteCount > Math.max(limit, measureText(visibleFields, before, Utf8::encodedLength))) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a row of %s has %d bytes of text in the fields that you can see, and their limit is %d"
               .formatted(fragment, byteCount, limit));
     }
   }
 
-  private static long measureText(Fragment fragment, Row row, ToIntFunction<String> length) {
+  private static long measureText(List<Field> fields, Row row, ToIntFunction<String> length) {
     long total = 0;
-    for (Field field : fragment.fields()) {
+    for (Field field : fields) {
       total += row.get(field) instanceof String text ? length.applyAsInt(text) : 0;
     }
     return total;

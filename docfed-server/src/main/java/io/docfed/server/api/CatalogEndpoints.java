@@ -35,7 +35,7 @@ public final class CatalogEndpoints {
 
   private void describeCluster(Exchange exchange) {
     ClusterMonitor.State state = clusterState.get();
-    if (exchange.getPrincipal().hasRowFilter()) {
+    if (exchange.getPrincipal().hidesCounters(federation)) {
       state = state.withoutCounters();
     }
     exchange.writeJson(

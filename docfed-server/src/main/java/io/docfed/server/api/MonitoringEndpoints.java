@@ -14,6 +14,7 @@ import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.QueryId;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
@@ -44,13 +45,14 @@ public final class MonitoringEndpoints {
   private static final int MAX_LISTED_QUERIES = 1000;
   private static final int MAX_LISTED_TEXT_LENGTH = 4096;
 
-  /** The fields of a listed query that depend on the documents that a row filter hides. */
+  /** The fields of a listed query that depend on data that a policy can hide. */
   private static final List<String> DATA_DEPENDENT_FIELDS =
       List.of("lane", "subquery_count", "bytes_from_sources");
 
   /** Lets all callers share one probe, because the health endpoint needs no token. */
   private final Supplier<String> logStatus;
 
+  private final Federation federation;
   private final ViewMonitor views;
   private volatile boolean isWarm;
   private final RequestTracker tracker;
@@ -58,6 +60,7 @@ public final class MonitoringEndpoints {
 
   public MonitoringEndpoints(
       Mediator mediator, ViewMonitor views, RequestTracker tracker, ServerMetrics metrics) {
+    federation = mediator.getFederation();
     this.views = views;
     this.tracker = tracker;
     this.metrics = metrics;
@@ -131,10 +134,10 @@ public final class MonitoringEndpoints {
   }
 
   private void writeMetrics(Exchange exchange) {
-    if (exchange.getPrincipal().hasRowFilter()) {
+    if (exchange.getPrincipal().hidesCounters(federation)) {
       throw new DocfedException(
           ErrorCode.FORBIDDEN,
-          "a user with a row filter cannot read metrics, because they depend on hidden documents");
+          "you cannot read metrics, because they depend on data that your policy hides");
     }
     exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
     exchange.getBuffer().writeBytes(metrics.scrape().getBytes(UTF_8));
@@ -152,7 +155,7 @@ public final class MonitoringEndpoints {
             .limit(MAX_LISTED_QUERIES)
             .map(MonitoringEndpoints::describeQuery)
             .toList();
-    if (exchange.getPrincipal().hasRowFilter()) {
+    if (exchange.getPrincipal().hidesCounters(federation)) {
       queries.forEach(query -> query.remove(DATA_DEPENDENT_FIELDS));
     }
     exchange.writeJson(Map.of("queries", queries));

@@ -3,6 +3,7 @@ package io.docfed.server.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.Role;
+import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Topology;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
@@ -26,9 +27,11 @@ public final class ViewEndpoint {
           "lag", ViewStatus::lag,
           "uncovered.ids", ViewStatus::uncoveredIdCount);
 
+  private final Federation federation;
   private final ViewMonitor monitor;
 
-  public ViewEndpoint(ViewMonitor monitor) {
+  public ViewEndpoint(Federation federation, ViewMonitor monitor) {
+    this.federation = federation;
     this.monitor = monitor;
   }
 
@@ -54,14 +57,14 @@ public final class ViewEndpoint {
     }
   }
 
-  /** Counts depend on documents that a row filter hides, and a problem can quote an id. */
+  /** Counts depend on data that a policy hides, and a problem can quote an id. */
   private void listViews(Exchange exchange) {
     ObjectNode body = Json.createObject();
     ArrayNode entries = body.putArray("views");
     for (ViewMonitor.Replica replica : monitor.listReplicas()) {
       ObjectNode entry = entries.addObject();
       describeReplica(entry, replica.viewName(), replica.node(), replica.status().get());
-      if (exchange.getPrincipal().hasRowFilter()) {
+      if (exchange.getPrincipal().hidesCounters(federation)) {
         entry.retain("name", "node", "shard", "state");
       } else if (!exchange.getPrincipal().role().includes(Role.ADMINISTRATOR)) {
         entry.remove("problem");
