@@ -169,7 +169,7 @@ paths:
       x-role: analyst
       responses:
         "200":
-          description: A user with a row filter sees only name, node, shard and state.
+          description: A user with a row filter or a hidden partitioning field sees only name, node, shard and state.
           content:
             application/json:
               schema:
@@ -239,7 +239,7 @@ paths:
     get:
       operationId: getMetrics
       summary: Get Prometheus metrics
-      description: A user with a row filter gets 403.
+      description: A user with a row filter or a hidden partitioning field gets 403.
       x-role: analyst
       responses:
         "200":
@@ -544,14 +544,14 @@ components:
           items:
             type: object
             required: [name, source, shard, state, reason, lag, active_request_count, served_request_count]
-            description: The lag and both counts are null for a user with a row filter.
+            description: The lag and both counts are null for a user with a row filter or a hidden partitioning field.
             properties:
               state: {enum: [ready, recovering, draining, failed, down]}
               lag: {type: [integer, "null"], description: Commit numbers behind the shard's last commit.}
     RunningQuery:
       type: object
       required: [query_id, user, address, protocol, operation, text, state, elapsed_ms]
-      description: A user with a row filter gets no lane, subquery_count or bytes_from_sources.
+      description: A user with a row filter or a hidden partitioning field gets no lane, subquery_count or bytes_from_sources.
       properties:
         lane: {enum: [interactive, bulk]}
         state: {enum: [queued, running]}
