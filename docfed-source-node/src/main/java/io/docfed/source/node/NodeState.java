@@ -24,7 +24,7 @@ final class NodeState {
   enum Progress {
     NORMAL(""),
     LAGGING("it is seconds behind another replica"),
-    STALLED("its disk has not completed a write for several seconds");
+    STALLED("its disk has not completed a write for several seconds, or its database has not");
 
     private final String reason;
 

@@ -146,8 +146,13 @@ public final class ShardStorage implements AutoCloseable {
     return gate.isReadLocked();
   }
 
-  /** Returns once the disk has completed or failed a small write. */
+  /** Returns once the node's disk and any external database have completed or failed a write. */
   void probeDisk() {
+    // Without the gate: a probe must neither count as a use of the store nor delay its closing.
+    ShardData current = data;
+    if (current != null) {
+      current.store.probeWrites();
+    }
     try {
       Files.write(
           directory.resolve("disk-probe"),

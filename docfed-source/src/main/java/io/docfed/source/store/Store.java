@@ -126,6 +126,12 @@ public interface Store extends AutoCloseable {
   default void checkConnection() {}
 
   /**
+   * Blocks for as long as an external database neither completes nor refuses a durable write.
+   * Changes no data, throws nothing, and may overlap any other call, including {@link #close}.
+   */
+  default void probeWrites() {}
+
+  /**
    * Names the columns or properties of an external database that hold data but map to no field. A
    * backup or a copy of the shard lacks that data. May scan every row.
    */

@@ -106,6 +106,11 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Runs a {@link WriteProbe}, which needs the side tables of a managed source. */
+  void probeWrites() {
+    WriteProbe.awaitProgress(settings, watchdog.getOldestCompletion());
+  }
+
   private void acquirePermit(Deadline deadline) {
     deadline.check();
     try {

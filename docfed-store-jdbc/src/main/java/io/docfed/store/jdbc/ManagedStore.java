@@ -227,6 +227,11 @@ final class ManagedStore extends PostgresStore {
     }
   }
 
+  @Override
+  public void probeWrites() {
+    database.probeWrites();
+  }
+
   /** Sends the statements together. */
   @CanIgnoreReturnValue
   private static boolean executeAll(Connection connection, List<Sql> statements)

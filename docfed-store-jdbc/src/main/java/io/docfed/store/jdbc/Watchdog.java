@@ -9,8 +9,10 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -62,10 +64,10 @@ final class Watchdog implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private long nextCancelNanos = startNanos;
     private final Thread thread = Thread.currentThread();
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private int cancelCount;
     private @Nullable Backend lastBackend;
     private int silentProbeCount;
-    private boolean isFinished;
     private boolean isInterrupted;
 
     private Watch(Connection connection, Deadline deadline) {
@@ -79,12 +81,12 @@ final class Watchdog implements AutoCloseable {
     @CanIgnoreReturnValue
     synchronized boolean finish() {
       watches.remove(this);
-      isFinished = true;
+      completion.complete(true);
       return isInterrupted;
     }
 
     private synchronized boolean tryInterrupt() {
-      isInterrupted = !isFinished;
+      isInterrupted = !completion.isDone();
       return isInterrupted;
     }
 
@@ -150,6 +152,14 @@ final class Watchdog implements AutoCloseable {
     Watch watch = new Watch(connection, deadline);
     watches.add(watch);
     return watch;
+  }
+
+  /** Returns a future that completes when the oldest current use of a connection has ended. */
+  CompletableFuture<Boolean> getOldestCompletion() {
+    return watches.stream()
+        .min(Comparator.comparingLong(watch -> watch.startNanos))
+        .map(watch -> watch.completion.copy())
+        .orElseGet(() -> CompletableFuture.completedFuture(true));
   }
 
   private void checkWatches() {
