@@ -157,11 +157,12 @@ final class PageReader {
     Page previous = first;
     boolean hasBoundary = false;
     boolean hasOverlapped = false;
+    LinkOffsets offsets = new LinkOffsets(first.response().url());
     while (url != null) {
       if (visitedUrls.contains(url) || visitedUrls.size() >= recordCount + MAX_EMPTY_PAGES) {
         throw client.createError("the pages of " + fragment + " do not end");
       }
-      Page overlapping = hasBoundary ? null : tryFetchOverlappingPage(url, previous);
+      Page overlapping = hasBoundary ? null : tryFetchOverlappingPage(offsets, url, previous);
       if (overlapping != null && startsWithLastRecord(overlapping, previous)) {
         if (!visitedUrls.add(overlapping.response().url())) {
           return false;
@@ -195,8 +196,8 @@ final class PageReader {
   }
 
   /** Returns null if the URL holds no offset, or the service accepts only its own positions. */
-  private @Nullable Page tryFetchOverlappingPage(URI url, Page previous) {
-    URI overlappingUrl = LinkOffsets.findOverlappingUrl(url, recordCount);
+  private @Nullable Page tryFetchOverlappingPage(LinkOffsets offsets, URI url, Page previous) {
+    URI overlappingUrl = offsets.findOverlappingUrl(url, recordCount);
     if (overlappingUrl == null || paging.hasStableCursor() || previous.entries().size() < 2) {
       return null;
     }

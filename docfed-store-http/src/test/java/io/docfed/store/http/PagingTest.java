@@ -204,6 +204,34 @@ class PagingTest extends LicencesFixture {
     assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5, 6, 7);
   }
 
+  @Test
+  void followsALinkWithAnotherParameterThatEqualsTheOffset() {
+    setPaging("{type: link, next: link}");
+    service.setHandler(
+        call -> {
+          int offset = Integer.parseInt(call.get("at", "0"));
+          List<Integer> ids =
+              call.get("owner", "3").equals("3") ? List.of(1, 2, 3, 4, 5) : List.of(6, 7, 8, 9, 10);
+          return createPageWithLink(ids, offset, "?owner=3&at=" + (offset + 3));
+        });
+    assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  /** The position is the next record's id minus 1, which is an offset only before the gap. */
+  @Test
+  void followsAKeysetLinkAcrossAGap() {
+    setPaging("{type: link, next: link}");
+    List<Integer> ids = List.of(1, 2, 3, 4, 5, 7, 8);
+    service.setHandler(
+        call -> {
+          int position = Integer.parseInt(call.get("at", "0"));
+          int offset = (int) ids.stream().filter(id -> id <= position).count();
+          int nextId = ids.get(Math.min(offset + 3, ids.size() - 1));
+          return createPageWithLink(ids, offset, "?at=" + (nextId - 1));
+        });
+    assertThat(findIds(Selection.of())).isEqualTo(ids);
+  }
+
   /** Deletes the first of ten records before each call in turn, from the second to lastCall. */
   private void assertDeletionLosesNoRow(
       int lastCall, BiFunction<List<Integer>, Integer, Reply> pageFactory) {
@@ -303,6 +331,10 @@ class PagingTest extends LicencesFixture {
 
   /** Returns up to three records from the offset, with a link and a cursor to the next ones. */
   private static Reply createLinkedPage(List<Integer> ids, int offset) {
+    return createPageWithLink(ids, offset, "?at=" + (offset + 3));
+  }
+
+  private static Reply createPageWithLink(List<Integer> ids, int offset, String nextQuery) {
     int end = offset + 3;
     return Reply.of(
         "{\"data\": %s, \"count\": %d, \"cursor\": %s, \"link\": %s}"
@@ -310,6 +342,6 @@ class PagingTest extends LicencesFixture {
                 formatRecords(ids.stream().skip(offset).limit(3)),
                 ids.size(),
                 end < ids.size() ? end : null,
-                end < ids.size() ? "\"/licences?at=" + end + "\"" : null));
+                end < ids.size() ? "\"/licences" + nextQuery + "\"" : null));
   }
 }
