@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -241,7 +242,10 @@ public final class AmendmentCoordinator implements AmendmentService {
     try {
       listener.onStart(request.info().amendmentId(), request.id());
     } catch (DocfedException e) {
-      return new AmendmentOutcome.Aborted(e);
+      // A server error would state that the id is aborted, which only the log can decide.
+      return e.getCode().getHttpStatus() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+          ? new AmendmentOutcome.Pending()
+          : new AmendmentOutcome.Aborted(e);
     }
     PendingAmendment amendment;
     try {

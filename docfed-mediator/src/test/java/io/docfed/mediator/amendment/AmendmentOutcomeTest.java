@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
@@ -473,5 +474,19 @@ class AmendmentOutcomeTest extends AmendmentFixture {
         });
     AmendmentOutcome first = amend(requests.getFirst());
     return Stream.concat(Stream.of(first), outcomes.stream().map(CompletableFuture::join)).toList();
+  }
+
+  @Test
+  void resendIsPendingIfItsListenerCannotReachTheLog() throws IOException {
+    String change = "'set': {'note': 'resent'}";
+    assertThat(amend("resent", change)).isInstanceOf(AmendmentOutcome.Committed.class);
+    assertThat(
+            coordinator.amend(
+                toStream(createBody("resent", change)),
+                Principal.ADMINISTRATOR,
+                (_, _) -> {
+                  throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "down");
+                }))
+        .isInstanceOf(AmendmentOutcome.Pending.class);
   }
 }

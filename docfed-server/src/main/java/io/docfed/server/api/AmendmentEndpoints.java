@@ -61,7 +61,7 @@ public final class AmendmentEndpoints {
         (amendmentId, documentId) -> {
           request.describe(request.getText(), List.of(amendmentId, documentId.getStoredValue()));
           runBeforeAmendment(request::auditStart);
-          runBeforeAmendment(exchange::checkAccess);
+          exchange.checkAccess();
         };
     AmendmentOutcome outcome;
     try {
