@@ -72,6 +72,14 @@ class BackupTest {
       assertThat(cluster.getDataDirectory().resolve("nodes/tariff/data/store.previous")).exists();
       cluster.startNode("tariff");
       assertThat(readAllDossiers()).isEqualTo(latest);
+      cluster.killNodes(List.of("tariff"));
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/tariff"));
+      cluster.runCommand("restore", "--from", backup, "tariff").requireSuccess();
+      // The node could also rebuild the rows from the log, so the restore's own result is checked.
+      assertThat(cluster.getDataDirectory().resolve("nodes/tariff/data/store/segments"))
+          .isNotEmptyDirectory();
+      cluster.startNode("tariff");
+      assertThat(readAllDossiers()).isEqualTo(latest);
 
       cluster.killNodes(
           cluster.fetchStatus().keySet().stream()

@@ -3,9 +3,11 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.model.id.DocumentId;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.CommitPause;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
@@ -13,6 +15,7 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -190,6 +193,27 @@ class OwnerRowsTest {
     assertThat(client.sendQuery(sql).getColumn("sum")).containsExactly(expectedSum);
     assertThat(client.sendQuery("EXPLAIN ANALYZE " + sql).requireSuccess().toString())
         .contains("with sum(");
+  }
+
+  @Test
+  void commitsOneOfTwoAmendmentsOfAUniqueValueAcrossARestart() throws Exception {
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      FutureTask<Integer> second =
+          new FutureTask<>(
+              () -> {
+                federation.stopSource("north");
+                federation.startStoppedSources();
+                return setReference(client, 4, "contended").status();
+              });
+      CommitPause.runBeforeNextCommit(DocumentId.of(3), second);
+      int firstStatus = setReference(client, 3, "contended").status();
+
+      assertThat(List.of(firstStatus, second.resultNow())).containsExactlyInAnyOrder(200, 400);
+      setReference(client, 1, "later").requireSuccess();
+      assertThat(client.sendQuery("SELECT reference FROM orders").getColumn("reference"))
+          .containsOnlyOnce("contended", "later");
+    }
   }
 
   @Test

@@ -51,7 +51,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -60,6 +62,7 @@ import java.util.function.BooleanSupplier;
  * The replicas of one shard on loopback sockets, an in-memory commit log, and the expected data.
  */
 final class ShardCluster implements AutoCloseable {
+  private static final Set<Integer> DRAWN_PORTS = ConcurrentHashMap.newKeySet();
   private static final Credentials CREDENTIALS = Credentials.ofSecret("0123456789abcdef");
 
   final Random random = new Random(1);
@@ -103,7 +106,9 @@ final class ShardCluster implements AutoCloseable {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
       try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
+        if (DRAWN_PORTS.add(port)) {
+          return socket.getLocalPort();
+        }
       } catch (IOException inUse) {
         // Another port is drawn.
       }
