@@ -68,6 +68,9 @@ class KnownIssuesTest {
 
   private static void assertBugShows(Path script, Commands.Result result) throws IOException {
     String output = result.standardOutput() + result.standardError();
+    Assumptions.assumeFalse(
+        result.exitCode() == SETUP_EXIT_CODE && output.contains("'mount', '-o', 'loop'"),
+        "this machine cannot mount a loop device");
     assertThat(result.exitCode())
         .as("the exit code of %s (0: fixed, 2: its setup failed), after:%n%s", script, output)
         .isIn(
