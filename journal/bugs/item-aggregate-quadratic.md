@@ -12,4 +12,6 @@
 
 **Test.** `EvaluationLimitsTest.aggregateOfADocumentIsComputedOnceForAllItsRows`. It also passes without the fix, so `workOfASelfJoinIsNotQuadratic` counts slices of work instead.
 
+**Limit.** No order of the items answers an arbitrary condition on two of them, so a join by `OR`, `<>` or an expression of both sides compares every pair, as in PostgreSQL. It ends at the timeout, and `docs/sql.md` says so.
+
 **Cost.** Not measured.

@@ -21,6 +21,8 @@ class ParameterTypeTest extends JdbcTestBase {
           SELECT sum(price * ?) + sum(line_number * $1) FROM lines | 0.19 | numeric
           SELECT count(*) FILTER (WHERE price > ?) FROM lines WHERE line_number < $1 | 1.4 | numeric
           SELECT count(*) FROM orders WHERE ?::timestamp IS NULL OR due_date < $1 | 2026-12-24 12:00 | timestamp
+          SELECT count(*) + 0 * ?::int FROM lines WHERE line_number::text = $1::text | 01 | int4
+          SELECT max(?::text) FROM lines WHERE line_number = $1::int | 01 | varchar
           """)
   void reusedParameterHasOneValue(String sql, String value, String typeName) throws SQLException {
     String literal = "'" + value + "'::" + typeName;

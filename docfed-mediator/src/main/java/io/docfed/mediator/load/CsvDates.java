@@ -7,6 +7,7 @@ import io.docfed.model.ErrorCode;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -19,6 +20,7 @@ import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -107,9 +109,10 @@ public final class CsvDates {
   String normalizeDate(String name, String cell) {
     boolean isYearMonthDay = acceptsYearMonthDay && YEAR_FIRST.matcher(cell).lookingAt();
     try {
-      String text = userFormat == null ? null : rewriteDate(userFormat, cell, hasTwoDigitYear);
+      String text =
+          userFormat == null ? null : rewriteDate(name, userFormat, cell, hasTwoDigitYear);
       for (int i = 0; text == null && !isYearMonthDay && i < builtInFormats.size(); i++) {
-        text = rewriteDate(builtInFormats.get(i), cell, false);
+        text = rewriteDate(name, builtInFormats.get(i), cell, false);
       }
       if (text != null) {
         return text;
@@ -133,7 +136,7 @@ public final class CsvDates {
 
   /** Returns null if the format does not match. A format without a time may match a prefix. */
   private static @Nullable String rewriteDate(
-      DateTimeFormatter format, String cell, boolean hasTwoDigitYear) {
+      String name, DateTimeFormatter format, String cell, boolean hasTwoDigitYear) {
     ParsePosition position = new ParsePosition(0);
     if (format.parseUnresolved(cell, position) == null) {
       return null;
@@ -155,12 +158,39 @@ public final class CsvDates {
     if (!rest.isEmpty()) {
       return null;
     }
-    ZonedDateTime result =
-        ZonedDateTime.ofLocal(
-            date.atTime(time == null ? LocalTime.MIDNIGHT : time),
-            zone == null ? ZoneOffset.UTC : zone,
-            parsed.query(TemporalQueries.offset()));
-    return result.toOffsetDateTime().toString();
+    LocalDateTime localTime = date.atTime(time == null ? LocalTime.MIDNIGHT : time);
+    ZoneOffset offset = zone == null ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
+    return localTime
+        .atOffset(
+            offset != null
+                ? offset
+                : getOnlyOffset(name, cell, localTime, Objects.requireNonNull(zone)))
+        .toString();
+  }
+
+  /**
+   * Java parses a zone name such as IST to an arbitrary region that uses it, and gives CET a summer
+   * time, so only a zone whose own id is in the cell determines the offset.
+   */
+  private static ZoneOffset getOnlyOffset(
+      String name, String cell, LocalDateTime localTime, ZoneId zone) {
+    if (zone instanceof ZoneOffset offset) {
+      return offset;
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
+    String problem;
+    if (!Ascii.toUpperCase(cell).contains(Ascii.toUpperCase(zone.getId()))
+        || !(zone.getId().contains("/") || zone.getRules().isFixedOffset())) {
+      problem = "does not give the offset, because zone names are ambiguous";
+    } else if (offsets.size() != 1) {
+      problem = (offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone;
+    } else {
+      return offsets.getFirst();
+    }
+    throw new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "%s: \"%s\" %s; write an offset such as +01:00, with XXX in --date-format"
+            .formatted(name, cell, problem));
   }
 
   private static DateTimeFormatter createFormatter(String pattern) {

@@ -22,7 +22,11 @@ final class CsvNumbers {
   private static final Pattern DECIMAL_COMMA =
       Pattern.compile("[-+]?([1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d+)?|\\d+,\\d+)");
   private static final Pattern GROUP_SPACE = Pattern.compile("(?<=\\d)[\\h'](?=\\d{3}(?!\\d))");
-  private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?\\d(\\.\\d{1,30})?E\\+\\d{1,3}");
+
+  /** The %g of printf, which writes a lowercase e, rounds no integer of up to six digits. */
+  private static final Pattern SCIENTIFIC =
+      Pattern.compile("[-+]?\\d(\\.\\d{1,30})?(E\\+|e\\+(?!0*[0-5]$))\\d{1,3}");
+
   private static final int GROUP_DIGITS = 3;
   private static final String ADVICE = "; run docfed import with --decimal-mark point or comma";
 

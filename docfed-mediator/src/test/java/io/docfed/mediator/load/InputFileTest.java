@@ -60,6 +60,11 @@ class InputFileTest {
           M/d/yyyy h:mm:ss a     | 3/1/2026 2:30:05 pm     | paid   | 2026-03-01T14:30:05Z
           dd/MM/yyyy HH:mmXXX    | 01/03/2026 00:30+02:00  | paid   | 2026-02-28T22:30:00Z
           dd/MM/yyyy HH:mm VV    | 01/07/2026 12:00 Europe/Paris | paid | 2026-07-01T10:00:00Z
+          M/d/yyyy H:mm z        | 7/1/2026 12:00 UTC      | paid   | 2026-07-01T12:00:00Z
+          M/d/yyyy H:mm z        | 7/1/2026 12:00 GMT+02:00 | paid  | 2026-07-01T10:00:00Z
+          M/d/yyyy H:mm XXX z    | 11/1/2026 1:30 -05:00 EST | paid | 2026-11-01T06:30:00Z
+          M/d/yyyy H:mm XXX z    | 7/1/2026 12:00 +05:30 IST | paid | 2026-07-01T06:30:00Z
+          M/d/yyyy H:mm XXX VV   | 10/25/2026 2:30 +01:00 Europe/Paris | paid | 2026-10-25T01:30:00Z
           dd/MM/yyyy[ HH:mm]     | 01/03/2026              | paid   | 2026-03-01T00:00:00Z
           dd/MM/yyyy             | 01/03/2026 14:30        | paid   | 2026-03-01T14:30:00Z
           dd/MM/yyyy HH:mm       | 01/03/2026 00:00        | placed | 2026-03-01
@@ -99,6 +104,41 @@ class InputFileTest {
     assertRefused(
         () -> importCsv("id,placed\n1," + cell + "\n", createDateOptions(pattern)),
         expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          M/d/yyyy H:mm z     | 7/1/2026 12:00 BST                 | does not give the offset
+          M/d/yyyy H:mm z     | 7/1/2026 12:00 IST                 | does not give the offset
+          M/d/yyyy H:mm z     | 11/1/2026 1:30 EST                 | does not give the offset
+          M/d/yyyy H:mm zzzz  | 7/1/2026 12:00 British Summer Time | does not give the offset
+          M/d/yyyy H:mm VV    | 7/1/2026 12:00 CET                 | does not give the offset
+          yyyy-MM-dd HH:mm z  | 2026-07-01 12:00 BST               | does not give the offset
+          M/d/yyyy H:mm VV    | 3/29/2026 2:30 Europe/Paris        | does not exist in
+          M/d/yyyy H:mm VV    | 10/25/2026 2:30 Europe/Paris       | occurs twice in
+          """)
+  void refusesLocalTimeWithoutExactlyOneOffset(
+      String pattern, String cell, String expectedMessage) {
+    assertRefused(
+        () -> importCsv("id,paid\n1," + cell + "\n", createDateOptions(pattern)),
+        "line 2: paid: \"" + cell + "\" " + expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.23457e+08", "1e+06", "1.23457E+08"})
+  void refusesNumberThatAnExportMayHaveRounded(String cell) {
+    assertRefused(
+        () -> importCsv("id,quantity\n1," + cell + "\n", CsvOptions.DEFAULT), "was rounded");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1e+05, 100000", "1.2345678e+07, 12345678"})
+  void readsExponentOfANumberWithAllItsDigits(String cell, String expected) throws IOException {
+    importCsv("id,quantity\n1," + cell + "\n", CsvOptions.DEFAULT);
+    assertFirstValue("quantity", expected);
   }
 
   @ParameterizedTest

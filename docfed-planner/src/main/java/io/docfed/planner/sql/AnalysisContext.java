@@ -216,16 +216,14 @@ final class AnalysisContext {
   }
 
   /**
-   * A parameter that is never used, or first as text, is reported as VARCHAR, which converts to
-   * each of its uses. Any other has the type of its first use in PostgreSQL's order.
+   * A parameter has the type of its first use in PostgreSQL's order, or VARCHAR if it has none. A
+   * VARCHAR converts to each of its uses.
    */
   List<DataType> getParameterTypes() {
     DataType[] types = new DataType[parameterCount];
     Arrays.setAll(types, index -> firstUsedTypes.getOrDefault(index, DataType.VARCHAR));
     for (ParameterUse use : parameterUses.reversed()) {
-      if (!types[use.parameterIndex()].isText() && !use.type().isText()) {
-        types[use.parameterIndex()] = use.type();
-      }
+      types[use.parameterIndex()] = use.type();
     }
     return List.of(types);
   }

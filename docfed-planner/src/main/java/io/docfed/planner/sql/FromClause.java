@@ -57,7 +57,6 @@ final class FromClause {
           null);
     }
     for (JoinContext join : select.join()) {
-      order = List.of();
       if (join.JOIN() == null) {
         scope.startJoinTree();
       }
@@ -146,6 +145,14 @@ final class FromClause {
     List<Scope.Reference> usingColumns =
         scope.analyzeJoinCondition(
             () -> usingNames.stream().map(name -> scope.resolveLocal(null, name)).toList());
+    if (table.kind() != FromTable.Kind.CONSTANT) {
+      // Only a join with single rows keeps a table's order.
+      boolean isFirst = links.isEmpty() && valuesTables.isEmpty();
+      order =
+          isFirst && table.kind() == FromTable.Kind.PER_DOCUMENT
+              ? block.output().sortKeys()
+              : List.of();
+    }
     scope.add(relation, table.node());
     switch (table.kind()) {
       case PER_DOCUMENT -> links.add(relation, table.node());
@@ -186,7 +193,6 @@ final class FromClause {
         .forEach(other -> links.link(relation, other));
     List<ItemJoin> tableJoins = List.of();
     if (table.kind() == FromTable.Kind.PER_DOCUMENT) {
-      order = join == null ? block.output().sortKeys() : order;
       tableJoins = block.source().joins();
       joinConditions.add(block.source().condition());
     }
@@ -207,17 +213,20 @@ final class FromClause {
         .compare("=", scope.toExpression(left, name), scope.toExpression(right, name), name);
   }
 
-  /** Returns a side that has the common type of both, or else the converted left side. */
+  /** Returns a side that has the common type and scale of both, or else the converted left one. */
   private Scope.Reference mergeColumn(
       Scope.Reference left, Scope.Reference right, boolean isOuter, IdentifierContext name) {
     Expression leftValue = ((OutputColumn.Scalar) left.column()).value();
     Expression rightValue = ((OutputColumn.Scalar) right.column()).value();
     DataType type = TypeRules.getCommonType(List.of(leftValue, rightValue), "USING", name);
-    if (TypeRules.unconstrain(leftValue.type()).equals(type)) {
+    if (leftValue.type().equals(type) || leftValue.type().equals(rightValue.type())) {
       return left;
     }
-    return !isOuter
-        ? right
+    if (!isOuter && rightValue.type().equals(type)) {
+      return right;
+    }
+    return TypeRules.unconstrain(leftValue.type()).equals(type)
+        ? left
         : new Scope.Reference(
             left.relation(),
             new OutputColumn.Scalar(

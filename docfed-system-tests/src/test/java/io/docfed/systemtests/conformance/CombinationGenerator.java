@@ -44,6 +44,15 @@ final class CombinationGenerator {
         combine(
             "SELECT DISTINCT quantity / 2 FROM line_items %s (VALUES (1.0), (7.0)) v (quantity) USING (quantity) ORDER BY 1",
             List.of("JOIN", "LEFT JOIN")),
+        combine(
+            "SELECT DISTINCT quantity::text FROM %s %s %s USING (quantity) ORDER BY 1",
+            List.of(
+                "line_items", "(SELECT quantity::numeric(20, 2) AS quantity FROM line_items) l"),
+            List.of("JOIN", "LEFT JOIN"),
+            List.of(
+                "(VALUES (1.0), (7.0)) v (quantity)",
+                "(SELECT 7::numeric(9, 3) AS quantity) v",
+                "(SELECT 7 AS quantity) v")),
         Stream.of(
             "SELECT * FROM (SELECT 1 AS one) c, (SELECT port, dossier_id FROM dossiers) d JOIN payments USING (dossier_id) ORDER BY 2, 4",
             "SELECT count(*) FROM dossiers d WHERE EXISTS (SELECT 1 FROM payments p, parties x JOIN inspections i"
@@ -52,7 +61,14 @@ final class CombinationGenerator {
   }
 
   static Stream<String> combineOrders() {
-    return Stream.concat(
+    return Streams.concat(
+        combine(
+            "WITH s AS (SELECT dossier_id::text AS id FROM dossiers ORDER BY port, dossier_id),"
+                + " c AS (SELECT ',' AS mark), m AS (SELECT min(port) AS mark FROM dossiers)"
+                + " SELECT %s FROM %s",
+            List.of("string_agg(id, mark)", "id"),
+            List.of(
+                "s, c", "c, s", "s CROSS JOIN m", "m CROSS JOIN s", "s LEFT JOIN c ON id > '5'")),
         combine(
             "SELECT string_agg(id, ',') FROM (SELECT port, dossier_id::text AS id FROM dossiers ORDER BY %s%s) t%s",
             List.of("port, dossier_id", "port, mrn DESC, dossier_id"),
