@@ -16,4 +16,4 @@ Rejected: an id in `FORMAT`, because members are created and restored independen
 
 **Test.** `LogIntegrityTest`: `memberWithDirectoryOfAnotherCluster...`, `survivorOfEachEarlierHistory...` and `restoredMemberJoinsOnly...`.
 
-**Cost.** A new command, a new key and a longer probe; the commit log's format version becomes 2. Until a foreign directory is emptied, the other members cannot restart, as with any member that is down. One case stays undetected: a directory of an earlier release, from another cluster that was never restored, whose archive was never flushed. It has neither an id nor a position.
+**Cost.** A new command, a new key and a longer probe; the commit log's format version becomes 2. Until a foreign directory is emptied, the other members cannot restart, as with any member that is down. A directory with neither an id nor a position stayed undetected until [a later fix](foreign-log-directory-without-id.md).

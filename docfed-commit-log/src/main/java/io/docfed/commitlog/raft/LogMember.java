@@ -12,6 +12,7 @@ import io.docfed.commitlog.protocol.MemberReport;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveAnswers;
+import io.docfed.commitlog.state.LogState;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
@@ -43,6 +44,10 @@ final class LogMember {
   private final RecoveryGate gate;
   private final GroupCommit groupCommit;
   private final ElectionBackoff backoff = new ElectionBackoff();
+
+  /** Stands for the archive's position while that has neither an id nor a commit. */
+  private final LogPosition firstUnappliedCommit;
+
   private volatile boolean caughtUp;
   private volatile String recoveryProblem = "";
   private boolean wasStalled;
@@ -60,6 +65,10 @@ final class LogMember {
     this.storage = storage;
     this.stateMachine = stateMachine;
     this.gate = gate;
+    firstUnappliedCommit =
+        isUnidentified(stateMachine.getArchive().getState())
+            ? RaftLogSummary.findFirstCommit(storage)
+            : LogPosition.START;
   }
 
   void addRoutes(Routes routes) {
@@ -104,7 +113,19 @@ final class LogMember {
   MemberHistory readHistory() {
     // Entries follow a snapshot, so reading them first never pairs them with an older archive.
     boolean hasRaftEntries = storage.countEntries() > 0;
-    return MemberHistory.of(stateMachine.getArchive(), hasRaftEntries);
+    LogState state = stateMachine.getArchive().getState();
+    return new MemberHistory(
+        state.getIdentity(),
+        isUnidentified(state) ? firstUnappliedCommit : state.getPosition(),
+        hasRaftEntries,
+        new RaftLogSummary(
+            RaftLogSummary.hashFirstCommand(storage),
+            state.getAppliedIndex(),
+            createProbe().logEnd()));
+  }
+
+  private static boolean isUnidentified(LogState state) {
+    return state.getIdentity().id() == 0 && state.getPosition().number() == 0;
   }
 
   /** Returns whether this member has reached the position's number, and does not contain it. */

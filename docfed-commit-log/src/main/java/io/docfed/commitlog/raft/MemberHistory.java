@@ -1,10 +1,7 @@
 package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.LogIdentity;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.ByteWriter;
 
 /**
  * Says which history a member's directory belongs to. Raft compares only terms and indexes, which
@@ -12,12 +9,8 @@ import io.docfed.model.io.ByteWriter;
  *
  * @param hasRaftEntries whether the Raft log has an entry, which {@code restore} does not write
  */
-record MemberHistory(LogIdentity identity, LogPosition position, boolean hasRaftEntries) {
-  static MemberHistory of(Archive archive, boolean hasRaftEntries) {
-    return new MemberHistory(
-        archive.getState().getIdentity(), archive.getState().getPosition(), hasRaftEntries);
-  }
-
+record MemberHistory(
+    LogIdentity identity, LogPosition position, boolean hasRaftEntries, RaftLogSummary raftLog) {
   boolean hasId() {
     return identity.id() != 0;
   }
@@ -31,25 +24,17 @@ record MemberHistory(LogIdentity identity, LogPosition position, boolean hasRaft
     return !hasJoined() && identity.origin() != 0;
   }
 
-  /** Returns whether the identities prove that the two members hold different histories. */
+  /** Returns whether the identities or the Raft logs prove that the two histories differ. */
   boolean contradicts(MemberHistory other) {
     return !isEmpty()
         && !other.isEmpty()
         && (identity.origin() != other.identity.origin()
-            || (hasId() && other.hasId() && identity.id() != other.identity.id()));
+            || (hasId() && other.hasId() && identity.id() != other.identity.id())
+            || (!hasId() && raftLog.contradicts(other.raftLog, other.hasId()))
+            || (!other.hasId() && other.raftLog.contradicts(raftLog, hasId())));
   }
 
   private boolean isEmpty() {
     return !hasJoined() && identity.origin() == 0 && position.number() == 0;
-  }
-
-  void write(ByteWriter output) {
-    identity.write(output);
-    position.write(output);
-    output.writeBoolean(hasRaftEntries);
-  }
-
-  static MemberHistory read(ByteReader input) {
-    return new MemberHistory(LogIdentity.read(input), LogPosition.read(input), input.readBoolean());
   }
 }

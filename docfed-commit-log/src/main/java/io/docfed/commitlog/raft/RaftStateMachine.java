@@ -20,7 +20,6 @@ import io.docfed.commitlog.state.LogState;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.rpc.ServerCall;
 import io.docfed.storage.DurableFiles;
@@ -140,14 +139,10 @@ final class RaftStateMachine extends StateMachineAdapter {
     if (entry.getIndex() <= getArchive().getState().getAppliedIndex()) {
       return;
     }
-    byte[] bytes = new byte[data.remaining()];
-    data.get(data.position(), bytes);
-    ByteReader input = new ByteReader(bytes);
-    EntryTime time = EntryTime.read(input);
-    Command command = Command.read(input);
-    Decision decision = stateMachine.apply(entry.getIndex(), time, command);
+    CommandEntry decoded = CommandEntry.decode(data);
+    Decision decision = stateMachine.apply(entry.getIndex(), decoded.time(), decoded.command());
     // Recovery reads the id before any entry is applied again.
-    if (command instanceof Command.AssignLogId) {
+    if (decoded.command() instanceof Command.AssignLogId) {
       store.flush();
     }
     if (entry.done() instanceof Proposal proposal) {

@@ -62,6 +62,11 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
     return RecoveryGate.LogEnd.EMPTY;
   }
 
+  /** Returns null if the entry is not on disk. */
+  @Nullable LogEntry findEntry(long index) {
+    return requireNonNull(log).getEntry(index);
+  }
+
   long countEntries() {
     LogStorage storage = requireNonNull(log);
     return Math.max(0, storage.getLastLogIndex() - storage.getFirstLogIndex() + 1);

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Members whose directories are damaged, foreign or partly restored. */
@@ -66,6 +67,60 @@ class LogIntegrityTest {
     assertStopsAsForeign(2);
     assertThat(listAmendmentIds()).containsExactly("own");
     recoverFromEmptyDirectory(2);
+  }
+
+  /** With term 1, Raft takes the foreign entries for its own. With term 50, they replace those. */
+  @ParameterizedTest
+  @CsvSource({"false, 1, 0", "false, 50, 3", "true, 1, 3", "true, 50, 0", "true, 50, 200"})
+  void memberWithUnflushedFormatOneDirectoryOfAnotherClusterStops(
+      boolean isCompacted, long foreignTerm, int foreignCommitCount) throws Exception {
+    if (isCompacted) {
+      compactAll();
+    }
+    waitUntilAllHave(1);
+    cluster.stopNode(2);
+    cluster.eraseNode(2);
+    new FormatOneLog("foreign", foreignTerm, foreignCommitCount).writeTo(cluster, 2);
+    cluster.startNode(2);
+
+    assertStopsAsForeign(2);
+    assertThat(listAmendmentIds()).containsExactly("first");
+    recoverFromEmptyDirectory(2);
+  }
+
+  @Test
+  void foreignFormatOneDirectoryStopsAtTheUpgradeAndAnOldOneCatchesUp() throws Exception {
+    moveAllAway("original");
+    new FormatOneLog("own", 1, 2).writeTo(cluster, 0);
+    new FormatOneLog("own", 1, 1).writeTo(cluster, 1);
+    new FormatOneLog("foreign", 2, 3).writeTo(cluster, 2);
+    for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
+      cluster.startNode(i);
+    }
+    assertStopsAsForeign(2);
+    recoverFromEmptyDirectory(2);
+    log = cluster.connect();
+    assertThat(listAmendmentIds()).containsExactly("own-1", "own-2");
+
+    // The others now have an id, and in the second pass they no longer have their first entries.
+    for (int pass = 0; pass < 2; pass++) {
+      cluster.stopNode(2);
+      cluster.eraseNode(2);
+      new FormatOneLog("own", 1, 1).writeTo(cluster, 2);
+      cluster.startNode(2);
+      waitUntilAllHave(2);
+      compactAll();
+    }
+  }
+
+  @Test
+  void memberWithoutIdIsForeignIfItHasAppliedMoreThanOneWithAnId() {
+    RaftLogSummary withId = new RaftLogSummary(0, 10, new RecoveryGate.LogEnd(2, 10));
+    RaftLogSummary longer = new RaftLogSummary(0, 500, new RecoveryGate.LogEnd(1, 500));
+
+    assertThat(longer.contradicts(withId, /* otherHasId= */ true)).isTrue();
+    assertThat(longer.contradicts(withId, /* otherHasId= */ false)).isFalse();
+    assertThat(longer.contradicts(RaftLogSummary.UNKNOWN, /* otherHasId= */ true)).isFalse();
   }
 
   @Test
