@@ -27,6 +27,8 @@ sealed interface AmendmentWriter {
   CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
 
+  void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
+
   ChangePart uploadChunk(long readSnapshot, ShardChange change);
 
   Decision commitAmendments(AmendmentBatch batch);
@@ -51,6 +53,11 @@ sealed interface AmendmentWriter {
     public CompletableFuture<Void> prepareUploaded(
         Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
       return shards.prepareUploaded(shard, id, parts, snapshot, deadline);
+    }
+
+    @Override
+    public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
+      shards.leaseUploaded(shard, id, lease);
     }
 
     @Override
@@ -88,6 +95,9 @@ sealed interface AmendmentWriter {
         Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
       return CompletableFuture.completedFuture(null);
     }
+
+    @Override
+    public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {}
 
     @Override
     public ChangePart uploadChunk(long readSnapshot, ShardChange change) {

@@ -3,6 +3,7 @@ package io.docfed.mediator.amendment;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.Decision;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
@@ -19,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * One pass of read, prepare and commit for the amendments that wait for one document. It completes
  * those whose result it learns, and leaves the others for the next pass.
  */
-final class BatchAttempt {
+final class BatchAttempt implements AutoCloseable {
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
+  private final Deadline lease = Deadline.createUnlimited();
 
   private record PreparedBatch(AmendmentBatch batch, DocumentDraft draft) {}
 
@@ -67,7 +69,7 @@ final class BatchAttempt {
       if (members.isEmpty()) {
         return false;
       }
-      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare());
+      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare(lease));
     } catch (DocfedException e) {
       handleFailure(selected, draft, e);
       return false;
@@ -95,7 +97,7 @@ final class BatchAttempt {
     }
     AmendmentBatch batch;
     try {
-      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare());
+      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare(lease));
     } catch (DocfedException e) {
       if (Objects.equals(predicted, reader.readHeader())) {
         throw e;
@@ -135,7 +137,7 @@ final class BatchAttempt {
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot);
       addMember(amendment, draft, writer);
-      batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare());
+      batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare(lease));
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
         amendment.refuse(e);
@@ -251,5 +253,11 @@ final class BatchAttempt {
     if (error.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
       amendment.refuse(error);
     }
+  }
+
+  /** Lets the sources fence a large amendment that this attempt has prepared and not committed. */
+  @Override
+  public void close() {
+    lease.cancel();
   }
 }

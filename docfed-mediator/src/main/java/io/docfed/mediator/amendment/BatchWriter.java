@@ -93,8 +93,13 @@ final class BatchWriter {
     inlineByteCount += Codecs.encode(info::write).length;
   }
 
-  /** Returns the members once every affected shard holds their changes durably. */
-  List<AmendmentBatch.Member> prepare() {
+  /**
+   * Returns the members once every affected shard holds their changes durably.
+   *
+   * @param lease the caller cancels it once the batch has committed, or never will
+   */
+  List<AmendmentBatch.Member> prepare(Deadline lease) {
+    List<Deadline> uploadDeadlines = new ArrayList<>();
     SourceCalls<Void> calls = new SourceCalls<>();
     unprepared.forEach(
         (source, changes) -> {
@@ -107,12 +112,18 @@ final class BatchWriter {
           Deadline deadline =
               Deadline.after(
                   PageFetcher.CALL_TIMEOUT.plus(TIMEOUT_PER_CHUNK.multipliedBy(parts.size())));
-          calls.add(
-              source,
-              writer.prepareUploaded(
-                  federation.getShard(source, id), id, parts, snapshot, deadline));
+          uploadDeadlines.add(deadline);
+          Shard shard = federation.getShard(source, id);
+          writer.leaseUploaded(shard, id, lease);
+          calls.add(source, writer.prepareUploaded(shard, id, parts, snapshot, deadline));
         });
-    calls.awaitWrites();
+    try {
+      calls.awaitWrites();
+    } catch (DocfedException e) {
+      // The trial of a large amendment delays the other writes of its shard.
+      uploadDeadlines.forEach(Deadline::cancel);
+      throw e;
+    }
     return members;
   }
 

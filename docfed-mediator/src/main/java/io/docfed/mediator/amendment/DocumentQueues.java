@@ -124,13 +124,14 @@ final class DocumentQueues {
               ? context.log().readSnapshot(Deadline.createUnlimited())
               : knownSnapshot;
       Stopwatch stopwatch = Stopwatch.createStarted();
-      BatchAttempt attempt = new BatchAttempt(context, id, snapshot);
-      if (knownSnapshot != null) {
-        attempt.tryCreateWithoutReading(candidates.getFirst());
-      }
-      if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
-        conflictListener.accept(id);
-        leaseIfSlow(id, candidates, stopwatch.elapsed());
+      try (BatchAttempt attempt = new BatchAttempt(context, id, snapshot)) {
+        if (knownSnapshot != null) {
+          attempt.tryCreateWithoutReading(candidates.getFirst());
+        }
+        if (!candidates.getFirst().isDone() && attempt.run(candidates)) {
+          conflictListener.accept(id);
+          leaseIfSlow(id, candidates, stopwatch.elapsed());
+        }
       }
     } catch (DocfedException e) {
       candidates.forEach(amendment -> amendment.refuse(e));

@@ -374,6 +374,30 @@ class AmendmentOutcomeTest extends AmendmentFixture {
     assertThat(logMethods).contains("uploadChunk");
   }
 
+  @Test
+  void largeAmendmentHoldsItsLeaseUntilItHasCommitted() {
+    List<Boolean> cancellations = new ArrayList<>();
+    runOnceAt(
+        Step.PREPARED,
+        () -> sources.leases.forEach(lease -> cancellations.add(lease.isCancelled())));
+
+    commit(formatTags("upsert", 50_000));
+
+    assertThat(cancellations).containsExactly(false);
+    assertThat(sources.leases).allMatch(Deadline::isCancelled);
+    assertThat(sources.uploadDeadlines).noneMatch(Deadline::isCancelled);
+  }
+
+  @Test
+  void refusedLargeAmendmentCancelsItsLeaseAndItsPrepares() {
+    sources.uploadRefusal = new DocfedException(ErrorCode.INVALID_REQUEST, "out of stock");
+
+    assertThat(describeRefusal(amend(formatTags("upsert", 50_000)))).contains("out of stock");
+
+    assertThat(sources.leases).hasSize(1).allMatch(Deadline::isCancelled);
+    assertThat(sources.uploadDeadlines).hasSize(1).allMatch(Deadline::isCancelled);
+  }
+
   private static String formatTags(String operation, int count) {
     return IntStream.range(0, count)
         .mapToObj("{'tag': 'tag %d'}"::formatted)

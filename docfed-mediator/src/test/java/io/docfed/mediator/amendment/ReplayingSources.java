@@ -61,11 +61,16 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   final Map<String, CompletableFuture<Void>> responseGates = new ConcurrentHashMap<>();
 
   final List<String> queriedSources = new CopyOnWriteArrayList<>();
+  final List<Deadline> leases = new CopyOnWriteArrayList<>();
+  final List<Deadline> uploadDeadlines = new CopyOnWriteArrayList<>();
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
 
   /** If set, every prepare and every trial fails with it. */
   volatile DocfedException refusal;
+
+  /** If set, every prepare of a large amendment fails with it. */
+  volatile DocfedException uploadRefusal;
 
   private final CommitLog log;
   private final Set<String> prepared = ConcurrentHashMap.newKeySet();
@@ -213,8 +218,17 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   @Override
   public CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
+    uploadDeadlines.add(deadline);
+    if (uploadRefusal != null) {
+      return CompletableFuture.failedFuture(uploadRefusal);
+    }
     return prepare(
         shard, Lists.transform(parts, part -> log.readChange(part, deadline)), snapshot, deadline);
+  }
+
+  @Override
+  public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
+    leases.add(lease);
   }
 
   private static <T> CompletableFuture<T> failUnreachable(Shard shard) {

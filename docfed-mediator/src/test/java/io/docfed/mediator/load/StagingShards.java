@@ -75,6 +75,11 @@ final class StagingShards implements ShardWriter, SourceClient {
   }
 
   @Override
+  public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
+    throw new AssertionError("imports do not prepare amendments");
+  }
+
+  @Override
   public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
     Map<Shard, Queue<Document>> parts =
         imports.computeIfAbsent(importId, _ -> new ConcurrentHashMap<>());

@@ -136,6 +136,18 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
         .thenAccept(_ -> {});
   }
 
+  @Override
+  public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
+    ReplicaSet replicaSet = replicaSets.get(shard.index());
+    new QuorumWrite(replicaSet)
+        .send(
+            replicaSet.replicas,
+            Lane.INTERACTIVE,
+            SourceMethods.LEASE_UPLOADED,
+            Codecs.encode(id::write),
+            lease);
+  }
+
   private static ByteWriter beginPrepareRequest(Shard shard, Snapshot snapshot) {
     ByteWriter request = new ByteWriter(512);
     request.writeVarLong(snapshot.number());

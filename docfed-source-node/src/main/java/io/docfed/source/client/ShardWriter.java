@@ -38,6 +38,12 @@ public interface ShardWriter {
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline);
 
   /**
+   * Tells the shard, until lease is cancelled, that a large amendment of the document may still
+   * commit. Without a lease, the shard fences it once it delays another write. Does not block.
+   */
+  void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
+
+  /**
    * Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.
    */
   ShardImport beginImport(Shard shard, String importId, Deadline deadline);

@@ -1,7 +1,10 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -27,7 +30,7 @@ final class ChangeTrials {
   /** A large amendment usually commits within this time plus twice the duration of its trial. */
   private static final long MIN_COMMIT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How long trials repeat a large amendment, which may be waiting for a slower source. */
+  /** How long trials repeat a leased large amendment, which may be waiting for a slower source. */
   private static final long MAX_REPEAT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record Key(DocumentId id, boolean isLarge) {}
@@ -46,8 +49,19 @@ final class ChangeTrials {
   /** At most one attempt for a document can commit, so its newest of each size stands for all. */
   private final Map<Key, Undecided> undecidedById = new LinkedHashMap<>();
 
+  private final Multiset<DocumentId> leasedIds = ConcurrentHashMultiset.create();
+
   ChangeTrials(Store store) {
     this.store = store;
+  }
+
+  /**
+   * Notes that a mediator means to commit a large amendment of the document, until lease is
+   * cancelled. Does not block.
+   */
+  void recordLease(DocumentId id, Deadline lease) {
+    leasedIds.add(id);
+    lease.addCancelListener(() -> leasedIds.remove(id));
   }
 
   /**
@@ -60,7 +74,7 @@ final class ChangeTrials {
         (key, undecided) -> {
           if (key.isLarge()
               && !key.id().equals(id)
-              && (undecided.changes().isEmpty()
+              && (isAbandoned(key, undecided)
                   || undecided.decidingCommit() != Long.MAX_VALUE
                   || System.nanoTime() - undecided.repeatNanos() < 0)) {
             throw Reservations.ReservedValueException.createForTriggers("a large amendment");
@@ -68,14 +82,22 @@ final class ChangeTrials {
         });
   }
 
-  /** Returns whether a large amendment that delays other changes has most likely been abandoned. */
-  synchronized boolean hasAbandonedLargeChange() {
-    return Maps.filterKeys(undecidedById, Key::isLarge).values().stream()
+  /** Returns whether a change of the document waits for a large amendment that needs a fence. */
+  synchronized boolean hasAbandonedLargeChange(DocumentId id) {
+    return undecidedById.entrySet().stream()
         .anyMatch(
-            undecided ->
-                undecided.decidingCommit() == Long.MAX_VALUE
-                    && (undecided.changes().isEmpty()
-                        || System.nanoTime() - undecided.repeatNanos() > MAX_REPEAT_NANOS));
+            entry ->
+                entry.getKey().isLarge()
+                    && !entry.getKey().id().equals(id)
+                    && isAbandoned(entry.getKey(), entry.getValue()));
+  }
+
+  /** Such a large amendment can still commit, but no trial repeats it. */
+  private boolean isAbandoned(Key key, Undecided undecided) {
+    return undecided.decidingCommit() == Long.MAX_VALUE
+        && (undecided.changes().isEmpty()
+            || !leasedIds.contains(key.id())
+            || System.nanoTime() - undecided.repeatNanos() > MAX_REPEAT_NANOS);
   }
 
   /** Returns whether a change may commit, or has committed, after checkedPosition. */

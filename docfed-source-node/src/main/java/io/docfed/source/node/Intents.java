@@ -3,6 +3,7 @@ package io.docfed.source.node;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -148,7 +149,7 @@ final class Intents {
       long checkedPosition = versions.getPosition();
       if (hasTriggers) {
         imports.checkNoExclusiveImport();
-        if (trials.hasAbandonedLargeChange()) {
+        if (trials.hasAbandonedLargeChange(id)) {
           recordConflict();
         }
         trials.checkRepeatable(id, checkedPosition);
@@ -186,6 +187,11 @@ final class Intents {
       }
       return new Trial(values, hasTriggers || !values.isEmpty());
     }
+  }
+
+  /** See {@link ChangeTrials#recordLease}. */
+  void recordLease(DocumentId id, Deadline lease) {
+    trials.recordLease(id, lease);
   }
 
   /** Keeps the intents from committing if the store's rules have changed since their trials. */

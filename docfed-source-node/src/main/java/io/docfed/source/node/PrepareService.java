@@ -90,6 +90,15 @@ final class PrepareService implements Runnable, AutoCloseable {
         call, () -> checkExecutor.execute(() -> call.runHandler(this::checkWithoutSaving)));
   }
 
+  /** Runs on the event loop. */
+  void recordLease(ServerCall call) {
+    ShardData data = storage.peekData();
+    if (data != null) {
+      data.intents.recordLease(
+          DocumentId.read(new ByteReader(call.getPayload())), call.getDeadline());
+    }
+  }
+
   private void checkWithoutSaving(ServerCall call) {
     call.getDeadline().check();
     ByteReader input = new ByteReader(call.getPayload());

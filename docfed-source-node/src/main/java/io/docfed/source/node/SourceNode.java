@@ -182,6 +182,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
             .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
+            .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, activation::hasAccepted);

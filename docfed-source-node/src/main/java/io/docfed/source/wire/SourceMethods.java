@@ -67,5 +67,11 @@ public final class SourceMethods {
   /** A {@link #PREPARE} that only checks the changes, and saves and reserves nothing. */
   public static final int CHECK_CHANGES = 141;
 
+  /**
+   * Request: the id of a document whose large amendment the caller still means to commit. The call
+   * gets no response, and lasts until the caller cancels it or disconnects.
+   */
+  public static final int LEASE_UPLOADED = 142;
+
   private SourceMethods() {}
 }

@@ -242,11 +242,41 @@ class ChangeTrialTest {
   @Test
   void triesChangeAfterUndecidedChunks() {
     refuseSequence(7, 2);
+    cluster.sources.leaseUploaded(cluster.shard, DocumentId.of(7), deadline);
     prepareChunks(cluster.log.readHead(deadline), 7);
 
     assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(2)))
         .hasMessageContaining("out of stock");
     prepare(cluster.readSnapshot(), createDocument(3));
+  }
+
+  @Test
+  void fencesChunksWithoutALeaseInsteadOfRepeatingThem() throws Exception {
+    refuseSequence(7, 2);
+    LogHead head = cluster.log.readHead(deadline);
+    prepareChunks(head, 7);
+    Set<DocumentId> triedIds = ConcurrentHashMap.newKeySet();
+    store.trialHook = changes -> changes.forEach(change -> triedIds.add(change.id()));
+
+    ShardCluster.waitUntil(() -> startPrepare(3).handle((_, failure) -> failure == null).join());
+
+    assertThat(triedIds).containsExactly(DocumentId.of(3));
+    assertThat(cluster.readSnapshot().number()).isGreaterThan(head.snapshot().number());
+  }
+
+  @Test
+  void largeChangeIsAbandonedOnceAllItsLeasesAreCancelled() {
+    ChangeTrials trials = new ChangeTrials(store);
+    DocumentId id = DocumentId.of(7);
+    List<Deadline> leases = List.of(Deadline.createUnlimited(), Deadline.createUnlimited());
+    leases.forEach(lease -> trials.recordLease(id, lease));
+    trials.addLargeUndecided(id, 0, List.of(createDocument(7)), 0);
+
+    leases.getFirst().cancel();
+    assertThat(trials.hasAbandonedLargeChange(DocumentId.of(2))).isFalse();
+    leases.getLast().cancel();
+    assertThat(trials.hasAbandonedLargeChange(DocumentId.of(2))).isTrue();
+    assertThat(trials.hasAbandonedLargeChange(id)).isFalse();
   }
 
   @Test
