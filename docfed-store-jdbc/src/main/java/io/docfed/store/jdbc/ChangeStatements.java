@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the statements that apply one document's changes to the owner's tables. */
 final class ChangeStatements {
+  /** A join of fewer rows is quick under any plan. */
+  private static final int MIN_ANALYZED_ROW_COUNT = 500;
+
+  /** A table is analyzed after a change unless it has this many times the written rows. */
+  private static final int ANALYZED_SIZE_FACTOR = 10;
+
   private final List<MappedTable> tables;
   private final PostgresSettings settings;
   private final String documentTable;
@@ -83,6 +89,9 @@ final class ChangeStatements {
                     change.id(),
                     rows);
             upserts.add(upsert.formatStatement());
+            if (rows.size() >= MIN_ANALYZED_ROW_COUNT) {
+              upserts.add(analyzeIfSmall(table, rows.size()));
+            }
             checks.add(upsert.formatCheck());
           });
     }
@@ -90,6 +99,21 @@ final class ChangeStatements {
       upserts.add(deleteIdIfEmpty(change.id()));
     }
     return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
+  }
+
+  /**
+   * While a table's statistics are missing or say that it is nearly empty, its cached plans use no
+   * index. Their time can then be quadratic in the rows of a large amendment.
+   */
+  private static Sql analyzeIfSmall(MappedTable table, long writtenRowCount) {
+    Sql block =
+        Sql.of(
+            "BEGIN IF EXISTS (SELECT FROM pg_class WHERE oid = {}::regclass AND relkind = 'r' AND reltuples < {})"
+                + " THEN ANALYZE (SKIP_LOCKED) {}; END IF; END",
+            Sql.quoteLiteral(table.getSqlName()),
+            ANALYZED_SIZE_FACTOR * writtenRowCount,
+            table.getSqlName());
+    return Sql.of("DO {}", Sql.quoteLiteral(block.text()));
   }
 
   /**

@@ -13,13 +13,16 @@ import io.docfed.model.value.Row;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreWrite;
 import io.docfed.source.store.conformance.RandomStoreWorkload;
 import io.docfed.store.jdbc.table.Sql;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +55,24 @@ class TrialTest extends ManagedFixture {
           ErrorCode.INVALID_REQUEST,
           "closed");
       assertThat(source.findIds(store)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void largeChangeUpdatesTheStatisticsOfASmallTable() {
+    source.execute("ALTER TABLE lines SET (autovacuum_enabled = off); ANALYZE lines");
+    DocumentChange change =
+        new DocumentChange(
+            DocumentId.of(1),
+            LongStream.range(2, 1001).mapToObj(n -> new RowChange(1, null, Row.of(n))).toList());
+    try (Store store = source.openManaged("", directory)) {
+      store.checkChanges(List.of(change));
+      store.write(new StoreWrite(5, List.of(change), null, Map.of(), List.of(), false));
+
+      assertThat(
+              SERVER.queryStrings(
+                  source.database, "SELECT reltuples FROM pg_class WHERE relname = 'lines'"))
+          .containsExactly("1000");
     }
   }
 
