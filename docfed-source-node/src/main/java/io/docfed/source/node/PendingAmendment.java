@@ -5,13 +5,17 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.value.Row;
 import io.docfed.source.version.PendingChange;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +36,8 @@ final class PendingAmendment implements AutoCloseable {
 
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
 
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
+
   private final Source source;
   private final Commit.Amendment commit;
   private final Runnable loadListener;
@@ -39,6 +45,10 @@ final class PendingAmendment implements AutoCloseable {
   private boolean hasStarted;
   private boolean isClosed;
   private long reservedBytes;
+  private Duration retryDelay = FIRST_RETRY_DELAY;
+
+  /** The reads that use the rows, and the running load. */
+  private int referenceCount;
 
   PendingAmendment(Source source, Commit.Amendment commit, Runnable loadListener) {
     this.source = source;
@@ -53,6 +63,7 @@ final class PendingAmendment implements AutoCloseable {
   synchronized @Nullable PendingChange requestChange() {
     if (change == null && !hasStarted && !isClosed) {
       hasStarted = true;
+      retain();
       Thread.Builder builder =
           commit.isChunked() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
       builder.name("pending-amendment").start(this::loadChange);
@@ -64,10 +75,29 @@ final class PendingAmendment implements AutoCloseable {
     try {
       change = PendingChange.collectParts(Iterables.transform(commit.changes(), this::checkPart));
       loadListener.run();
-    } catch (DocfedException | CancellationException e) {
+    } catch (DocfedException e) {
+      LOG.debug("Reads wait for commit {}, for now: {}", commit.getNumber(), e.getMessage());
+      scheduleRetry();
+    } catch (CancellationException e) {
       LOG.debug("Reads wait for commit {}: {}", commit.getNumber(), e.getMessage());
       close();
+    } finally {
+      release();
     }
+  }
+
+  /** After a delay that doubles each time, a read that still waits starts another load. */
+  private synchronized void scheduleRetry() {
+    releaseBytes();
+    CompletableFuture.delayedExecutor(retryDelay.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(
+            () -> {
+              synchronized (this) {
+                hasStarted = false;
+              }
+              loadListener.run();
+            });
+    retryDelay = retryDelay.multipliedBy(2);
   }
 
   private DocumentChange checkPart(ShardChange part) {
@@ -94,18 +124,48 @@ final class PendingAmendment implements AutoCloseable {
 
   private synchronized void reserveBytes(long byteCount) {
     reservedBytes += byteCount;
-    if (TOTAL_BYTES.addAndGet(byteCount) > MAX_TOTAL_BYTES) {
-      throw new CancellationException("the pending rows exceed " + MAX_TOTAL_BYTES + " bytes");
-    }
+    long totalBytes = TOTAL_BYTES.addAndGet(byteCount);
     if (isClosed) {
       throw new CancellationException("it is no longer pending");
     }
+    if (reservedBytes > MAX_TOTAL_BYTES) {
+      throw new CancellationException("its rows exceed " + MAX_TOTAL_BYTES + " bytes");
+    }
+    if (totalBytes > MAX_TOTAL_BYTES) {
+      throw new DocfedException(
+          ErrorCode.OVERLOADED, "the pending rows exceed " + MAX_TOTAL_BYTES + " bytes");
+    }
   }
 
-  /** Stops the load and releases its memory. A read that has the change keeps using it. */
+  /** Returns the memory that the pending amendments of this process have reserved. */
+  static long getTotalBytes() {
+    return TOTAL_BYTES.get();
+  }
+
+  /** Keeps the rows' memory reserved, also after {@link #close}, until {@link #release}. */
+  synchronized void retain() {
+    referenceCount++;
+  }
+
+  synchronized void release() {
+    referenceCount--;
+    releaseBytesIfUnused();
+  }
+
+  /** Stops the load. The memory is released once no read uses the rows. */
   @Override
   public synchronized void close() {
     isClosed = true;
+    releaseBytesIfUnused();
+  }
+
+  private synchronized void releaseBytesIfUnused() {
+    if (isClosed && referenceCount == 0) {
+      releaseBytes();
+    }
+  }
+
+  private synchronized void releaseBytes() {
     TOTAL_BYTES.addAndGet(-reservedBytes);
     reservedBytes = 0;
   }

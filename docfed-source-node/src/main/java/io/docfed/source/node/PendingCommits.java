@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,28 @@ final class PendingCommits implements AutoCloseable {
   private final Deque<Commit> commits = new ArrayDeque<>();
   private final Map<Long, PendingAmendment> amendmentsByNumber = new HashMap<>();
   private long appliedCommit;
+
+  /** The changes that one read needs. Their memory stays reserved until the first close. */
+  static final class RetainedChanges implements AutoCloseable {
+    static final RetainedChanges NONE = new RetainedChanges(PendingChanges.NONE, List.of());
+
+    final PendingChanges changes;
+    private final List<PendingAmendment> amendments;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    private RetainedChanges(PendingChanges changes, List<PendingAmendment> amendments) {
+      this.changes = changes;
+      this.amendments = amendments;
+      amendments.forEach(PendingAmendment::retain);
+    }
+
+    @Override
+    public void close() {
+      if (!amendments.isEmpty() && !isClosed.getAndSet(true)) {
+        amendments.forEach(PendingAmendment::release);
+      }
+    }
+  }
 
   /** The listener runs when {@link #findChanges} may succeed for a read for which it has failed. */
   PendingCommits(Source source, long appliedCommit, Runnable loadListener) {
@@ -69,13 +92,14 @@ final class PendingCommits implements AutoCloseable {
    * Returns the changes with which the store can answer the subquery before it has applied {@code
    * lastCommit}, or null if the subquery must wait. Does not block.
    */
-  synchronized @Nullable PendingChanges findChanges(
+  synchronized @Nullable RetainedChanges findChanges(
       Subquery<?> subquery, long snapshot, long lastCommit, boolean includesHiddenRows) {
     if (commits.isEmpty() || commits.getLast().getNumber() < lastCommit) {
       return null;
     }
     SubqueryIds ids = SubqueryIds.of(subquery);
     Map<DocumentId, List<PendingChange>> changesById = new HashMap<>();
+    List<PendingAmendment> amendments = new ArrayList<>();
     boolean isComplete = true;
     for (Commit commit : commits) {
       if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
@@ -85,7 +109,8 @@ final class PendingCommits implements AutoCloseable {
         return null;
       }
       if (commit instanceof Commit.Amendment amendment && ids.containsId(amendment.documentId())) {
-        PendingChange change = requestChange(amendment);
+        amendments.add(getAmendment(amendment));
+        PendingChange change = amendments.getLast().requestChange();
         List<PendingChange> changes =
             changesById.computeIfAbsent(amendment.documentId(), _ -> new ArrayList<>());
         // A drop says nothing about hidden rows, which a later change could make visible.
@@ -98,14 +123,14 @@ final class PendingCommits implements AutoCloseable {
         }
       }
     }
-    return isComplete ? new PendingChanges(appliedCommit, changesById) : null;
+    return isComplete
+        ? new RetainedChanges(new PendingChanges(appliedCommit, changesById), amendments)
+        : null;
   }
 
-  private @Nullable PendingChange requestChange(Commit.Amendment commit) {
-    return amendmentsByNumber
-        .computeIfAbsent(
-            commit.getNumber(), _ -> new PendingAmendment(source, commit, loadListener))
-        .requestChange();
+  private PendingAmendment getAmendment(Commit.Amendment commit) {
+    return amendmentsByNumber.computeIfAbsent(
+        commit.getNumber(), _ -> new PendingAmendment(source, commit, loadListener));
   }
 
   /** Removes all commits, and ignores those that are added later. */

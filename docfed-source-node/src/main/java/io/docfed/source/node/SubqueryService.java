@@ -17,6 +17,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.node.PendingCommits.RetainedChanges;
 import io.docfed.source.store.BatchingStore;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.PendingChanges;
@@ -224,7 +225,7 @@ final class SubqueryService implements AutoCloseable {
     private final boolean includesHiddenRows;
     private final IdConflicts conflicts;
     private final long startNanos = System.nanoTime();
-    private volatile PendingChanges pendingChanges = PendingChanges.NONE;
+    private volatile RetainedChanges pending = RetainedChanges.NONE;
 
     Request(
         ServerCall call,
@@ -245,12 +246,12 @@ final class SubqueryService implements AutoCloseable {
     /** Returns whether the request can run before the store has applied lastCommit. */
     boolean tryResolvePendingChanges() {
       PendingCommits commits = state.findPendingCommits();
-      PendingChanges changes =
+      RetainedChanges changes =
           commits == null || !conflicts.isEmpty()
               ? null
               : commits.findChanges(subquery, snapshot, lastCommit, includesHiddenRows);
       if (changes != null) {
-        pendingChanges = changes;
+        pending = changes;
       }
       return changes != null;
     }
@@ -278,6 +279,7 @@ final class SubqueryService implements AutoCloseable {
 
     @Override
     public void respond(Object result, long serviceNanos) {
+      pending.close();
       byte[] response = SubqueryCodec.encodeResponse(result, serviceNanos);
       responseExecutor.execute(() -> call.respond(response));
       activeCount.decrementAndGet();
@@ -296,7 +298,7 @@ final class SubqueryService implements AutoCloseable {
     private Object execute(ShardData data, Deadline deadline) {
       long position = data.versions.getPosition();
       // The store may have been replaced by an empty one while this request waited.
-      if (position < Math.min(lastCommit, pendingChanges.minPosition())) {
+      if (position < Math.min(lastCommit, pending.changes.minPosition())) {
         throw new DocfedException(
             ErrorCode.SOURCE_UNREACHABLE, "a node of " + source + " is recovering");
       }
@@ -304,7 +306,7 @@ final class SubqueryService implements AutoCloseable {
           data.versions.executeWithOptions(
               subquery,
               new ReadOptions(deadline, snapshot, IdList.EMPTY, includesHiddenRows),
-              position < lastCommit ? pendingChanges : PendingChanges.NONE);
+              position < lastCommit ? pending.changes : PendingChanges.NONE);
       if (!conflicts.isEmpty()) {
         conflicts.checkResult(
             source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
@@ -314,6 +316,7 @@ final class SubqueryService implements AutoCloseable {
 
     @Override
     public void fail(Throwable failure) {
+      pending.close();
       activeCount.decrementAndGet();
       if (failure instanceof StoredValueException invalid) {
         LOG.warn("Query {} fails: {}", QueryId.format(call.getQueryId()), invalid.getMessage());
