@@ -3,6 +3,7 @@ package io.docfed.mediator;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.VersionOverlay;
@@ -113,9 +114,9 @@ public final class Mediator implements AutoCloseable {
   }
 
   /** Returns what this mediator serves to other mediators. */
-  public Routes createPeerRoutes() {
+  public Routes createPeerRoutes(AdmissionController admission) {
     Routes routes = new Routes();
-    amendments.addRoutes(routes);
+    amendments.addRoutes(routes, admission);
     ViewPoll.addMediatorRoutes(routes, federation, commitLog);
     return routes;
   }

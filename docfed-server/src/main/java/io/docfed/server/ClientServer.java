@@ -41,7 +41,6 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,13 +68,13 @@ public final class ClientServer implements AutoCloseable {
    * Starts listening.
    *
    * @param sourcePeers the source nodes whose state the server reports
-   * @param hasStalledPeer whether calls wait for a node that does not answer
+   * @param admission the mediator's lanes and memory, which forwarded amendments use too
    */
   public ClientServer(
       Mediator mediator,
       MediatorSettings settings,
       List<Peer> sourcePeers,
-      BooleanSupplier hasStalledPeer,
+      AdmissionController admission,
       ViewMonitor views,
       Path dataDirectory)
       throws IOException {
@@ -100,7 +99,6 @@ public final class ClientServer implements AutoCloseable {
     listeners =
         new ClientListeners(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
-    AdmissionController admission = new AdmissionController(options.limits(), hasStalledPeer);
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
     revocations = new RevocationMonitor(tracker, authenticator);

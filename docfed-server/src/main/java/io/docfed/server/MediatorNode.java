@@ -3,6 +3,7 @@ package io.docfed.server;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.Mediator;
+import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Credentials;
@@ -79,15 +80,16 @@ public final class MediatorNode implements AutoCloseable {
               AmendmentCoordinator.Peers.connect(topology, nodeName, transport),
               new Mediator.Settings(credentials.deriveKey("cursor"), directory.resolve("tmp")));
       resources.register(mediator::close);
-      Routes routes = mediator.createPeerRoutes();
+      AdmissionController admission =
+          new AdmissionController(settings.options().limits(), transport::hasStalledPeer);
+      Routes routes = mediator.createPeerRoutes(admission);
       views.getHost().addRoutes(routes);
       RpcServer peerServer = transport.listen(topology.getNode(nodeName), routes);
       resources.register(peerServer::close);
       List<Peer> sourcePeers =
           topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
       ClientServer server =
-          new ClientServer(
-              mediator, settings, sourcePeers, transport::hasStalledPeer, views, directory);
+          new ClientServer(mediator, settings, sourcePeers, admission, views, directory);
       resources.register(server::close);
       return new MediatorNode(resources, mediator, server);
     } catch (IOException | RuntimeException e) {

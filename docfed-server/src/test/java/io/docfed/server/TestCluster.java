@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.Mediator;
+import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
@@ -178,7 +179,12 @@ final class TestCluster implements AutoCloseable {
             ServerOptions.parse(ConfigNode.parse("test", yaml), directory));
     ClientServer started =
         new ClientServer(
-            mediator, settings, sourcePeers, () -> false, ViewMonitor.NONE, mediatorDirectory);
+            mediator,
+            settings,
+            sourcePeers,
+            new AdmissionController(settings.options().limits()),
+            ViewMonitor.NONE,
+            mediatorDirectory);
     resources.register(started::close);
     return started;
   }

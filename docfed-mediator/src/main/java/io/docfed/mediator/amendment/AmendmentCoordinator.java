@@ -9,7 +9,9 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
+import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.io.SpooledOutput;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
@@ -129,8 +131,12 @@ public final class AmendmentCoordinator implements AmendmentService {
     queues = new DocumentQueues(context, leases, forwarder::recordConflict);
   }
 
-  /** Serves the amendments that other mediators forward, and their leases. */
-  public void addRoutes(Routes routes) {
+  /**
+   * Serves the amendments that other mediators forward, and their leases.
+   *
+   * @param admission provides their memory. Their senders hold their slots
+   */
+  public void addRoutes(Routes routes, AdmissionController admission) {
     routes.addBlocking(DocumentLeases.METHOD, leases::recordLease);
     routes.addBlocking(
         Forwarder.METHOD,
@@ -138,9 +144,13 @@ public final class AmendmentCoordinator implements AmendmentService {
           Forwarder.ForwardedRequest forwarded =
               Forwarder.ForwardedRequest.decode(call.getPayload());
           Principal principal = forwarded.principal();
-          RequestParser parser = new RequestParser(schema, documents);
-          try (AmendmentRequest request =
-              parser.parse(new ByteArrayInputStream(forwarded.body()), principal.name())) {
+          try (Ticket ticket = admission.createAmendmentTicket(principal.name());
+              AmendmentRequest request =
+                  new RequestParser(
+                          schema,
+                          documents,
+                          byteCount -> changeAmendmentMemory(ticket::changeMemory, byteCount))
+                      .parse(new ByteArrayInputStream(forwarded.body()), principal.name())) {
             PolicyGuard guard = getGuard(principal);
             SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
             LogHead head = log.readHead(call.getDeadline());

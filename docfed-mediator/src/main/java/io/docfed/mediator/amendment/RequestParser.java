@@ -87,10 +87,6 @@ final class RequestParser {
   private @Nullable ItemSpool createdItems;
   private DocumentParser.@Nullable Header createdHeader;
 
-  RequestParser(Schema schema, DocumentParser documents) {
-    this(schema, documents, _ -> {});
-  }
-
   /** The request reserves the stored items that it reads from memoryBudget. */
   RequestParser(Schema schema, DocumentParser documents, LongConsumer memoryBudget) {
     this.memoryBudget = memoryBudget;

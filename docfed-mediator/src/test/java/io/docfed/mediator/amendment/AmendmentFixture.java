@@ -9,6 +9,8 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.mediator.admission.AdmissionLimits;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -77,6 +79,8 @@ abstract class AmendmentFixture {
   final CommitLog log;
   final ReplayingSources sources;
   final SourceClient reader;
+  final AdmissionController admission =
+      new AdmissionController(new AdmissionLimits(1, 1, 1, 1 << 20));
   final AtomicInteger commitCallCount = new AtomicInteger();
   volatile Row hintedLocation;
 

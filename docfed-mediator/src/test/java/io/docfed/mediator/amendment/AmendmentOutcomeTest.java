@@ -322,7 +322,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
             createCoordinator(
                 AmendmentCoordinator.Peers.connect(topology, "mediator-1", transport))) {
       Routes routes = new Routes();
-      coordinator.addRoutes(routes);
+      coordinator.addRoutes(routes, admission);
       var _ = transport.listen(topology.getNode("mediator-2"), routes);
       List<CompletableFuture<AmendmentOutcome>> rivals = new CopyOnWriteArrayList<>();
       stepListener =
@@ -417,7 +417,7 @@ class AmendmentOutcomeTest extends AmendmentFixture {
             createCoordinator(
                 AmendmentCoordinator.Peers.connect(topology, node.name(), transport)));
         Routes routes = new Routes();
-        mediators.getLast().addRoutes(routes);
+        mediators.getLast().addRoutes(routes, admission);
         servers.add(transport.listen(node, routes));
       }
       AtomicInteger tagCount = new AtomicInteger();

@@ -3,6 +3,7 @@ package io.docfed.mediator.amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.rpc.Credentials;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +53,7 @@ class ForwarderTest extends AmendmentFixture {
     Routes routes = new Routes();
     new AmendmentCoordinator(
             federation, cutOff, cutOff, log, AmendmentCoordinator.Peers.NONE, (_, _) -> null)
-        .addRoutes(routes);
+        .addRoutes(routes, admission);
     commit(ORDER);
     Topology.Node node = createOwnerNode();
     try (Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-test"), 1)) {
@@ -75,6 +78,51 @@ class ForwarderTest extends AmendmentFixture {
         }
       }
     }
+  }
+
+  @Test
+  void ownerReservesTheStoredItemsThatAForwardedAmendmentEdits() throws IOException {
+    commit(ORDER);
+    commit(
+        "'insert': {'items': [%s]}"
+            .formatted(joinKeys("{'number': %d, 'shipped': '2019-01-01'}", 12_000)));
+    Routes routes = new Routes();
+    coordinator.addRoutes(routes, admission);
+    Topology.Node node = createOwnerNode();
+    try (Transport transport = new Transport(Credentials.ofSecret("the-secret-of-this-test"), 1)) {
+      var _ = transport.listen(node, routes);
+      Peer owner = transport.connect(node);
+      List<Long> reservedBytes = new CopyOnWriteArrayList<>();
+      stepListener = _ -> reservedBytes.add(admission.getReservedBytes());
+
+      assertThat(describeRefusal(forwardDelete(owner, 12_000)))
+          .startsWith("OVERLOADED")
+          .contains("memory limit");
+      assertThat(forwardDelete(owner, 5000)).isInstanceOf(AmendmentOutcome.Committed.class);
+
+      assertThat(reservedBytes).isNotEmpty().allMatch(byteCount -> byteCount > 0);
+      assertThat(admission.getReservedBytes()).isZero();
+    }
+  }
+
+  private AmendmentOutcome forwardDelete(Peer owner, int itemCount) throws IOException {
+    String body =
+        createBody(
+            "delete-" + itemCount,
+            "'delete': {'items': [%s]}".formatted(joinKeys("%d", itemCount)));
+    return new Forwarder("own", List.of(owner))
+        .forward(
+            owner,
+            new Forwarder.ForwardedRequest(
+                toStream(body).readAllBytes(),
+                Principal.ADMINISTRATOR,
+                log.readHead(Deadline.createUnlimited()).epoch()));
+  }
+
+  private static String joinKeys(String format, int keyCount) {
+    return LongStream.range(2, keyCount + 2)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(","));
   }
 
   private static Topology.Node createOwnerNode() throws IOException {
