@@ -8,7 +8,7 @@
 
 **Cause.** `ChangeReport` kept 10,000 rows of any size and had no meter. A large body took one of two permits before it had arrived, and a preview kept it until its client had read the answer. No code checked `MAX_BODY_BYTES`.
 
-**Fix.** Windows end at 256 KiB, and rows, sorts and work are reported to the request's meter. A preview is spooled, and sent after its permit is released. `LargeBodyInput` reserves what the parser holds, enforces the size limit, and waits for the client without a permit. Stored items that an update edits are reserved too, except on the mediator to which it is forwarded. Temporary files share 4 GiB.
+**Fix.** Windows end at 256 KiB, and rows, sorts and work are reported to the request's meter. A preview is spooled, and sent after its permit is released. `LargeBodyInput` reserves what the parser holds, enforces the size limit, and waits for the client without a permit. Stored items that an update edits are reserved too, also if it is [forwarded](forwarded-amendment-memory.md). Temporary files share 4 GiB.
 
 **Test.** `AmendmentResourcesTest`. No test of the suite covers cancellation, the 1 GiB limit or the disk budget.
 

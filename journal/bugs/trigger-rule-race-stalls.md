@@ -24,4 +24,4 @@
 
 **Test.** In `ChangeTrialTest`: `triesChangeAfterUndecidedChunks`, `fencesChunksFromBeforeARestartBeforeItAcceptsAChange`, `acceptsNoChangeWhileACheckedImportCanCommit`, `acceptsNoImportWhileAPreparedChangeCanCommit` and `triesChangeBeforeUndecidedOnes`. `TrialTest.triesImportAfterAllOtherStagedImportsUnderATrigger`. All failed without the fix.
 
-**Cost.** Only on tables with triggers: one more trial for concurrent amendments, and 429 for an amendment that has waited 7 seconds for an import or a large amendment. An abandoned large amendment slows trials for about a minute. An import needs a majority of the replicas.
+**Cost.** Only on tables with triggers: one more trial for concurrent amendments, and 429 for an amendment that has waited 7 seconds for an import or a large amendment. An import needs a majority of the replicas.
