@@ -27,6 +27,9 @@ public interface CommitLog extends AutoCloseable {
   /** A snapshot stays readable for at least this long after a newer commit supersedes it. */
   Duration SNAPSHOT_RETENTION = Duration.ofMinutes(10);
 
+  /** How often an importer calls {@link #renewImportLease}. */
+  Duration IMPORT_RENEWAL_INTERVAL = Duration.ofSeconds(5);
+
   /** A metadata key with this prefix keeps its first value. */
   String WRITE_ONCE_PREFIX = "write-once/";
 
@@ -74,6 +77,12 @@ public interface CommitLog extends AutoCloseable {
 
   /** Stores one chunk of a large amendment. It stays invisible until a commit refers to it. */
   ChangePart uploadChunk(long readSnapshot, ShardChange change, Deadline deadline);
+
+  /**
+   * Deletes uploaded chunks before they expire, except those to which a commit refers. Every batch
+   * that was sent with them must have been decided.
+   */
+  void discardChunks(List<ChangePart> chunks, Deadline deadline);
 
   /**
    * Decodes a part of an amendment that need not have committed, so its {@code _version} is not
@@ -132,13 +141,21 @@ public interface CommitLog extends AutoCloseable {
 
   /**
    * Stores a chunk of an import's documents, and retries through an outage of up to two minutes.
-   * The log keeps it permanently if the import commits, and abandons an import a day after its last
-   * chunk.
+   * The log keeps it permanently if the import commits, and abandons an import whose {@linkplain
+   * #renewImportLease lease} has expired.
    *
    * @throws DocfedException VERSION_CONFLICT if the import was abandoned, or LIMIT_EXCEEDED if the
    *     log's disk is nearly full
    */
   void uploadImportChunk(ImportChunkId id, byte[] bytes, Deadline deadline);
+
+  /**
+   * Keeps the log from abandoning an import, which it does an hour after the last renewal or chunk,
+   * and after six times {@link #IMPORT_RENEWAL_INTERVAL} if a member's disk has little free space.
+   */
+  default void renewImportLease(String importId, Deadline deadline) {
+    uploadImportChunk(new ImportChunkId(importId, "", 0), new byte[0], deadline);
+  }
 
   /** Returns a chunk of a committed import. */
   byte[] readImportChunk(ImportChunkId id, Deadline deadline);

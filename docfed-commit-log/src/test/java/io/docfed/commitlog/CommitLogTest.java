@@ -218,6 +218,23 @@ class CommitLogTest {
   }
 
   @Test
+  void discardDeletesOnlyUncommittedChunks() {
+    ChangePart committed = log.uploadChunk(0, createChange("east", 1, "kept"), NO_DEADLINE);
+    ChangePart unused = log.uploadChunk(0, createChange("east", 2, "unused"), NO_DEADLINE);
+    AmendmentBatch.Member member = createMember("large", AmendmentInfo.Kind.CREATE, 0, committed);
+    commit(new AmendmentBatch(DocumentId.of(1), 0, List.of(member)));
+
+    log.discardChunks(List.of(committed, unused), NO_DEADLINE);
+
+    assertThat(log.readChange(committed, NO_DEADLINE).id()).isEqualTo(DocumentId.of(1));
+    assertThatThrownBy(() -> log.readChange(unused, NO_DEADLINE))
+        .hasMessageContaining("not in the archive");
+    AmendmentBatch.Member late = createMember("late", AmendmentInfo.Kind.CREATE, 0, unused);
+    assertThat(commit(new AmendmentBatch(DocumentId.of(2), 1, List.of(late))))
+        .isEqualTo(new Decision.Conflict());
+  }
+
+  @Test
   void importConflictsWithCreatesOfItsIdsWithOtherImportsAndWithRunningAmendments() {
     AmendmentBatch.Member create = createMember("create", AmendmentInfo.Kind.CREATE, 0);
     commit(new AmendmentBatch(DocumentId.of(5), 0, List.of(create)));

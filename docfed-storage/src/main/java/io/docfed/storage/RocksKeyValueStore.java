@@ -18,10 +18,12 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -175,6 +177,27 @@ public final class RocksKeyValueStore implements KeyValueStore {
             open.flush(flushOptions);
             return true;
           }
+        });
+  }
+
+  /** Estimates the bytes that a key range occupies in table files, deleted values included. */
+  public long estimateFileBytes(byte[] from, byte[] to) {
+    return execute(
+        open -> {
+          try (Slice start = new Slice(from);
+              Slice end = new Slice(to)) {
+            return open.getApproximateSizes(
+                    List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+          }
+        });
+  }
+
+  /** Rewrites the table files that overlap a key range, without their deleted values. */
+  public void compactRange(byte[] from, byte[] to) {
+    execute(
+        open -> {
+          open.compactRange(from, to);
+          return true;
         });
   }
 

@@ -179,6 +179,11 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
+  public void discardChunks(List<ChangePart> chunks, Deadline deadline) {
+    connection.propose(new Command.DiscardChunks(chunks), deadline);
+  }
+
+  @Override
   public Decision commitAmendments(AmendmentBatch batch, Deadline deadline) {
     checkArgument(!batch.members().isEmpty(), "the batch for %s is empty", batch.documentId());
     return connection.propose(new Command.Amend(batch), deadline);

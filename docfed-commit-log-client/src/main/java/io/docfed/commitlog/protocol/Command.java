@@ -9,6 +9,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public sealed interface Command {
 
   /** Deletes the chunks of an import that has not committed, and keeps it from committing. */
   record AbandonImport(String importId) implements Command {}
+
+  /** Deletes the chunks of an amendment, except those to which a commit refers. */
+  record DiscardChunks(List<ChangePart> chunks) implements Command {}
 
   /** Returns whether this is one of many large commands that follow each other. */
   default boolean isUpload() {
@@ -101,6 +105,10 @@ public sealed interface Command {
         output.writeByte(9);
         output.writeString(importId);
       }
+      case DiscardChunks(List<ChangePart> chunks) -> {
+        output.writeByte(10);
+        Codecs.writeList(output, chunks, ChangePart::write);
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -139,6 +147,7 @@ public sealed interface Command {
       case 7 -> new AssignLogId(input.readVarLong());
       case 8 -> new UploadImport(ImportChunkId.read(input), input.readByteArray());
       case 9 -> new AbandonImport(input.readString());
+      case 10 -> new DiscardChunks(Codecs.readList(input, ChangePart::read));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

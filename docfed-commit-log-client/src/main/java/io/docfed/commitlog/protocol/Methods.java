@@ -20,6 +20,9 @@ public final class Methods {
   /** The least commit number and metadata version in, a stream of a ZIP file's bytes out. */
   public static final int BACKUP = 6;
 
+  /** Nothing in, a member's free space and applied Raft index out. Any member answers. */
+  public static final int DISK_REPORT = 7;
+
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;
 

@@ -65,6 +65,7 @@ public final class CommitLogNode implements AutoCloseable {
   private final CountDownLatch constructed = new CountDownLatch(1);
   private final RaftStorage storage = new RaftStorage(this::stopOnFailure);
   private final NodeImpl node;
+  private final MemberDisks disks;
   private final LogMember member;
   private volatile boolean isRaftStarted;
   private volatile boolean closing;
@@ -131,8 +132,9 @@ public final class CommitLogNode implements AutoCloseable {
           Executors.newSingleThreadScheduledExecutor(
               Thread.ofPlatform().daemon().name("log-timer").factory());
       closers.push(timer::shutdownNow);
+      disks = new MemberDisks(peers.values(), directory.toFile()::getUsableSpace);
       member =
-          new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer), directory);
+          new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer), disks);
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
@@ -151,6 +153,9 @@ public final class CommitLogNode implements AutoCloseable {
               CommitLogBackup.sendArchive(
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       closers.push(transport.listen(topology.getNode(nodeName), routes)::close);
+      SpaceReclaimer reclaimer = new SpaceReclaimer(node, store, stateMachine, disks, member);
+      closers.push(
+          Thread.ofPlatform().daemon().name("space-reclaimer").start(reclaimer)::interrupt);
       Thread recovery =
           Thread.startVirtualThread(new Recovery(peers, gate, member, this::stopAsForeign));
       closers.push(
@@ -186,6 +191,11 @@ public final class CommitLogNode implements AutoCloseable {
   @VisibleForTesting
   DiskMonitor getDiskMonitor() {
     return storage.getDiskMonitor();
+  }
+
+  @VisibleForTesting
+  MemberDisks getMemberDisks() {
+    return disks;
   }
 
   private RaftStateMachine.NodeCallbacks createOwner(RaftNetwork network) {

@@ -18,7 +18,6 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +33,7 @@ final class LogMember {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
-  private static final long MIN_FREE_BYTES = 64 << 20;
-  private static final long MAX_REQUIRED_FREE_BYTES = 1 << 30;
-
-  private final Path directory;
+  private final MemberDisks disks;
   private final NodeImpl node;
   private final RaftStorage storage;
   private final RaftStateMachine stateMachine;
@@ -58,8 +54,8 @@ final class LogMember {
       RaftStateMachine stateMachine,
       RecoveryGate gate,
       GroupCommit groupCommit,
-      Path directory) {
-    this.directory = directory;
+      MemberDisks disks) {
+    this.disks = disks;
     this.groupCommit = groupCommit;
     this.node = node;
     this.storage = storage;
@@ -77,6 +73,9 @@ final class LogMember {
         .addInline(Methods.PROPOSE, this::proposeCommand)
         .addInline(Methods.QUERY, this::answerQuery)
         .addBlocking(Methods.PROBE, call -> answerProbe(call).encode())
+        .addBlocking(
+            Methods.DISK_REPORT,
+            _ -> new DiskReport(disks.readOwnFreeBytes(), node.getLastAppliedLogIndex()).encode())
         .addBlocking(Methods.STATUS, _ -> getStatus().encode());
   }
 
@@ -186,11 +185,7 @@ final class LogMember {
     }
     // A malformed entry would stop every member, so it is refused before it is appended.
     Command decoded = Command.read(new ByteReader(command));
-    if (decoded instanceof Command.UploadImport upload) {
-      checkFreeSpace((upload.id().index() + 1) * upload.bytes().length);
-    } else if (decoded instanceof Command.Upload) {
-      checkFreeSpace(MIN_FREE_BYTES);
-    }
+    disks.checkFreeSpace(decoded);
     Task task =
         getLeadership()
             .createTask(
@@ -205,17 +200,21 @@ final class LogMember {
     }
   }
 
-  /**
-   * A full disk would stop all members. An upload also needs room in the Raft log, and to compact.
-   */
-  private void checkFreeSpace(long uploadBytes) {
-    long requiredBytes = Math.min(MIN_FREE_BYTES + uploadBytes, MAX_REQUIRED_FREE_BYTES);
-    long freeBytes = directory.toFile().getUsableSpace();
-    if (freeBytes < requiredBytes) {
-      throw new DocfedException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the commit log's disk is too full to keep this upload: %d bytes are free, and it needs %d"
-              .formatted(freeBytes, requiredBytes));
+  /** Has the leader abandon the imports whose importer has stopped. */
+  void abandonExpiredImports() {
+    RaftStateMachine.Leadership leadership = findLeadership();
+    if (leadership == null) {
+      return;
+    }
+    Archive archive = stateMachine.getArchive();
+    long number = archive.getLastCommit(null);
+    for (String importId :
+        ImportLeases.listExpiredImports(
+            archive.listPendingImports(),
+            leadership.readTime(number).logMillis(),
+            disks::estimateMinFreeBytes)) {
+      LOG.info("Abandoning import {}, whose lease has expired", importId);
+      node.apply(leadership.createTask(number, new Command.AbandonImport(importId).encode(), null));
     }
   }
 

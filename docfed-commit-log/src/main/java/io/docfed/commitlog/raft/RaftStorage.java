@@ -27,6 +27,10 @@ import org.rocksdb.RocksDBException;
 
 /** JRaft's own storage, with the term and the log's end readable without the node's lock. */
 final class RaftStorage extends DefaultJRaftServiceFactory {
+  static {
+    RaftLogOptions.registerOptions();
+  }
+
   private final Consumer<Throwable> failureListener;
   private final DiskMonitor monitor = new DiskMonitor(System::nanoTime);
   private volatile long term;
@@ -106,6 +110,14 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
             } finally {
               monitor.endAppend();
             }
+          }
+
+          /** Keeps the last entry, from which {@link RaftStorage#readLogEnd} reads the term. */
+          @Override
+          public boolean truncatePrefix(long firstIndexKept) {
+            long lastIndex = getLastLogIndex();
+            return super.truncatePrefix(
+                lastIndex > 0 && firstIndexKept == lastIndex + 1 ? lastIndex : firstIndexKept);
           }
 
           /** JRaft would only log the failure, and then treat the entry as absent. */

@@ -15,8 +15,11 @@ import io.docfed.model.id.IdRange;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +178,28 @@ public final class Archive {
 
   public byte @Nullable [] findImportChunk(ImportChunkId id) {
     return store.get(Table.IMPORT_CHUNKS.createKey(id));
+  }
+
+  /** Returns the log's time at the last chunk of each import that may still commit. */
+  public Map<String, Long> listPendingImports() {
+    return readTable(Table.PENDING_IMPORTS, Longs::fromByteArray);
+  }
+
+  /** Returns the key ranges of abandoned imports, and of the amendments that did not commit. */
+  public Set<DeletedChunks> listDeletedChunks() {
+    Set<DeletedChunks> ranges = new HashSet<>();
+    Map.of(Table.ABANDONED_IMPORTS, Table.IMPORT_CHUNKS, Table.CHUNK_DELETIONS, Table.CHUNKS)
+        .forEach(
+            (markers, chunks) ->
+                store.scanEntries(
+                    markers.getStartKey(),
+                    markers.getEndKey(),
+                    (key, value) ->
+                        ranges.add(
+                            new DeletedChunks(
+                                HexFormat.of().formatHex(chunks.convertKey(key)),
+                                value.length == 0 ? 0 : Longs.fromByteArray(value)))));
+    return ranges;
   }
 
   /** Returns the entries of one version, which is this archive's or a later one. */

@@ -12,7 +12,7 @@ import java.util.List;
  * commits. They are deleted only together with a record that it can never commit.
  */
 final class ImportUploads {
-  /** The shards may build indexes for hours between an import's last chunk and its commit. */
+  /** Part of the format, because a replay must decide alike. The leader abandons imports sooner. */
   static final Duration IDLE_TIMEOUT = Duration.ofHours(24);
 
   private final KeyValueStore store;
@@ -64,7 +64,7 @@ final class ImportUploads {
   /** Abandons the imports without a recent chunk, except the one that this entry concerns. */
   void expireImports(long logMillis, String currentImportId) {
     archive
-        .readTable(Table.PENDING_IMPORTS, Longs::fromByteArray)
+        .listPendingImports()
         .forEach(
             (importId, uploadMillis) -> {
               if (logMillis - uploadMillis > IDLE_TIMEOUT.toMillis()

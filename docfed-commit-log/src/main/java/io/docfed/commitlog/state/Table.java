@@ -44,6 +44,8 @@ enum Table {
   CHUNKS('k'),
   /** The same key to whether a commit refers to the chunk. Removed at the horizon. */
   UPLOADS('u'),
+  /** Read snapshot to the index of the last entry that deleted one of its chunks. */
+  CHUNK_DELETIONS('D'),
   /** Name to value. */
   METADATA('m'),
   /** Metadata version to the id of the conditional update that replaced it. */
@@ -101,6 +103,10 @@ enum Table {
 
   static byte[] appendNumber(byte[] key, long number) {
     return Bytes.concat(key, Longs.toByteArray(number));
+  }
+
+  static long getFirstNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
   }
 
   static long getLastNumber(byte[] key) {

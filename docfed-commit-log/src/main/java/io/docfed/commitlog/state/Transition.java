@@ -61,6 +61,7 @@ final class Transition {
       case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
       case Command.Amend(AmendmentBatch batch) -> commitAmendments(batch);
       case Command.Upload upload -> storeChunk(upload);
+      case Command.DiscardChunks(List<ChangePart> chunks) -> discardChunks(chunks);
       case Command.Import request -> commitImport(request);
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
       case Command.PutMetadata entry -> putMetadata(entry);
@@ -188,6 +189,24 @@ final class Transition {
     return new Decision.Accepted(0);
   }
 
+  private Decision discardChunks(List<ChangePart> parts) {
+    for (ChangePart part : parts) {
+      if (part instanceof ChangePart.Chunk chunk) {
+        deleteChunkIfPending(Table.UPLOADS.createKey(chunk));
+      }
+    }
+    return new Decision.Accepted(0);
+  }
+
+  private void deleteChunkIfPending(byte[] uploadKey) {
+    if (Arrays.equals(store.get(uploadKey), UPLOAD_PENDING)) {
+      put(uploadKey, null);
+      put(Table.CHUNKS.convertKey(uploadKey), null);
+      putNumber(
+          Table.CHUNK_DELETIONS.createKey(Table.getFirstNumber(uploadKey)), state.appliedIndex);
+    }
+  }
+
   private Decision commitImport(Command.Import request) {
     byte[] key = Table.IMPORTS.createKey(request.importId());
     long number = archive.readNumber(key);
@@ -260,9 +279,7 @@ final class Transition {
       byte[] from = Table.UPLOADS.createKey(previous.number());
       byte[] to = Table.UPLOADS.createKey(expired.number());
       for (byte[] key : store.scanKeys(from, to, false, Integer.MAX_VALUE)) {
-        if (Arrays.equals(store.get(key), UPLOAD_PENDING)) {
-          put(Table.CHUNKS.convertKey(key), null);
-        }
+        deleteChunkIfPending(key);
         put(key, null);
       }
     }

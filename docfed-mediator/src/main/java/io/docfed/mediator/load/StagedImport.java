@@ -42,8 +42,8 @@ final class StagedImport implements AutoCloseable {
   private final Map<Shard, Load> loads = new ConcurrentHashMap<>();
   private final Map<String, byte[]> manifests = new ConcurrentHashMap<>();
   private final ScheduledExecutorService renewer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("import-lease").factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("import-lease").factory());
   private volatile boolean mayHaveCommitted;
 
   private record Load(BulkLoad target, ReentrantLock lock) {}
@@ -66,6 +66,24 @@ final class StagedImport implements AutoCloseable {
             intervalMillis,
             intervalMillis,
             TimeUnit.MILLISECONDS);
+    long logIntervalMillis = CommitLog.IMPORT_RENEWAL_INTERVAL.toMillis();
+    var _ =
+        renewer.scheduleWithFixedDelay(
+            this::renewLogLease, logIntervalMillis, logIntervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void renewLogLease() {
+    try {
+      if (hasLoggedChunks()) {
+        log.renewImportLease(importId, Deadline.after(CommitLog.IMPORT_RENEWAL_INTERVAL));
+      }
+    } catch (DocfedException _) {
+      // If the log has abandoned the import, its next chunk or its commit fails.
+    }
+  }
+
+  private boolean hasLoggedChunks() {
+    return loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad);
   }
 
   /** Stops renewing the lease. */
@@ -192,7 +210,7 @@ final class StagedImport implements AutoCloseable {
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
       parts.values().forEach(ShardImport::discard);
-      if (loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad)) {
+      if (hasLoggedChunks()) {
         deleteLoggedChunks();
       }
     }
@@ -202,7 +220,7 @@ final class StagedImport implements AutoCloseable {
     try {
       var _ = log.abandonImport(importId, Deadline.after(COMMIT_TIMEOUT));
     } catch (DocfedException _) {
-      // The log deletes them itself after a day.
+      // The log deletes them itself once the lease has expired.
     }
   }
 

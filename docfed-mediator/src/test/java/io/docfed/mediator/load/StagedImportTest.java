@@ -3,22 +3,52 @@ package io.docfed.mediator.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class StagedImportTest {
+  private final Federation federation =
+      FederationLoader.parse(
+          "{document: orders, identity: {id: BIGINT}, fields: {total: INTEGER}, sources: {shop: {view: 'SELECT * FROM orders'}}}");
+
+  @Test
+  void renewsTheLeaseOfItsChunksInTheLog() throws InterruptedException {
+    CountDownLatch renewals = new CountDownLatch(1);
+    CommitLog log =
+        Reflection.newProxy(
+            CommitLog.class,
+            (_, method, _) -> {
+              if (method.getName().equals("renewImportLease")) {
+                renewals.countDown();
+              }
+              return null;
+            });
+    ShardWriter writer = new StagingShards(federation);
+
+    try (StagedImport staged =
+        new StagedImport(federation, writer, log, "id", Deadline.createUnlimited())) {
+      staged.addDocument(
+          new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
+          new Location("orders.csv", 1));
+
+      assertThat(renewals.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
   @Test
   void renewsTheLeaseOfEachPart() throws InterruptedException {
-    Federation federation =
-        FederationLoader.parse(
-            "{document: orders, identity: {id: BIGINT}, fields: {total: INTEGER}, sources: {shop: {view: 'SELECT * FROM orders'}}}");
     CountDownLatch renewals = new CountDownLatch(2);
     ShardImport part =
         Reflection.newProxy(

@@ -1,0 +1,158 @@
+package io.docfed.commitlog.raft;
+
+import static io.docfed.commitlog.raft.TestLogCluster.MEMBER_COUNT;
+import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.io.BaseEncoding;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.TestAmendments;
+import io.docfed.model.Deadline;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members whose disks have little free space. */
+@Timeout(300)
+class DiskSpaceTest {
+  private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
+  private static final int MEBIBYTE = 1 << 20;
+
+  @TempDir Path root;
+  private final byte[] chunk = new byte[MEBIBYTE];
+  private TestLogCluster cluster;
+  private CommitLog log;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    new Random(1).nextBytes(chunk);
+    cluster = new TestLogCluster(root, 128 * MEBIBYTE);
+    cluster.startAll();
+    log = cluster.connect();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void deletedChunksReleaseTheirDiskSpaceOnEveryMember() throws IOException {
+    ImportChunkId keptId = new ImportChunkId("kept", "east", 0);
+    log.uploadImportChunk(keptId, chunk, NO_DEADLINE);
+    var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
+    ShardChange change =
+        TestAmendments.createChange("east", 1, BaseEncoding.base64().encode(chunk));
+    List<ChangePart> parts = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      log.uploadImportChunk(new ImportChunkId("refused", "east", index), chunk, NO_DEADLINE);
+      parts.add(log.uploadChunk(1, change, NO_DEADLINE));
+    }
+    assertThat(log.abandonImport("refused", NO_DEADLINE)).isZero();
+    log.discardChunks(parts, NO_DEADLINE);
+
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      File directory = cluster.getDirectory(index).toFile();
+      setFreeMebibytes(index, 50);
+      waitUntil(() -> sumFileBytes(new File(directory, "archive")) < 4 * MEBIBYTE);
+      waitUntil(() -> sumFileBytes(new File(directory, "raft-snapshot")) < 4 * MEBIBYTE);
+      // The write-ahead log and one table file may remain.
+      waitUntil(() -> sumFileBytes(new File(directory, "raft-log")) < 56 * MEBIBYTE);
+    }
+
+    // A recovering member compares its log with the last entry of the leader's.
+    assertThat(cluster.getNode(cluster.waitForLeader()).getStatus().raftEntryCount()).isPositive();
+    cluster.stopAll();
+    cluster.eraseNode(0);
+    cluster.startAll();
+    assertThat(log.readImportChunk(keptId, NO_DEADLINE)).isEqualTo(chunk);
+  }
+
+  @Test
+  void raftLogKeepsTheEntriesThatAStoppedMemberNeeds() throws IOException {
+    cluster.stopNode(2);
+    for (int index = 0; index < 20; index++) {
+      log.uploadImportChunk(new ImportChunkId("refused", "east", index), new byte[1], NO_DEADLINE);
+    }
+    assertThat(log.abandonImport("refused", NO_DEADLINE)).isZero();
+    setFreeMebibytes(0, 50);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+    assertThat(cluster.getNode(0).getStatus().raftEntryCount()).isGreaterThan(20);
+
+    cluster.startNode(2);
+    waitUntil(() -> cluster.getNode(0).getStatus().raftEntryCount() < 20);
+  }
+
+  @Test
+  void uploadIsRefusedIfAFollowerIsFull() {
+    setFreeMebibytes((cluster.waitForLeader() + 1) % MEMBER_COUNT, 10);
+    ImportChunkId id = new ImportChunkId("import", "east", 0);
+
+    waitUntil(
+        () ->
+            String.valueOf(
+                    catchThrowable(() -> log.uploadImportChunk(id, new byte[1], NO_DEADLINE)))
+                .contains("disk is too full"));
+    log.renewImportLease("import", NO_DEADLINE);
+  }
+
+  @Test
+  void importNeedsRoomForTheChunksOfAllItsShards() {
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      setFreeMebibytes(index, 100);
+    }
+    ImportChunkId eastId = new ImportChunkId("import", "east", 19);
+    ImportChunkId westId = new ImportChunkId("import", "west", 19);
+
+    // A new leader learns each shard's size from its next chunk.
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 3; i++) {
+                log.uploadImportChunk(eastId, chunk, NO_DEADLINE);
+                log.uploadImportChunk(westId, chunk, NO_DEADLINE);
+              }
+            })
+        .hasMessageContaining("disk is too full");
+    log.uploadImportChunk(new ImportChunkId("other", "east", 19), chunk, NO_DEADLINE);
+  }
+
+  @Test
+  void leaseOfAnImportExpiresSoonerIfSpaceIsLow() {
+    Map<String, Long> renewalMillisById =
+        Map.of("old", 0L, "killed", 3_600_000L, "running", 3_650_000L);
+
+    assertThat(ImportLeases.listExpiredImports(renewalMillisById, 3_660_000, () -> 10L << 30))
+        .containsExactly("old");
+    assertThat(ImportLeases.listExpiredImports(renewalMillisById, 3_660_000, () -> 1L << 30))
+        .containsExactlyInAnyOrder("old", "killed");
+  }
+
+  private void setFreeMebibytes(int index, long count) {
+    cluster.getNode(index).getMemberDisks().setFreeBytesSupplier(() -> count * MEBIBYTE);
+  }
+
+  /** Tolerates files that are deleted concurrently. */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(DiskSpaceTest::sumFileBytes).sum();
+  }
+}
