@@ -203,6 +203,12 @@ public final class ClientServer implements AutoCloseable {
     return routes;
   }
 
+  /** Returns the longest time for which {@link #close} waits for clients. */
+  public static Duration getMaxDrainTime(ServerOptions options) {
+    // The last pause of awaitIdleConnections may start just before its deadline.
+    return options.drainGrace().multipliedBy(MAX_DRAIN_GRACE_FACTOR + 2).plus(DRAIN_TIMEOUT);
+  }
+
   /**
    * Drains and stops. The server first keeps serving while {@code /health} fails and each answer
    * closes its connection, so that clients and load balancers move away. Then it stops accepting,

@@ -6,6 +6,10 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.rpc.Topology;
+import io.docfed.server.ClientServer;
+import io.docfed.server.ServerOptions;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,7 +95,7 @@ public final class NodeProcesses {
           node ->
               findProcess(node.getName())
                   .ifPresent(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy));
-      Deadline deadline = Deadline.after(STOP_TIMEOUT);
+      Deadline deadline = Deadline.after(force ? STOP_TIMEOUT : getExitTimeout(nodes));
       while (!deadline.isExpired()) {
         if (nodes.stream().allMatch(node -> findProcess(node.getName()).isEmpty())) {
           return;
@@ -99,6 +104,20 @@ public final class NodeProcesses {
       }
     }
     throw new CommandException("some nodes of " + directory.path() + " did not exit after SIGKILL");
+  }
+
+  private Duration getExitTimeout(List<NodeConfig> nodes) {
+    if (Collections.disjoint(nodes, config.getNodes(Topology.Role.MEDIATOR))) {
+      return STOP_TIMEOUT;
+    }
+    ServerOptions options;
+    try {
+      options = config.parseServerOptions();
+    } catch (DocfedException _) {
+      // An invalid edit of the mediator section must not keep running nodes from being stopped.
+      options = ServerOptions.createDefault();
+    }
+    return ClientServer.getMaxDrainTime(options).plus(STOP_TIMEOUT);
   }
 
   /** Returns the running nodes that an edit of the configuration concerns. */

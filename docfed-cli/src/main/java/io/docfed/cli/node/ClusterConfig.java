@@ -13,6 +13,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.config.ShardRangeReader;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
+import io.docfed.server.ServerOptions;
 import io.docfed.source.store.Hosts;
 import io.docfed.view.node.ViewLayout;
 import java.io.IOException;
@@ -119,6 +120,12 @@ public record ClusterConfig(
         + nodes.stream()
             .map(node -> "  " + node.format() + "\n")
             .collect(Collectors.joining("", "nodes:\n", ""));
+  }
+
+  public ServerOptions parseServerOptions() {
+    return mediatorSettings
+        .map(section -> ServerOptions.parse(section, baseDirectory))
+        .orElseGet(ServerOptions::createDefault);
   }
 
   public Topology getTopology() {

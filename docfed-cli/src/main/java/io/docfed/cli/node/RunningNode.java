@@ -140,9 +140,7 @@ public final class RunningNode implements AutoCloseable {
     ClusterConfig.TlsFiles tls = config.tls();
     ServerOptions options =
         config
-            .mediatorSettings()
-            .map(section -> ServerOptions.parse(section, config.baseDirectory()))
-            .orElseGet(ServerOptions::createDefault)
+            .parseServerOptions()
             .withClusterTls(
                 tls == null
                     ? null
