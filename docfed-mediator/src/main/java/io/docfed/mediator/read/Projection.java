@@ -63,6 +63,32 @@ public record Projection(List<Field> headerFields, List<Items> collections) {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Returns whether the projections read a read-only source of the root, but no field of the root.
+   * A document that the owner has deleted would then read as one with empty collections.
+   */
+  public static boolean needsExistenceCheck(
+      List<Projection> projections, ViewSelector views, List<FieldFilter> headerFilters) {
+    Federation federation = views.getFederation();
+    if (!federation.hasReadOnlySource()
+        || projections.stream()
+            .flatMap(projection -> projection.headerFields().stream())
+            .anyMatch(federation.getRootGroup().fields()::contains)) {
+      return false;
+    }
+    Set<Source> rootSources = EXISTENCE.findSources(views, headerFilters);
+    return projections.stream()
+        .flatMap(projection -> projection.findSources(views, headerFilters).stream())
+        .anyMatch(source -> source.readOnly() && rootSources.contains(source));
+  }
+
+  /** Returns this projection together with {@link #EXISTENCE}. */
+  public Projection withExistence(Schema schema) {
+    Set<Field> fields = new HashSet<>(headerFields);
+    fields.addAll(EXISTENCE.headerFields());
+    return new Projection(of(schema, fields).headerFields(), collections);
+  }
+
   /** Adds the fields that the expression reads. */
   public static void collectFields(Expression expression, Set<Field> fields) {
     switch (expression) {

@@ -29,11 +29,14 @@ final class DocumentFilter {
   private final DocumentAssembler assembler;
 
   DocumentFilter(Projection projection, List<FieldFilter> headerFilters, SearchContext context) {
-    this.projection = projection;
+    this.projection =
+        Projection.needsExistenceCheck(List.of(projection), context.views(), headerFilters)
+            ? projection.withExistence(context.getFederation().getSchema())
+            : projection;
     this.headerFilters = headerFilters;
     this.context = context;
     assembler =
-        new DocumentAssembler(context.bindJoin(), context.views(), projection, headerFilters);
+        new DocumentAssembler(context.bindJoin(), context.views(), this.projection, headerFilters);
   }
 
   IdList filter(IdList ids, Predicate<FetchedDocument> predicate) {

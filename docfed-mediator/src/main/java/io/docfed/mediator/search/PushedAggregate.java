@@ -8,6 +8,7 @@ import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -35,7 +36,8 @@ record PushedAggregate(
     Expression.ItemAggregate aggregate,
     Atom atom,
     @Nullable Field summedField,
-    List<Source> sources) {
+    List<Source> sources,
+    ViewGroup root) {
   /** The most ids in one request. */
   static final int BATCH_SIZE = 32_768;
 
@@ -69,7 +71,8 @@ record PushedAggregate(
         sources.stream().anyMatch(Source::readOnly)
             && ViewSelector.mayShareKeys(sources, atom.fragment());
     return (isAccepted && !needsKeys)
-        ? new PushedAggregate(aggregate, atom, total.summedField(), sources)
+        ? new PushedAggregate(
+            aggregate, atom, total.summedField(), sources, context.getFederation().getRootGroup())
         : null;
   }
 
@@ -84,8 +87,12 @@ record PushedAggregate(
               summedField == null
                   ? new Output.ItemCount(pushedAtom)
                   : new Output.ItemSum(pushedAtom, summedField);
+          // The owner may have deleted a header since it was read, and left some of its items.
+          boolean testsHeader = source.readOnly() && root.sources().contains(source);
+          Selection selection =
+              testsHeader ? Selection.of(Atom.of(root.fragment())) : Selection.of();
           return new Subquery.Find(
-              Selection.of().withIds(routedIds),
+              selection.withIds(routedIds),
               Order.IDENTITY_ASCENDING,
               routedIds.size(),
               List.of(output));

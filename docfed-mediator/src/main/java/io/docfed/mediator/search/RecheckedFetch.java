@@ -89,14 +89,7 @@ final class RecheckedFetch {
         index = allProjections.size();
         allProjections.add(needed);
       }
-      // The rows of a deleted document would read as empty collections.
-      if (!Collections.disjoint(fetchedSources, findReadOnlySources.apply(Projection.EXISTENCE))
-          && allProjections.stream()
-              .allMatch(
-                  projection ->
-                      Collections.disjoint(
-                          projection.headerFields(),
-                          runner.getFederation().getRootGroup().fields()))) {
+      if (Projection.needsExistenceCheck(allProjections, views, headerFilters)) {
         allProjections.add(Projection.EXISTENCE);
       }
     }
