@@ -1,13 +1,24 @@
-# An HTTP search misses a document that matches throughout
+# An HTTP search missed a document that matched throughout
 
-`clients/http-value-list-misses-document`. **Open:** no fix has been completed.
+`clients/http-value-list-misses-document`. **Open for required bindings.**
 
 **Found by** a model tester of the clients and connectors.
 
-**How it showed.** The owner changed a record from `PACKED` to `NEW` during `status IN ('NEW', 'PACKED')`. The answer was marked complete, and lacked that document.
+**How it showed.** The owner changed a record from `PACKED` to `NEW` during `status IN ('NEW', 'PACKED')`. The answer was marked complete, and lacked that document. Two codes of one value had the same effect.
 
-**Cause,** from reading the code. `RequestPlanner.addFilters` makes one request for each value, and only the pages of one request are confirmed.
+**Cause.** `RequestPlanner.addFilters` made one request for each value, and `ScanningStore.findAny` one scan for each operand of an `OR`. The record was in neither list at the time that it was read.
 
-**Proposed fix.** Send no filter on a mutable field that takes several requests, or repeat them until two rounds agree.
+**Options.**
 
-**Test.** The script of this name in `docfed-system-tests/src/test/known-issues`, which is expected to fail.
+- Repeat the requests until two rounds agree. A record that changes in both rounds is missed by both, and a list that receives inserts never agrees.
+- Read one list that holds the record in each of its states. That is exact, so it is used wherever the service has such a list.
+
+**Fix.** Several values are sent only for a field with `immutable: true`. If more than one operand of an `OR` tests a mutable field, `FindAnyScan` evaluates them on one scan of each fragment, with the filters that they share.
+
+**What remains.** A service with a `required_binding` has no such list. Its requests are sent in two rounds, whose rows are united, so one update loses nothing. A record that changes in each round can still be missed. No number of rounds detects that, because the responses equal those of a service without the record. The only alternative is to refuse every `IN` list on such a binding.
+
+A filter on two endpoints is two reads in any case. MongoDB without snapshots keeps one scan for each operand: a shared scan would send the whole collection for every `OR`, and even one index scan can miss an updated document there.
+
+**Test.** `ChangingRecordTest`, in which six of eight cases failed without the fix. The script `http-binding-misses-document` shows what remains.
+
+**Cost.** Such searches read the list without that filter, and fail if it exceeds `max_rows`. Several values of a mutable binding take twice the requests.

@@ -3,6 +3,7 @@ package io.docfed.source.scan;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.StatisticsResult;
@@ -17,6 +18,11 @@ public interface RowScanner extends AutoCloseable {
    * closes the stream.
    */
   Stream<ScannedRow> scanRows(RowScan scan);
+
+  /** Returns whether two scans of this subquery can see different values of a row's field. */
+  default boolean mayChangeBetweenScans(Field field) {
+    return false;
+  }
 
   /**
    * Returns the exact number of one document's items, if the system can count them without sending

@@ -58,13 +58,7 @@ public abstract class ScanningStore extends ReadableStore {
 
   @Override
   public final FindResult findAny(Subquery.FindAny any, ReadOptions options) {
-    return read(
-        options,
-        scanner ->
-            any.merge(
-                any.listFinds().stream()
-                    .map(find -> new FindScan(scanner, find).execute())
-                    .toList()));
+    return read(options, scanner -> new FindAnyScan(scanner, any).execute());
   }
 
   @Override

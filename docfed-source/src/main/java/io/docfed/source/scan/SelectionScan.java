@@ -51,6 +51,11 @@ final class SelectionScan {
             .thenComparing(atom -> -atom.filters().size()));
   }
 
+  /** Returns the atom whose scan gives the candidates. The selection must have an atom. */
+  Atom getDriver() {
+    return atoms.getFirst();
+  }
+
   /**
    * Passes on batches of matching ids in the given direction, each ascending, until the consumer
    * returns false.

@@ -5,6 +5,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.source.scan.RowScan;
@@ -43,17 +44,27 @@ final class HttpScanner implements RowScanner {
   @Override
   public Stream<ScannedRow> scanRows(RowScan scan) {
     Endpoint endpoint = getEndpoint(scan.atom().fragment());
-    AtomicLong rowCount = new AtomicLong();
+    List<RequestPlanner.PlannedRequest> requests = endpoint.getPlanner().planRequests(scan);
+    // A record that moves between the values of a required binding must do so twice to be missed.
+    int roundCount = endpoint.getPlanner().hasSeveralMutableValues(requests) ? 2 : 1;
     // Answers overlap if the service ignores a parameter, or compares without regard to case.
     TreeMap<RowKey, ScannedRow> rows = new TreeMap<>(RowKey.ORDER);
-    endpoint.getPlanner().planRequests(scan).stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                client.getMaxConcurrency(),
-                request -> readPages(endpoint, scan, request, rowCount)))
-        .forEachOrdered(rows::putAll);
+    for (int round = 0; round < roundCount; round++) {
+      AtomicLong rowCount = new AtomicLong();
+      requests.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  client.getMaxConcurrency(),
+                  request -> readPages(endpoint, scan, request, rowCount)))
+          .forEachOrdered(rows::putAll);
+    }
     return (scan.descending() ? rows.descendingMap() : rows)
         .values().stream().map(row -> Endpoint.selectFields(row, scan));
+  }
+
+  @Override
+  public boolean mayChangeBetweenScans(Field field) {
+    return endpoints.stream().noneMatch(endpoint -> endpoint.getPlanner().isImmutable(field));
   }
 
   @Override
@@ -70,7 +81,7 @@ final class HttpScanner implements RowScanner {
           if (rowCount.addAndGet(count) > maxRowCount) {
             throw new DocfedException(
                 ErrorCode.LIMIT_EXCEEDED,
-                "a subquery reads more than max_rows (%d) rows of %s from an HTTP source; add a filter that its service accepts"
+                "a subquery reads more than max_rows (%d) rows of %s from an HTTP source; add a filter that its service accepts, with one value unless the field has immutable: true"
                     .formatted(maxRowCount, fragment));
           }
         };

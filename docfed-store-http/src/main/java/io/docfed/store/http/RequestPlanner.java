@@ -64,6 +64,8 @@ final class RequestPlanner {
   /** The parameters of fields whose updates move records into and out of a filtered list. */
   private final Set<String> mutableParameters = new HashSet<>();
 
+  private final Set<Field> immutableFields = new HashSet<>();
+
   RequestPlanner(Source source, FragmentMapping mapping, Paging paging, StoreOptions options) {
     this.source = source;
     this.mapping = mapping;
@@ -102,6 +104,9 @@ final class RequestPlanner {
     entry.checkKeys(List.of("equals", "prefix", "min", "max", VALIDATED, IMMUTABLE));
     boolean isBinding = source.capabilities().bindingFields().contains(field);
     boolean isImmutable = entry.getBoolean(IMMUTABLE, false);
+    if (isImmutable) {
+      immutableFields.add(field);
+    }
     if (!entry.getBoolean(VALIDATED, false)) {
       if (isBinding) {
         throw entry.createError(
@@ -131,6 +136,23 @@ final class RequestPlanner {
   /** Returns whether the request filters by a field that is not asserted to be immutable. */
   boolean hasMutableFilter(Request request) {
     return mutableParameters.stream().anyMatch(request::hasParameter);
+  }
+
+  boolean isImmutable(Field field) {
+    return immutableFields.contains(field);
+  }
+
+  /** Returns whether an update can move a record from one of the requests to another. */
+  boolean hasSeveralMutableValues(List<PlannedRequest> requests) {
+    return requests.stream()
+            .map(
+                planned ->
+                    planned.request().parameters().stream()
+                        .filter(parameter -> mutableParameters.contains(parameter.getKey()))
+                        .toList())
+            .distinct()
+            .count()
+        > 1;
   }
 
   List<PlannedRequest> planRequests(RowScan scan) {
@@ -229,7 +251,11 @@ final class RequestPlanner {
         name, ids.stream().map(DocumentId::toString).collect(Collectors.joining(idSeparator)));
   }
 
-  /** Uses each parameter once. A filter that is omitted is evaluated on the response. */
+  /**
+   * Uses each parameter once. A filter that is omitted is evaluated on the response. A request for
+   * each value of a mutable field would miss a record that is updated between them, so only a
+   * required binding is sent that way.
+   */
   private List<Request> addFilters(Request start, RowScan scan, boolean hasIds) {
     List<Request> requests = List.of(start);
     boolean isBound = hasIds || source.capabilities().scan();
@@ -251,7 +277,9 @@ final class RequestPlanner {
                 : field.listMatchingCodes(filter);
         if (isNeeded
             || values.size() <= 1
-            || (!hasIds && (long) requests.size() * values.size() <= MAX_OPTIONAL_REQUESTS)) {
+            || (!hasIds
+                && isImmutable(filter.field())
+                && (long) requests.size() * values.size() <= MAX_OPTIONAL_REQUESTS)) {
           requests = addParameter(requests, names.get("equals"), values);
         }
       } else if (filter instanceof FieldFilter.Prefix prefix) {

@@ -60,14 +60,16 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
               field ->
                   filters.put(
                       field.name(),
-                      Stream.of("equals", "prefix", "min", "max", "validated")
+                      Stream.of("equals", "prefix", "min", "max", "validated", "immutable")
                           .collect(
                               Collectors.toMap(
                                   kind -> kind,
                                   kind ->
                                       kind.equals("validated")
                                           ? "true"
-                                          : field.name() + "_" + kind))));
+                                          : kind.equals("immutable")
+                                              ? String.valueOf(field.index() % 2 == 0)
+                                              : field.name() + "_" + kind))));
       endpoints.put(
           fragment.name(),
           Map.of(

@@ -83,7 +83,7 @@ class HttpStoreTest extends LicencesFixture {
             "max_ids",
             2,
             "filters",
-            Map.of("status", Map.of("equals", "state", "validated", true))));
+            Map.of("status", Map.of("equals", "state", "validated", true, "immutable", true))));
     service.setHandler(_ -> Reply.of(ONE_ROW));
     assertThat(
             count(

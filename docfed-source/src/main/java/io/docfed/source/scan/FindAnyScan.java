@@ -1,0 +1,116 @@
+package io.docfed.source.scan;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Multimaps;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Subquery;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Answers a find with alternatives. Without a snapshot, separate scans would miss a row that its
+ * owner moves from one alternative to another between them. So those on one fragment share a scan.
+ */
+final class FindAnyScan {
+  private final CheckedScanner scanner;
+  private final Subquery.FindAny any;
+
+  FindAnyScan(CheckedScanner scanner, Subquery.FindAny any) {
+    this.scanner = scanner;
+    this.any = any;
+  }
+
+  FindResult execute() {
+    if (!hasSeveralMutable(any.alternatives())) {
+      return findSeparately(any.alternatives());
+    }
+    // The other atoms of an alternative would be tested on another state, so they are omitted.
+    List<Atom> drivers =
+        any.listFinds().stream()
+            .map(find -> new SelectionScan(scanner, find.selection()).getDriver())
+            .distinct()
+            .toList();
+    return any.merge(
+        Multimaps.index(drivers, Atom::fragment).asMap().values().stream()
+            .map(this::findInFragment)
+            .toList());
+  }
+
+  /** Returns whether an update can change the outcome of more than one of the alternatives. */
+  private boolean hasSeveralMutable(List<List<Atom>> alternatives) {
+    return alternatives.stream()
+            .filter(
+                atoms ->
+                    listFields(atoms).stream()
+                        .anyMatch(scanner.getUncheckedScanner()::mayChangeBetweenScans))
+            .count()
+        > 1;
+  }
+
+  private static List<Field> listFields(Collection<Atom> atoms) {
+    return atoms.stream().flatMap(atom -> atom.filters().stream()).map(FieldFilter::field).toList();
+  }
+
+  private FindResult findSeparately(List<List<Atom>> alternatives) {
+    return any.merge(
+        new Subquery.FindAny(any.range(), alternatives, any.descending(), any.limit())
+            .listFinds().stream().map(find -> new FindScan(scanner, find).execute()).toList());
+  }
+
+  private FindResult findInFragment(Collection<Atom> atoms) {
+    List<List<Atom>> alternatives = atoms.stream().map(List::of).toList();
+    if (!hasSeveralMutable(alternatives)) {
+      return findSeparately(alternatives);
+    }
+    Atom first = atoms.iterator().next();
+    List<FieldFilter> commonFilters = new ArrayList<>(first.filters());
+    atoms.forEach(atom -> commonFilters.retainAll(atom.filters()));
+    Atom common = new Atom(first.fragment(), List.copyOf(commonFilters));
+    if (scanner.getSource().capabilities().isBoundBy(List.of(common))) {
+      return new FindResult(findInOneScan(common, atoms), List.of());
+    }
+    // The system accepts no scan that covers all. A row must now move in both rounds to be missed.
+    return any.merge(List.of(findSeparately(alternatives), findSeparately(alternatives)));
+  }
+
+  private IdList findInOneScan(Atom common, Collection<Atom> atoms) {
+    Source source = scanner.getSource();
+    boolean testsHeader = !common.fragment().isHeader() && !source.getHeaderSelection().isEmpty();
+    IdList ids = IdList.EMPTY;
+    try (Stream<ScannedRow> rows =
+        scanner.scan(
+            scanner.createScan(
+                common,
+                any.range(),
+                null,
+                listFields(atoms),
+                any.descending(),
+                null,
+                any.limit()))) {
+      Iterator<List<DocumentId>> batches =
+          Iterators.partition(
+              rows.filter(row -> atoms.stream().anyMatch(atom -> atom.matches(row.row())))
+                  .map(ScannedRow::id)
+                  .iterator(),
+              ScanningStore.MAX_SCAN_IDS);
+      while (ids.size() < any.limit() && batches.hasNext()) {
+        IdList batch = IdList.copyOf(batches.next());
+        ids =
+            ids.union(
+                testsHeader
+                    ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), batch)
+                    : batch);
+      }
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,136 @@
+package io.docfed.store.http;
+
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.Store;
+import io.docfed.store.http.FakeService.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The owner moves a record between two values that a search both selects. */
+class ChangingRecordTest extends LicencesFixture {
+  private static final String RECORD = "{\"id\": \"%s\", \"number\": %d, \"status\": \"%s\"}";
+
+  private final Selection anyStatus =
+      Selection.of(Atom.of(licences, FieldFilter.In.of(status, "VALID", "REVOKED")));
+  private final List<List<Atom>> alternatives =
+      List.of(List.of(createAtom("VALID")), List.of(createAtom("REVOKED")));
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  @BeforeEach
+  void configureFilter() {
+    options.putAll(Map.of("requests_per_second", 10_000, "max_concurrency", 1, "max_rows", 2));
+    endpoint.put("filters", Map.of("status", Map.of("equals", "state", "validated", true)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void valueListFindsARecordThatChangesBeforeEveryRequest(int parity) {
+    serveRecord(index -> index % 2 == parity);
+    assertThat(count(anyStatus)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alternativesFindARecordThatChangesBeforeEveryRequest(boolean sendsFilter) {
+    if (!sendsFilter) {
+      endpoint.remove("filters");
+    }
+    serveRecord(index -> index % 2 == 1);
+    assertThat(findAny(alternatives, false, 10)).containsExactly(DocumentId.of("a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requiredBindingFindsARecordThatChangesOnce(boolean isInitiallyValid) {
+    bindingFields = Set.of(status);
+    endpoint.put("id_parameter", "id");
+    for (int changeIndex : List.of(1, 3)) {
+      serveRecord(index -> (index < changeIndex) == isInitiallyValid);
+      assertThat(count(anyStatus)).isEqualTo(1);
+      requestCount.set(0);
+      assertThat(findAny(alternatives, false, 10)).containsExactly(DocumentId.of("a"));
+    }
+  }
+
+  @Test
+  void sendsEachValueOfAnImmutableFieldOnce() {
+    endpoint.put(
+        "filters",
+        Map.of("status", Map.of("equals", "state", "validated", true, "immutable", true)));
+    serveRecord(_ -> true);
+    assertThat(count(anyStatus)).isEqualTo(1);
+    assertThat(findAny(alternatives, false, 10)).containsExactly(DocumentId.of("a"));
+    assertThat(service.listCalls())
+        .extracting(call -> call.get("state", ""))
+        .containsExactlyInAnyOrder("V", "R", "V", "R");
+  }
+
+  @Test
+  void alternativesShareTheirCommonFilterAndObeyTheLimit() {
+    options.remove("max_rows");
+    service.setHandler(
+        _ ->
+            Reply.of(
+                Stream.of("a1", "a3", "b2", "c3", "d1", "d3", "e2")
+                    .map(key -> RECORD.formatted(key.charAt(0), key.charAt(1) - '0', "V"))
+                    .collect(Collectors.joining(",", "[", "]"))));
+    List<List<Atom>> numbers =
+        Stream.of(1L, 3L)
+            .map(
+                number ->
+                    List.of(
+                        Atom.of(
+                            licences,
+                            FieldFilter.In.of(licences.getKeyField(), number),
+                            FieldFilter.In.of(status, "VALID"))))
+            .toList();
+    assertThat(findAny(numbers, false, 2)).map(DocumentId::toString).containsExactly("a", "c");
+    assertThat(findAny(numbers, true, 2)).map(DocumentId::toString).containsExactly("c", "d");
+    assertThat(service.listCalls())
+        .extracting(call -> call.get("state", ""))
+        .containsExactly("V", "V");
+  }
+
+  private Atom createAtom(String value) {
+    return Atom.of(licences, FieldFilter.In.of(status, value));
+  }
+
+  /** The predicate gives the record's status for the index of each request. */
+  private void serveRecord(IntPredicate isValid) {
+    requestCount.set(0);
+    service.setHandler(
+        call -> {
+          String code = isValid.test(requestCount.getAndIncrement()) ? "V" : "R";
+          return Reply.of(
+              call.get("state", code).equals(code)
+                  ? "[" + RECORD.formatted("a", 1, code) + "]"
+                  : "[]");
+        });
+  }
+
+  private IdList findAny(List<List<Atom>> atoms, boolean descending, int limit) {
+    try (Store store = openStore()) {
+      return store
+          .findAny(new Subquery.FindAny(IdRange.ALL, atoms, descending, limit), LATEST)
+          .ids();
+    }
+  }
+}
