@@ -100,7 +100,13 @@ public final class ClientServer implements AutoCloseable {
         new ClientListeners(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
-    tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
+    tracker =
+        new RequestTracker(
+            admission,
+            metrics,
+            auditLog,
+            options.slowQueryThreshold(),
+            user -> user.hidesPlacement(mediator.getFederation()));
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(mediator, views, tracker, metrics);
     Federation federation = mediator.getFederation();
@@ -168,7 +174,7 @@ public final class ClientServer implements AutoCloseable {
             .toList(),
         authenticator,
         new RequestTracker(
-            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),
+            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1), _ -> false),
         null);
   }
 

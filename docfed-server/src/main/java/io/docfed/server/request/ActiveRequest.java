@@ -211,7 +211,7 @@ public final class ActiveRequest {
 
   /** The part of {@link #recordFailure} that never blocks. {@link #awaitFailureAudit} follows. */
   public DocfedException enqueueFailure(Throwable failure) {
-    DocfedException safe = RequestTracker.toClientError(failure, id);
+    DocfedException safe = tracker.toClientError(failure, id, principal);
     failureCode = safe.getCode();
     if (!descriptionAudited && !refusalAudited) {
       refusalAudited = true;

@@ -41,6 +41,10 @@ public final class RequestTracker {
   private final ServerMetrics metrics;
   private final @Nullable AuditLog auditLog;
   private final long slowQueryNanos;
+
+  /** Whether the name of a source can disclose a value that is hidden from the user. */
+  private final Predicate<Principal> hidesPlacement;
+
   private final Map<Long, ActiveRequest> requestsById = new ConcurrentHashMap<>();
   private final RateLimiter slowQueryLimiter = RateLimiter.create(10);
   private volatile boolean draining;
@@ -50,7 +54,9 @@ public final class RequestTracker {
       AdmissionController admission,
       ServerMetrics metrics,
       @Nullable AuditLog auditLog,
-      Duration slowQueryThreshold) {
+      Duration slowQueryThreshold,
+      Predicate<Principal> hidesPlacement) {
+    this.hidesPlacement = hidesPlacement;
     this.admission = admission;
     this.metrics = metrics;
     this.auditLog = auditLog;
@@ -97,10 +103,23 @@ public final class RequestTracker {
     return draining;
   }
 
-  /** Hides an unexpected failure from the client, and logs it under the query id instead. */
-  public static DocfedException toClientError(Throwable failure, long queryId) {
+  /**
+   * Hides an unexpected failure, or a source's error that the user may not see, from the client,
+   * and logs it under the query id instead.
+   */
+  DocfedException toClientError(Throwable failure, long queryId, Principal user) {
     if (failure instanceof DocfedException known && known.getCode() != ErrorCode.INTERNAL) {
-      return known;
+      if (known.getCode() != ErrorCode.SOURCE_ERROR || !hidesPlacement.test(user)) {
+        return known;
+      }
+      LOG.info(
+          "source error in query_id={}: {}",
+          QueryId.format(queryId),
+          known.getMessage().replaceAll("\\p{Cntrl}", " "));
+      return new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "a source failed or refused the request; the mediator's log has the details under query_id="
+              + QueryId.format(queryId));
     }
     LOG.error("internal error in query_id={}", QueryId.format(queryId), failure);
     return new DocfedException(

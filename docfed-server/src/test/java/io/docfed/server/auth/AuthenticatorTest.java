@@ -225,7 +225,7 @@ class AuthenticatorTest {
         new AdmissionController(
             ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
     return new RequestTracker(
-        admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
+        admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1), _ -> false);
   }
 
   @Test
