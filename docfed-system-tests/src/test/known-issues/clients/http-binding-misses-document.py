@@ -10,25 +10,37 @@ from harness import IS_CONTROL, PORT, HarnessError, run_test
 FEDERATION = """
 document: orders
 identity: {order_id: BIGINT}
-fields: {status: VARCHAR}
+fields: {customer: VARCHAR}
+collections:
+  parcels: {number: INTEGER, status: VARCHAR}
 sources:
   shop:
-    view: SELECT order_id, status FROM orders
+    view: SELECT order_id, customer FROM orders
+    read_only: true
+    store:
+      type: http
+      options:
+        url: http://127.0.0.1:%(port)d
+        endpoints:
+          orders: {path: /orders, id_parameter: order_id, max_ids: 100, paging: {type: none}}
+  carrier:
+    view: SELECT order_id, parcels FROM orders
     read_only: true
     capabilities: {equality: [status], required_binding: [order_id, status]}
     store:
       type: http
       options:
-        url: http://127.0.0.1:%d
+        url: http://127.0.0.1:%(port)d
         endpoints:
-          orders:
-            path: /orders
+          parcels:
+            path: /parcels
             id_parameter: order_id
-            max_ids: 100
+            estimated_rows: 2
             paging: {type: none}
             filters: {status: {equals: status, validated: true}}
-""" % (PORT + 490)
-records = [{"order_id": 1, "status": "NEW"}, {"order_id": 2, "status": "PACKED"}]
+""" % {"port": PORT + 490}
+# One list serves both endpoints.
+records = [{"order_id": order_id, "customer": "a", "number": 1, "status": "NEW"} for order_id in (1, 2)]
 lock = threading.Lock()
 
 
@@ -55,9 +67,11 @@ def test_value_list(postgres, cluster):
     server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 490), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     cluster.start(FEDERATION)
-    if not cluster.wait_for_rows("SELECT order_id FROM orders WHERE order_id = 1"):
+    if not cluster.wait_for_rows("SELECT * FROM orders WHERE order_id = 1"):
         raise HarnessError("the lookup failed")
-    rows = cluster.query_rows("SELECT order_id FROM orders WHERE status IN ('NEW', 'PACKED') ORDER BY order_id")
+    rows = cluster.query_rows(
+        "SELECT order_id FROM orders o WHERE EXISTS (SELECT 1 FROM o.parcels WHERE status IN ('NEW', 'PACKED'))"
+        " ORDER BY order_id")
     order_ids = None if rows is None else [row["order_id"] for row in rows]
     return order_ids not in (None, [1, 2]), f"the search returned {order_ids}, expected [1, 2]"
 
