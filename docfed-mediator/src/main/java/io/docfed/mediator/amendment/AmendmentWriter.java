@@ -31,6 +31,8 @@ sealed interface AmendmentWriter {
 
   ChangePart uploadChunk(long readSnapshot, ShardChange change);
 
+  void discardChunks(List<ChangePart> chunks);
+
   Decision commitAmendments(AmendmentBatch batch);
 
   Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId);
@@ -63,6 +65,11 @@ sealed interface AmendmentWriter {
     @Override
     public ChangePart uploadChunk(long readSnapshot, ShardChange change) {
       return log.uploadChunk(readSnapshot, change, Deadline.createUnlimited());
+    }
+
+    @Override
+    public void discardChunks(List<ChangePart> chunks) {
+      log.discardChunks(chunks, Deadline.createUnlimited());
     }
 
     @Override
@@ -103,6 +110,9 @@ sealed interface AmendmentWriter {
     public ChangePart uploadChunk(long readSnapshot, ShardChange change) {
       return new ChangePart.Chunk(change.shardName(), readSnapshot, 0);
     }
+
+    @Override
+    public void discardChunks(List<ChangePart> chunks) {}
 
     @Override
     public Decision commitAmendments(AmendmentBatch batch) {

@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Decision;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -25,6 +26,9 @@ final class BatchAttempt implements AutoCloseable {
   private final DocumentId id;
   private final Snapshot snapshot;
   private final Deadline lease = Deadline.createUnlimited();
+
+  /** The uploaded chunks, except those of a batch that has or may have committed. */
+  private final Set<ChangePart> unusedChunks = new HashSet<>();
 
   private record PreparedBatch(AmendmentBatch batch, DocumentDraft draft) {}
 
@@ -59,7 +63,7 @@ final class BatchAttempt implements AutoCloseable {
     List<PendingAmendment> members = new ArrayList<>();
     AmendmentBatch batch;
     try {
-      BatchWriter writer = new BatchWriter(context, id, snapshot);
+      BatchWriter writer = new BatchWriter(context, id, snapshot, unusedChunks::add);
       draft.readItems(Lists.transform(selected, amendment -> amendment.request));
       for (PendingAmendment amendment : selected) {
         if (!writer.isFull() && tryAddMember(amendment, draft, writer, members.isEmpty())) {
@@ -88,7 +92,7 @@ final class BatchAttempt implements AutoCloseable {
     if (!draft.isInPlace(amendment.request)) {
       return null;
     }
-    BatchWriter writer = new BatchWriter(context, id, snapshot);
+    BatchWriter writer = new BatchWriter(context, id, snapshot, unusedChunks::add);
     try {
       draft.readItems(List.of(amendment.request));
       addMember(amendment, draft, writer);
@@ -135,7 +139,7 @@ final class BatchAttempt implements AutoCloseable {
     DocumentDraft draft = context.createDraft(context.createReader(id, snapshot), null);
     AmendmentBatch batch;
     try {
-      BatchWriter writer = new BatchWriter(context, id, snapshot);
+      BatchWriter writer = new BatchWriter(context, id, snapshot, unusedChunks::add);
       addMember(amendment, draft, writer);
       batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare(lease));
     } catch (DocfedException e) {
@@ -223,6 +227,7 @@ final class BatchAttempt implements AutoCloseable {
     try {
       decision = context.writer().commitAmendments(batch);
     } catch (DocfedException e) {
+      keepChunks(batch);
       for (PendingAmendment member : members) {
         member.result.complete(
             e.getCode() == ErrorCode.LIMIT_EXCEEDED
@@ -233,6 +238,7 @@ final class BatchAttempt implements AutoCloseable {
     }
     switch (decision) {
       case Decision.Accepted(long firstNumber) -> {
+        keepChunks(batch);
         for (int i = 0; i < members.size(); i++) {
           members.get(i).result.complete(new PendingAmendment.Accepted(firstNumber + i));
         }
@@ -248,6 +254,10 @@ final class BatchAttempt implements AutoCloseable {
     return false;
   }
 
+  private void keepChunks(AmendmentBatch batch) {
+    batch.members().forEach(member -> member.parts().forEach(unusedChunks::remove));
+  }
+
   /** An expired snapshot is this attempt's problem, and the next one reads a fresh snapshot. */
   private static void refuseUnlessExpired(PendingAmendment amendment, DocfedException error) {
     if (error.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
@@ -255,9 +265,16 @@ final class BatchAttempt implements AutoCloseable {
     }
   }
 
-  /** Lets the sources fence a large amendment that this attempt has prepared and not committed. */
+  /** Lets the sources fence a large amendment that has not committed, and deletes its chunks. */
   @Override
   public void close() {
     lease.cancel();
+    if (!unusedChunks.isEmpty()) {
+      try {
+        context.writer().discardChunks(List.copyOf(unusedChunks));
+      } catch (DocfedException _) {
+        // The log deletes them itself when their snapshot expires.
+      }
+    }
   }
 }

@@ -52,13 +52,19 @@ final class BatchWriter {
   private final LargeWritePermits uploadPermits;
   private final DocumentId id;
   private final Snapshot snapshot;
+  private final Consumer<ChangePart> uploadListener;
   private final List<AmendmentBatch.Member> members = new ArrayList<>();
   private final Map<Source, List<DocumentChange>> unprepared = new LinkedHashMap<>();
   private final Map<Source, List<ChangePart>> uploaded = new LinkedHashMap<>();
   private final ByteWriter scratch = new ByteWriter();
   private long inlineByteCount;
 
-  BatchWriter(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
+  BatchWriter(
+      CoordinatorContext context,
+      DocumentId id,
+      Snapshot snapshot,
+      Consumer<ChangePart> uploadListener) {
+    this.uploadListener = uploadListener;
     federation = context.federation();
     writer = context.writer();
     log = context.log();
@@ -127,10 +133,7 @@ final class BatchWriter {
     return members;
   }
 
-  /**
-   * The log keeps the chunks of a refused amendment for minutes, so resends during an outage would
-   * fill its disks.
-   */
+  /** Saves each resend during an outage from writing all its chunks to the log. */
   private void checkWritable(Set<Source> sources) {
     SourceCalls<Void> calls = new SourceCalls<>();
     Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
@@ -201,6 +204,7 @@ final class BatchWriter {
       }
       SourceChanges own = requireNonNull(changesBySource.get(source));
       own.chunks.add(writer.uploadChunk(snapshot.number(), createChange(source, own.itemRows)));
+      uploadListener.accept(own.chunks.getLast());
       own.itemRows.clear();
       itemByteCount -= own.itemByteCount;
       own.itemByteCount = 0;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
@@ -30,6 +31,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -82,6 +84,7 @@ abstract class AmendmentFixture {
   final AdmissionController admission =
       new AdmissionController(new AdmissionLimits(1, 1, 1, 1 << 20));
   final AtomicInteger commitCallCount = new AtomicInteger();
+  final List<ChangePart> uploadedChunks = new CopyOnWriteArrayList<>();
   volatile Row hintedLocation;
 
   /** Runs on the coordinating thread at each step. */
@@ -140,6 +143,9 @@ abstract class AmendmentFixture {
     }
     commitCallCount.addAndGet(isCommit ? 1 : 0);
     Object result = invokeMethod(log, method, arguments);
+    if (result instanceof ChangePart chunk) {
+      uploadedChunks.add(chunk);
+    }
     if (losesResponse.test(method.getName())) {
       throw failure;
     }

@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.commitlog.ChangePart;
 import io.docfed.mediator.access.Principal;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -396,6 +397,50 @@ class AmendmentOutcomeTest extends AmendmentFixture {
 
     assertThat(sources.leases).hasSize(1).allMatch(Deadline::isCancelled);
     assertThat(sources.uploadDeadlines).hasSize(1).allMatch(Deadline::isCancelled);
+  }
+
+  @Test
+  void refusedLargeCreateLeavesNoChunkInTheLog() {
+    commit("'drop': true");
+    stepListener =
+        _ -> {
+          if (!uploadedChunks.isEmpty()) {
+            sources.unreachable.add("north");
+          }
+        };
+
+    assertThat(describeRefusal(amend(formatLargeCreate()))).startsWith("SOURCE_UNREACHABLE");
+    stepListener = _ -> {};
+    sources.unreachable.clear();
+    // The document's attempts run in order, so the failed one has ended after this.
+    commit(ORDER);
+
+    assertThat(uploadedChunks).isNotEmpty().noneMatch(this::isInLog);
+  }
+
+  @Test
+  void largeCreateWhoseCommitIsInTransitKeepsItsChunks() {
+    commit("'drop': true");
+    losesRequest = "commitAmendments"::equals;
+
+    assertThat(amend(formatLargeCreate())).isEqualTo(new AmendmentOutcome.Pending());
+    losesRequest = _ -> false;
+    commit(ORDER);
+
+    assertThat(uploadedChunks).isNotEmpty().allMatch(this::isInLog);
+  }
+
+  private static String formatLargeCreate() {
+    return formatTags("create", 50_000).replace("{'tags'", "{'region': 'N', 'total': 1, 'tags'");
+  }
+
+  private boolean isInLog(ChangePart chunk) {
+    try {
+      return !log.readChange(chunk, Deadline.createUnlimited()).rows().isEmpty();
+    } catch (DocfedException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+      return false;
+    }
   }
 
   private static String formatTags(String operation, int count) {

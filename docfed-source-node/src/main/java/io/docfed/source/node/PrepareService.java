@@ -256,7 +256,14 @@ final class PrepareService implements Runnable, AutoCloseable {
               deadline.check();
               state.checkReady();
               storage.checkFreeSpace();
-              return checkChange(log.readChange(part, deadline));
+              try {
+                return checkChange(log.readChange(part, deadline));
+              } catch (DocfedException e) {
+                // The mediator has discarded the chunks, so the trial waits for their fence.
+                throw hasEnded.get() && e.getCode() == ErrorCode.SNAPSHOT_EXPIRED
+                    ? Reservations.ReservedValueException.createForTriggers("a large amendment")
+                    : e;
+              }
             });
     try {
       boolean needsMajority =

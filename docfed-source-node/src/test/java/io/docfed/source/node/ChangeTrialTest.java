@@ -25,6 +25,7 @@ import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -248,6 +249,31 @@ class ChangeTrialTest {
     assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(2)))
         .hasMessageContaining("out of stock");
     prepare(cluster.readSnapshot(), createDocument(3));
+  }
+
+  @Test
+  void waitsForTheFenceOfDiscardedChunks() {
+    refuseSequence(7, 2);
+    LogHead head = cluster.log.readHead(deadline);
+    DocumentChange change = createDocument(7);
+    List<ChangePart> parts = cluster.uploadChange(head, change);
+    cluster.sources.leaseUploaded(cluster.shard, change.id(), deadline);
+    deadline.await(
+        cluster.sources.prepareUploaded(
+            cluster.shard, change.id(), parts, head.snapshot(), deadline));
+    cluster.log.discardChunks(parts, deadline);
+
+    List<ErrorCode> errorCodes = new ArrayList<>();
+    while (true) {
+      try {
+        prepare(cluster.readSnapshot(), createDocument(2));
+        break;
+      } catch (DocfedException e) {
+        errorCodes.add(e.getCode());
+      }
+    }
+    assertThat(errorCodes).doesNotContain(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(cluster.readSnapshot().number()).isGreaterThan(head.snapshot().number());
   }
 
   @Test
