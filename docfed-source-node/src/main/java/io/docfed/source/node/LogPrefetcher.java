@@ -1,6 +1,5 @@
 package io.docfed.source.node;
 
-import com.google.common.collect.Streams;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -8,7 +7,6 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.change.RowChange;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,9 +23,6 @@ final class LogPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LogPrefetcher.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** Limits the rows that commits hold inline. Their encoding is smaller than this estimate. */
-  private static final long MAX_INLINE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private final Shard shard;
   private final CommitLog log;
@@ -61,13 +56,11 @@ final class LogPrefetcher {
 
   private void readCommits(PendingCommits target, LogPosition start) {
     LogPosition position = start;
-    long inlineBytes = 0;
     while (!target.isEmpty() && !state.isStopped()) {
       try {
         CommitPage page = log.readCommits(shard.getName(), position, Deadline.after(READ_TIMEOUT));
         for (Commit commit : page.commits()) {
-          inlineBytes += estimateInlineBytes(commit);
-          if (inlineBytes > MAX_INLINE_BYTES || !target.tryAdd(commit)) {
+          if (!target.tryAdd(commit)) {
             return;
           }
         }
@@ -79,15 +72,6 @@ final class LogPrefetcher {
         state.signalPendingCommits();
       }
     }
-  }
-
-  private static long estimateInlineBytes(Commit commit) {
-    return commit instanceof Commit.Amendment amendment && !amendment.isChunked()
-        ? Streams.stream(amendment.changes())
-            .flatMap(part -> part.change().rows().stream())
-            .mapToLong(RowChange::estimateBytes)
-            .sum()
-        : 0;
   }
 
   void removeApplied(long number) {

@@ -1,7 +1,11 @@
 package io.docfed.source.node;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.version.PendingChange;
@@ -22,10 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class PendingCommits implements AutoCloseable {
   private static final int MAX_COMMIT_COUNT = 8192;
 
+  /** Limits the rows that commits hold inline. Their encoding is smaller than this estimate. */
+  static final long MAX_INLINE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private final Source source;
   private final Runnable loadListener;
   private final Deque<Commit> commits = new ArrayDeque<>();
   private final Map<Long, PendingAmendment> amendmentsByNumber = new HashMap<>();
+  private final Map<Long, Long> inlineBytesByNumber = new HashMap<>();
+  private long inlineBytes;
   private long appliedCommit;
 
   /** The changes that one read needs. Their memory stays reserved until the first close. */
@@ -58,19 +67,36 @@ final class PendingCommits implements AutoCloseable {
   }
 
   /**
-   * Adds the shard's next commit. Returns false if there are too many, or if it can change any
-   * document. No later commit may then be added.
+   * Adds the shard's next commit. Returns false if there are too many or too large ones, or if it
+   * can change any document. No later commit may then be added.
    */
-  synchronized boolean tryAdd(Commit commit) {
+  boolean tryAdd(Commit commit) {
+    // The estimate decodes the rows, so it runs without the lock.
+    return tryAdd(commit, estimateInlineBytes(commit));
+  }
+
+  private synchronized boolean tryAdd(Commit commit, long commitBytes) {
     if (commits.size() >= MAX_COMMIT_COUNT
+        || inlineBytes + commitBytes > MAX_INLINE_BYTES
         || (commit instanceof Commit.Import imported
             && (AdoptionCommits.isAdoption(imported) || RowAttachment.isAttachment(imported)))) {
       return false;
     }
     if (commit.getNumber() > appliedCommit) {
       commits.addLast(commit);
+      inlineBytesByNumber.put(commit.getNumber(), commitBytes);
+      inlineBytes += commitBytes;
     }
     return true;
+  }
+
+  private static long estimateInlineBytes(Commit commit) {
+    return commit instanceof Commit.Amendment amendment && !amendment.isChunked()
+        ? Streams.stream(amendment.changes())
+            .flatMap(part -> part.change().rows().stream())
+            .mapToLong(RowChange::estimateBytes)
+            .sum()
+        : 0;
   }
 
   synchronized boolean isEmpty() {
@@ -81,7 +107,9 @@ final class PendingCommits implements AutoCloseable {
   synchronized void removeApplied(long number) {
     appliedCommit = number;
     while (!commits.isEmpty() && commits.getFirst().getNumber() <= number) {
-      PendingAmendment amendment = amendmentsByNumber.remove(commits.removeFirst().getNumber());
+      long removedNumber = commits.removeFirst().getNumber();
+      inlineBytes -= requireNonNull(inlineBytesByNumber.remove(removedNumber));
+      PendingAmendment amendment = amendmentsByNumber.remove(removedNumber);
       if (amendment != null) {
         amendment.close();
       }

@@ -9,12 +9,16 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
 import io.docfed.source.node.PendingCommits.RetainedChanges;
 import io.docfed.source.testing.Orders;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -67,17 +71,33 @@ class PendingAmendmentTest {
     assertThat(loadCount).hasValue(3);
   }
 
+  @Test
+  void appliedCommitsNoLongerCountTowardTheLimitOfInlineRows() {
+    RowChange row = new RowChange(0, null, Row.of(1L, "x".repeat(1 << 20)));
+    int rowCount = (int) (PendingCommits.MAX_INLINE_BYTES / row.estimateBytes());
+    List<ShardChange> parts =
+        List.of(
+            new ShardChange("shop", new DocumentChange(ID, Collections.nCopies(rowCount, row))));
+
+    assertThat(pending.tryAdd(createAmendment(1, parts, 0))).isTrue();
+    pending.removeApplied(1);
+    assertThat(pending.tryAdd(createAmendment(2, parts, 0))).isTrue();
+    assertThat(pending.tryAdd(createAmendment(3, parts, 0))).isFalse();
+  }
+
   private void addAmendment(Iterable<ShardChange> parts) {
-    Commit commit =
-        new Commit.Amendment(
-            LogPosition.createUnverified(1),
-            Instant.EPOCH,
-            ID,
-            new AmendmentInfo("a", HashCode.fromInt(0), AmendmentInfo.Kind.CREATE, "test", null),
-            parts,
-            1,
-            0);
-    assertThat(pending.tryAdd(commit)).isTrue();
+    assertThat(pending.tryAdd(createAmendment(1, parts, 1))).isTrue();
+  }
+
+  private static Commit createAmendment(long number, Iterable<ShardChange> parts, long uploadId) {
+    return new Commit.Amendment(
+        LogPosition.createUnverified(number),
+        Instant.EPOCH,
+        ID,
+        new AmendmentInfo("a", HashCode.fromInt(0), AmendmentInfo.Kind.CREATE, "test", null),
+        parts,
+        uploadId,
+        0);
   }
 
   /** Asks again only after a signal, as a waiting read does. */
