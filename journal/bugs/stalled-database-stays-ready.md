@@ -13,3 +13,5 @@
 **Test.** `WriteProbeTest.blocksWhileTheDatabaseCompletesNoCommit`, seen to fail without the fix. `returnsDuringASlowWrite` checks that a slow write is no stall.
 
 **Cost.** During work that takes over a second, a PostgreSQL source opens one short connection every second or two. Speed was not measured.
+
+**MongoDB** had the same gap. Its probe is an update that matches no document, with the majority write concern, at most twice a second while the store is in use. `ReplicaSetFaultTest.writeProbeBlocksWhileTheServerCompletesNoWrite` shows it under `fsyncLock`, and was seen to fail without the fix. A frozen file system was not tried on MongoDB.

@@ -22,6 +22,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Collation;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
@@ -162,6 +163,27 @@ final class Database implements AutoCloseable {
   /** Returns the collection's entry in listCollections, or null if it does not exist. */
   @Nullable BsonDocument findCollectionInfo(String name) {
     return database.listCollections(BsonDocument.class).filter(Filters.eq("name", name)).first();
+  }
+
+  /**
+   * Returns once an update of the collection has succeeded or was refused. It matches no document,
+   * but its write concern waits until all earlier writes are journaled on a majority.
+   */
+  void probeWrites(String collectionName) {
+    while (true) {
+      try {
+        gate.callInterruptibly(
+            () ->
+                getCollection(collectionName)
+                    .updateOne(Filters.eq("write-probe"), Updates.unset(SideCollections.VALUE)));
+        return;
+      } catch (MongoException | IllegalStateException e) {
+        LOG.debug("A write probe failed at source {}", source, e);
+        if (!(e instanceof MongoTimeoutException)) {
+          return;
+        }
+      }
+    }
   }
 
   /** Kills this user's running operations that have the comment. */

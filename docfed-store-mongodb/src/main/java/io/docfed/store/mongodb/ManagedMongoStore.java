@@ -114,6 +114,11 @@ final class ManagedMongoStore extends MongoStore {
                 Deadline.createUnlimited()));
   }
 
+  @Override
+  public void probeWrites() {
+    database.probeWrites(side.getStateName());
+  }
+
   /** Throws if the database is an older copy, or another client has written to it. */
   private void verifyDatabase(
       MongoCollection<BsonDocument> states, long expectedWriteCount, Deadline deadline) {

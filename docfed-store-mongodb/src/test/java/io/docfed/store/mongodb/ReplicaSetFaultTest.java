@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.MongoQueryException;
 import com.mongodb.ServerAddress;
+import com.mongodb.client.MongoDatabase;
 import io.docfed.model.ErrorCode;
 import io.docfed.source.store.Store;
+import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +33,34 @@ class ReplicaSetFaultTest extends PaymentsFixture {
       }
       assertThat(store.count(large, LATEST)).isEqualTo(1);
     }
+  }
+
+  @Test
+  void writeProbeBlocksWhileTheServerCompletesNoWrite() throws Exception {
+    MongoDatabase admin = MongoServer.getShared().getClient().getDatabase("admin");
+    BsonDocument listBlockedUpdates =
+        BsonDocument.parse("{currentOp: 1, waitingForLock: true, 'command.q._id': 'write-probe'}");
+    Store store = openStore(false);
+    try (store) {
+      store.write(createWrite(1, createChange(1, 0L)));
+      CompletableFuture<?> probe;
+      admin.runCommand(BsonDocument.parse("{fsync: 1, lock: true}"));
+      try {
+        probe = CompletableFuture.runAsync(store::probeWrites, Thread::startVirtualThread);
+        while (admin
+            .runCommand(listBlockedUpdates, BsonDocument.class)
+            .getArray("inprog")
+            .isEmpty()) {
+          assertThat(probe).isNotDone();
+          Thread.sleep(20);
+        }
+      } finally {
+        admin.runCommand(BsonDocument.parse("{fsyncUnlock: 1}"));
+      }
+      probe.get();
+      assertThat(store.count(large, LATEST)).isEqualTo(1);
+    }
+    store.probeWrites();
   }
 
   /** The driver retries a failed find itself, but not a failed getMore. */
