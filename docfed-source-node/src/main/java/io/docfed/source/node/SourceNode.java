@@ -95,7 +95,8 @@ public final class SourceNode implements AutoCloseable {
                     new PartitionCheck(federation, shard, topology, transport, storage)),
                 adoptedVersions,
                 follower.getAdoptionCommits(),
-                this::startFollower),
+                this::startFollower,
+                () -> storage.run(data -> data.store.releaseUnmappedTables())),
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class ViewActivation implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ViewActivation.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RELEASE_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   /** The parts of the node that the activation drives. */
   record Steps(
@@ -42,7 +43,8 @@ final class ViewActivation implements Runnable, AutoCloseable {
       RowAttachment attachment,
       AdoptedVersions versions,
       AdoptionCommits adoptionCommits,
-      Runnable followerStart) {}
+      Runnable followerStart,
+      Runnable tableRelease) {}
 
   private final Federation federation;
   private final Shard shard;
@@ -80,6 +82,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
     while (!lifetime.isCancelled() && !state.isStopped()) {
       try {
         if (tryActivateViews()) {
+          releaseUnmappedTables();
           return;
         }
       } catch (ConfigException e) {
@@ -95,6 +98,25 @@ final class ViewActivation implements Runnable, AutoCloseable {
         state.fail(e);
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  /**
+   * No edit is pending now, and none can be recorded while this node runs with its definition. The
+   * node keeps answering while the release waits for a lock.
+   */
+  private void releaseUnmappedTables() {
+    while (!lifetime.isCancelled() && !state.isStopped()) {
+      try {
+        if (state.isReady()) {
+          steps.tableRelease().run();
+          return;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      } catch (DocfedException e) {
+        LOG.warn("Cannot release the unmapped tables of {} yet: {}", shard, e.getMessage());
+        LockSupport.parkNanos(RELEASE_RETRY_INTERVAL.toNanos());
+      }
     }
   }
 

@@ -173,6 +173,14 @@ public interface Store extends AutoCloseable {
    */
   default void deleteQuarantinedFiles() {}
 
+  /**
+   * Returns to their owner the tables of an external database that an earlier definition mapped and
+   * this store's does not. Call this once the store's definition is known to be in effect, because
+   * an outdated one lacks tables that are still managed. May overlap a write. A failed call leaves
+   * the store usable, and can be repeated.
+   */
+  default void releaseUnmappedTables() {}
+
   /** Deletes the staged documents of an import that was not attached. */
   void discardImport(String importId);
 

@@ -517,6 +517,24 @@ final class ManagedStore extends PostgresStore {
     return new CopyLoad(settings, database, tables.list(), importId);
   }
 
+  /** Uses the pool, because a lock timeout would end the writer's session. */
+  @Override
+  public void releaseUnmappedTables() {
+    var _ =
+        database.call(
+            Deadline.createUnlimited(),
+            connection -> {
+              connection.setAutoCommit(false);
+              try {
+                UnmappedTables.releaseAll(connection, settings, tables.list());
+                connection.commit();
+                return true;
+              } finally {
+                connection.rollback();
+              }
+            });
+  }
+
   @Override
   public void discardImport(String importId) {
     writer.commit(

@@ -11,6 +11,8 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
+import io.docfed.store.jdbc.table.Sql;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,38 @@ class AppendedFieldTest extends ManagedFixture {
     try (Store store = source.openManaged("", directory)) {
       assertThat(source.readValues(store, "total")).containsExactly("1.50");
     }
+  }
+
+  @Test
+  void releasesWithdrawnTableOnceItsLockIsFree() throws Exception {
+    source.execute(
+        "CREATE TABLE notes (id bigint, n integer) PARTITION BY HASH (id);"
+            + " CREATE TABLE all_notes PARTITION OF notes FOR VALUES WITH (MODULUS 1, REMAINDER 0)");
+    TestSource wider =
+        source.withSchema(
+            "identity: {id: BIGINT}, fields: {region: VARCHAR, total: 'DECIMAL(15,2)'}, collections: {lines: {n: INTEGER}, notes: {n: INTEGER}}",
+            "SELECT id, region, total, lines, notes FROM orders WHERE region LIKE 'N%'");
+    String listGuarded =
+        "SELECT DISTINCT tgrelid::regclass::text FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid"
+            + " WHERE tgname LIKE 'docfed%' AND relnamespace = 'public'::regnamespace";
+    wider.openManaged("", directory).close();
+    try (Store store = source.openManaged("", directory)) {
+      try (Connection reader = SERVER.get().connect(source.database)) {
+        reader.setAutoCommit(false);
+        Sql.of("SELECT FROM notes").execute(reader);
+        assertFails(store::releaseUnmappedTables, ErrorCode.SOURCE_UNREACHABLE, "lock");
+        store.write(createWrite(5, createOrder(2, "N", 10)));
+        reader.rollback();
+      }
+      store.releaseUnmappedTables();
+      assertThat(SERVER.queryStrings(source.database, listGuarded))
+          .containsExactlyInAnyOrder("orders", "lines");
+      source.execute("INSERT INTO notes VALUES (1, 1)");
+      store.write(createWrite(6, createOrder(3, "N", 10)));
+    }
+    wider.openManaged("", directory).close();
+    assertThat(SERVER.queryStrings(source.database, listGuarded))
+        .containsExactlyInAnyOrder("orders", "lines", "notes", "all_notes");
   }
 
   @Test

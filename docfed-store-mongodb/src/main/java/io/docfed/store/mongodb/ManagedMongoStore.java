@@ -300,6 +300,11 @@ final class ManagedMongoStore extends MongoStore {
   }
 
   @Override
+  public synchronized void releaseUnmappedTables() {
+    database.run(() -> UnmappedCollections.releaseAll(database, fragments, side, readState()));
+  }
+
+  @Override
   public void discardImport(String importId) {
     database.run(() -> staging.discard(importId));
   }

@@ -4,6 +4,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Updates;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,11 @@ final class ManagedSetup {
           fragment.fields());
       createKeyIndex(database, fragment);
     }
+    List<BsonString> names =
+        fragments.stream().map(fragment -> new BsonString(fragment.collectionName())).toList();
+    // Before the guard, which must be removed even if a later step refuses the edit.
+    states.updateOne(
+        Filters.empty(), Updates.addEachToSet(SideCollections.GUARDED_COLLECTIONS, names));
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));
     BsonDocument values =
         new BsonDocument(SideCollections.CHECKED_PATHS, PropertyCheck.listPaths(fragments));
@@ -92,6 +98,7 @@ final class ManagedSetup {
           values
               .append(SideCollections.ID, new BsonString(SideCollections.STATE_ID))
               .append(SideCollections.FORMAT, new BsonInt32(SideCollections.FORMAT_VERSION))
+              .append(SideCollections.GUARDED_COLLECTIONS, new BsonArray(names))
               .append(SideCollections.WRITE_COUNT, new BsonInt32(0)));
       return values;
     }
@@ -223,7 +230,7 @@ final class ManagedSetup {
 
   /**
    * The new validator holds the owner's as its second conjunct, and the owner's level and action in
-   * its $comment. The release script in docs/mongodb.md restores them from there.
+   * its $comment. {@link #removeGuard} and the script in docs/mongodb.md restore them from there.
    */
   private static void installGuard(Database database, String name) {
     BsonDocument options =
@@ -231,7 +238,7 @@ final class ManagedSetup {
     BsonDocument validator = options.getDocument("validator", new BsonDocument());
     BsonDocument originalSettings = options.clone();
     originalSettings.keySet().retainAll(Set.of("validationLevel", "validationAction"));
-    if (!validator.getArray("$and", new BsonArray()).contains(GUARD)) {
+    if (!hasGuard(validator)) {
       database
           .getDatabase()
           .runCommand(
@@ -243,5 +250,26 @@ final class ManagedSetup {
                   .append("validationLevel", new BsonString("strict"))
                   .append("validationAction", new BsonString("error")));
     }
+  }
+
+  /** Restores the owner's validator, unless the collection is missing or has no guard. */
+  static void removeGuard(Database database, String name) {
+    BsonDocument info = database.findCollectionInfo(name);
+    if (info == null) {
+      return;
+    }
+    BsonDocument validator =
+        info.getDocument("options").getDocument("validator", new BsonDocument());
+    if (hasGuard(validator)) {
+      BsonDocument command =
+          new BsonDocument("collMod", new BsonString(name))
+              .append("validator", validator.getArray("$and").getLast());
+      command.putAll(validator.getDocument("$comment", new BsonDocument()));
+      database.getDatabase().runCommand(command);
+    }
+  }
+
+  private static boolean hasGuard(BsonDocument validator) {
+    return validator.getArray("$and", new BsonArray()).contains(GUARD);
   }
 }

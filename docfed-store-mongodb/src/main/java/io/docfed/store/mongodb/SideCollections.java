@@ -4,7 +4,10 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
@@ -31,9 +34,20 @@ record SideCollections(Source source) {
   /** The mapped properties that have passed the {@link PropertyCheck}. */
   static final String CHECKED_PATHS = "checked_paths";
 
+  /** The names of the collections whose validator this source has replaced and not restored. */
+  static final String GUARDED_COLLECTIONS = "guarded_collections";
+
+  private static final Pattern FRAGMENT_PROPERTY =
+      Pattern.compile("(?:row_count|field_count|adoption_time)_(\\d+)");
+
   /** One record: the position, the write count and the position of the last import that began. */
   String getStateName() {
     return getName("state");
+  }
+
+  /** Returns whether the name is that of another source's state. */
+  boolean isOtherStateName(String name) {
+    return name.matches("docfed_.+_state") && !name.equals(getStateName());
   }
 
   /** One record: how far the {@link WriteMonitor} has verified the change stream. */
@@ -81,6 +95,15 @@ record SideCollections(Source source) {
    */
   static String getAdoptionTimeProperty(MappedFragment fragment) {
     return "adoption_time_" + fragment.getFragment().index();
+  }
+
+  /** Returns whether the state's property describes a fragment that is not among fragments. */
+  static boolean belongsToOtherFragment(String property, List<MappedFragment> fragments) {
+    Matcher matcher = FRAGMENT_PROPERTY.matcher(property);
+    return matcher.matches()
+        && fragments.stream()
+            .noneMatch(
+                fragment -> fragment.getFragment().index() == Integer.parseInt(matcher.group(1)));
   }
 
   static BsonValue toKey(DocumentId id) {

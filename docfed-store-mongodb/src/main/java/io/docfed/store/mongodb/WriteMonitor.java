@@ -86,8 +86,9 @@ final class WriteMonitor implements AutoCloseable {
             new Checkpoint(
                 stored.getTimestamp(TIME),
                 SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
-        if (collectionIds.containsAll(stored.getArray(COLLECTION_IDS))) {
-          // A collection may have been appended.
+        BsonArray storedIds = stored.getArray(COLLECTION_IDS);
+        if (collectionIds.containsAll(storedIds) || storedIds.containsAll(collectionIds)) {
+          // A collection may have been appended or withdrawn.
           checkpoints.updateOne(
               Filters.eq(CHECKPOINT_ID), Updates.set(COLLECTION_IDS, collectionIds));
         }

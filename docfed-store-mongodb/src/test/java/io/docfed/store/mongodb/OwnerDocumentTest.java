@@ -23,8 +23,10 @@ import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreWrite;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,64 @@ class OwnerDocumentTest extends PaymentsFixture {
       }
     }
     assertThat(refunds.countDocuments()).isEqualTo(3);
+  }
+
+  @Test
+  void releasesWithdrawnCollectionAndAdoptsItAgain() {
+    database.runCommand(
+        BsonDocument.parse(
+            "{create: 'refunds', validator: {number: {$gt: 0}}, validationLevel: 'moderate', validationAction: 'warn'}"));
+    MongoCollection<BsonDocument> refunds = database.getCollection("refunds", BsonDocument.class);
+    BsonDocument ownerOptions = readOptions("refunds");
+    String appended = ITEMS + ", refunds: {number: INTEGER}";
+    open(ITEMS).close();
+    open(appended).close();
+    try (Store store = open(ITEMS)) {
+      assertThat(readOptions("refunds")).isNotEqualTo(ownerOptions);
+      store.releaseUnmappedTables();
+      assertThat(readOptions("refunds")).isEqualTo(ownerOptions);
+      assertThat(readOptions("payments").toJson()).contains("managed by docfed");
+      refunds.insertOne(BsonDocument.parse("{id: 1, number: 1}"));
+      store.write(createWrite(2, insertItem(1, null)));
+      store.checkConnection();
+    }
+    try (Store store = open(appended)) {
+      store.checkConnection();
+      assertThat(readOptions("refunds").toJson()).contains("managed by docfed");
+    }
+  }
+
+  @Test
+  void keepsGuardOfWithdrawnCollectionThatAnotherSourceManages() {
+    open(ITEMS + ", refunds: {number: INTEGER}").close();
+    database
+        .getCollection("docfed_other_state", BsonDocument.class)
+        .insertOne(BsonDocument.parse("{guarded_collections: ['refunds']}"));
+    try (Store store = open(ITEMS)) {
+      store.releaseUnmappedTables();
+    }
+    assertThat(readOptions("refunds").toJson()).contains("managed by docfed");
+  }
+
+  /** A write after an import saves the checkpoint, which lists the mapped collections. */
+  @Test
+  void savesCheckpointAfterACollectionIsWithdrawn() {
+    open(ITEMS + ", refunds: {number: INTEGER}").close();
+    try (Store store = open(ITEMS)) {
+      store.beginLoad("empty").close();
+      store.write(new StoreWrite(2, List.of(), "empty", Map.of(), List.of(), true));
+      store.write(createWrite(3, insertItem(1, null)));
+    }
+    assertThat(payments.countDocuments()).isEqualTo(1);
+  }
+
+  private BsonDocument readOptions(String collectionName) {
+    return Objects.requireNonNull(
+            database
+                .listCollections(BsonDocument.class)
+                .filter(Filters.eq("name", collectionName))
+                .first())
+        .getDocument("options");
   }
 
   @Test
