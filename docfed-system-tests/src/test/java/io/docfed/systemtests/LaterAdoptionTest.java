@@ -3,6 +3,7 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -15,6 +16,7 @@ import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,93 @@ class LaterAdoptionTest {
       startOnDatabase(federation, "without_note");
       forceAdoption(federation, "lacks the values");
       assertThat(queryColumn(federation, "reference")).containsExactly("new", "2", "3", "4", "5");
+    }
+  }
+
+  @Test
+  void withdrawnCollectionIsReleasedButOneInEffectIsNot() throws Exception {
+    ObjectNode original = config.deepCopy();
+    config.withObject("/collections/notes").put("n", "INTEGER");
+    config
+        .withObject("/sources/north")
+        .put("view", "SELECT id, region, reference, lines, notes FROM orders WHERE region = 'N'");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, config, 1)) {
+      federation.restartNode(NODE);
+      waitForStatus(federation, "after the restart of mediator-1");
+      assertThat(tryInsertNote()).isFalse();
+      federation.revertNode(NODE);
+      Polling.waitUntil("the owner writes to the withdrawn table", this::tryInsertNote);
+
+      federation.restartNode(NODE);
+      federation.restartNode("mediator-1");
+      federation
+          .getClusterFile()
+          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
+      Polling.waitUntil(
+          "the edit takes effect",
+          () ->
+              federation
+                      .getClient(0)
+                      .sendAmendment("orders", 4, Json.parse("{\"drop\": true}"))
+                      .status()
+                  == 200);
+      federation.revertNode(NODE);
+      waitForStatus(federation, "outdated");
+      assertThat(tryInsertNote()).isFalse();
+    }
+  }
+
+  private boolean tryInsertNote() {
+    try {
+      server.execute("north", "INSERT INTO notes VALUES (1, 1)");
+      return true;
+    } catch (SQLException | IOException e) {
+      assertThat(e).hasMessageContaining("managed by docfed");
+      return false;
+    }
+  }
+
+  @Test
+  void forcedAdoptionKeepsTheFinalRowsOfALargeDocument() throws Exception {
+    server.execute("north", "ALTER TABLE lines ADD memo text");
+    config.withObject("/collections/lines").put("memo", "VARCHAR?");
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      ObjectNode amendment = Json.createObject();
+      ArrayNode lines =
+          amendment
+              .putObject("create")
+              .put("region", "N")
+              .put("reference", "reused")
+              .putArray("lines");
+      for (int n = 0; n < 600; n++) {
+        lines.addObject().put("n", n).put("memo", "x".repeat(10_000));
+      }
+      client.sendAmendment("orders", 5, amendment).requireSuccess();
+      client
+          .sendAmendment("orders", 5, Json.parse("{\"set\": {\"reference\": \"last\"}}"))
+          .requireSuccess();
+      amendReference(federation, "reused").requireSuccess();
+
+      federation.eraseNode(NODE);
+      server.execute(
+          "north", "DROP SCHEMA docfed CASCADE; DELETE FROM lines WHERE n IN (0, 300, 599)");
+      // The sequence makes one write of the last part fail after its trial, so the node resumes.
+      server.execute(
+          "north",
+          """
+          CREATE SEQUENCE attempts;
+          CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF nextval('attempts') = 2 THEN RAISE EXCEPTION 'the write fails'; END IF; RETURN NULL;
+          END $$;
+          CREATE TRIGGER fail_once AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.n = 599) EXECUTE FUNCTION fail_once()
+          """);
+      startOnDatabase(federation, "north");
+      forceAdoption(federation, "did not begin with the rows");
+      assertThat(queryColumn(federation, "reference"))
+          .containsExactly("reused", "2", "3", "4", "last");
+      assertThat(client.sendQuery("SELECT count(*) AS total FROM lines").getColumn("total"))
+          .containsExactly("600");
     }
   }
 

@@ -174,7 +174,7 @@ final class Adoption {
   /** Applies an amendment that {@link #precedesForcedAdoption}. */
   void replayAmendment(ShardData data, Commit.Amendment amendment) {
     if (forcedReplay == null) {
-      forcedReplay = new ForcedReplay(storage.getSchema(), shard, log, forcedSnapshot, lifetime);
+      forcedReplay = new ForcedReplay(storage, log, forcedSnapshot, lifetime);
     }
     forcedReplay.applyAmendment(data, amendment);
   }

@@ -14,6 +14,7 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.Store;
@@ -195,7 +196,9 @@ final class DocumentStaging {
 
   private boolean stageInserts(StagedDocument staged, Iterable<DocumentChange> changes)
       throws IOException {
-    try (RowSpool spool = new RowSpool(directory, schema.fragments().size());
+    try (RowSpool<Row> spool =
+            new RowSpool<>(
+                directory, schema.fragments().size(), Row::write, Row::read, Row::getKey);
         BulkLoad load = store.beginLoad(staged.stagingId())) {
       for (DocumentChange change : changes) {
         store.checkChanges(List.of(change));
@@ -210,7 +213,7 @@ final class DocumentStaging {
               row.fragmentIndex(), isHeader ? after.with(Schema.VERSION_FIELD, null) : after);
         }
       }
-      load.add(spool.readDocument(staged.id()));
+      load.add(new Document(staged.id(), spool.readSortedRows()));
       load.finish();
       return true;
     }

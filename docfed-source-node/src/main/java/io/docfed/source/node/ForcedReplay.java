@@ -8,21 +8,16 @@ import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.value.Row;
-import io.docfed.model.value.Values;
+import io.docfed.source.version.JournalUpdate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the amendments that precede a forced adoption. The database usually holds their results
@@ -30,39 +25,45 @@ import org.jspecify.annotations.Nullable;
  * as soon as the store accepts them, and its original changes only until then. Used by one thread.
  */
 final class ForcedReplay {
-  private static final long MAX_MERGED_BYTES = 4 << 20;
   private static final int MAX_CACHED_ID_COUNT = 100_000;
 
-  private record RowKey(int fragmentIndex, @Nullable Object key) {}
+  /**
+   * The journal record with the number of the amendment that is being applied as a merged change of
+   * several parts. After a failure, the store must continue with the same parts.
+   */
+  private static final String MERGING_KEY = "merging-commit";
 
-  /** The combined effect of a document's amendments, of which lastNumber is the shard's last. */
-  private record MergedChange(DocumentChange change, long lastNumber) {}
-
+  private final ShardStorage storage;
   private final Shard shard;
   private final CommitLog log;
   private final long forcedSnapshot;
   private final Deadline deadline;
   private final Map<DocumentId, Long> importNumbersById;
 
-  /** The last amendment of each document that has its final values, or 0 if it is too large. */
+  /** The last amendment of each document that has its final values. */
   private final Cache<DocumentId, Long> lastNumbersById =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ID_COUNT).build();
 
-  ForcedReplay(Schema schema, Shard shard, CommitLog log, long forcedSnapshot, Deadline deadline) {
-    this.shard = shard;
+  ForcedReplay(ShardStorage storage, CommitLog log, long forcedSnapshot, Deadline deadline) {
+    this.storage = storage;
     this.log = log;
     this.forcedSnapshot = forcedSnapshot;
     this.deadline = deadline;
-    importNumbersById = ReimportedIds.collect(schema, shard, log, forcedSnapshot, deadline);
+    shard = storage.getShard();
+    importNumbersById =
+        ReimportedIds.collect(storage.getSchema(), shard, log, forcedSnapshot, deadline);
   }
 
   void applyAmendment(ShardData data, Commit.Amendment amendment) {
-    if (data.versions.getPartialCommit() != 0 || !tryReplaceChanges(data, amendment)) {
+    boolean isMerging =
+        Long.toString(amendment.getNumber()).equals(data.readJournalText(MERGING_KEY));
+    if ((data.versions.getPartialCommit() != 0 && !isMerging)
+        || !tryReplaceChanges(data, amendment, isMerging)) {
       ReplayBatch.collectPrefix(List.of(amendment)).applyTo(data);
     }
   }
 
-  private boolean tryReplaceChanges(ShardData data, Commit.Amendment amendment) {
+  private boolean tryReplaceChanges(ShardData data, Commit.Amendment amendment, boolean isMerging) {
     DocumentId id = amendment.documentId();
     long importNumber = importNumbersById.getOrDefault(id, 0L);
     Long lastNumber = lastNumbersById.getIfPresent(id);
@@ -74,40 +75,50 @@ final class ForcedReplay {
     if (lastNumber != null) {
       return false;
     }
-    MergedChange merged = mergeHistory(id, importNumber);
-    if (merged == null) {
-      lastNumbersById.put(id, 0L);
-      return false;
+    try (MergedHistory history =
+        new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
+      long mergedNumber = readHistory(id, importNumber, history);
+      List<DocumentChange> parts = history.listParts();
+      if (!isMerging && !isAccepted(data, parts)) {
+        return false;
+      }
+      if (parts.size() > 1) {
+        byte[] number = Long.toString(amendment.getNumber()).getBytes(StandardCharsets.UTF_8);
+        data.versions.writeJournal(new JournalUpdate(Map.of(MERGING_KEY, number), List.of()));
+      }
+      applyChanges(data, amendment, parts);
+      lastNumbersById.put(id, mergedNumber);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    List<DocumentChange> changes = List.of(merged.change());
+  }
+
+  private static boolean isAccepted(ShardData data, List<DocumentChange> changes) {
     try {
       var _ = data.store.checkChanges(changes);
+      return true;
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
         throw e;
       }
       return false;
     }
-    applyChanges(data, amendment, changes);
-    lastNumbersById.put(id, merged.lastNumber());
-    return true;
   }
 
   private static void applyChanges(
       ShardData data, Commit.Amendment amendment, List<DocumentChange> changes) {
+    List<String> deletedKeys =
+        new ArrayList<>(data.intents.removeDecided(amendment.documentId(), amendment.getNumber()));
+    deletedKeys.add(MERGING_KEY);
     data.versions.apply(
-        amendment.getNumber(),
-        changes,
-        ShardData.advanceTo(
-            amendment.position(),
-            data.intents.removeDecided(amendment.documentId(), amendment.getNumber())));
+        amendment.getNumber(), changes, ShardData.advanceTo(amendment.position(), deletedKeys));
   }
 
-  /** Merges the amendments after importNumber. Returns null if the result is too large. */
-  private @Nullable MergedChange mergeHistory(DocumentId id, long importNumber) {
-    Map<RowKey, RowChange> rowsByKey = new LinkedHashMap<>();
+  /** Adds the shard's changes after importNumber, and returns the number of the last one. */
+  private long readHistory(DocumentId id, long importNumber, MergedHistory history)
+      throws IOException {
     long lastNumber = 0;
-    long byteCount = 0;
     for (long before = forcedSnapshot + 1; before > importNumber; ) {
       List<Commit.Amendment> page = log.readHistory(id, before, 256, deadline);
       before = page.isEmpty() ? 0 : page.getLast().getNumber();
@@ -116,51 +127,13 @@ final class ForcedReplay {
           break;
         }
         for (ShardChange part : amendment.changes()) {
-          if (!part.shardName().equals(shard.getName())) {
-            continue;
-          }
-          lastNumber = Math.max(lastNumber, amendment.getNumber());
-          for (RowChange row : part.change().rows()) {
-            RowKey key =
-                new RowKey(
-                    row.fragmentIndex(),
-                    row.fragmentIndex() == Schema.HEADER_INDEX ? null : row.getKey());
-            byteCount += rowsByKey.containsKey(key) ? 0 : row.estimateBytes();
-            rowsByKey.merge(key, row, this::mergeRow);
-          }
-          if (byteCount > MAX_MERGED_BYTES) {
-            return null;
+          if (part.shardName().equals(shard.getName())) {
+            lastNumber = Math.max(lastNumber, amendment.getNumber());
+            history.addEarlierChange(part.change());
           }
         }
       }
     }
-    List<RowChange> rows = new ArrayList<>(rowsByKey.values());
-    rows.sort(
-        Comparator.comparingInt(RowChange::fragmentIndex)
-            .thenComparing(RowChange::getKey, Values::compare));
-    return new MergedChange(new DocumentChange(id, rows), lastNumber);
-  }
-
-  /** Returns a change with the result of later, which sets every field that either one sets. */
-  private RowChange mergeRow(RowChange later, RowChange earlier) {
-    Row before = later.before();
-    if (before == null || later.after() == null) {
-      return later;
-    }
-    Row earlierBefore = earlier.before();
-    if (earlierBefore == null) {
-      return new RowChange(later.fragmentIndex(), null, later.after());
-    }
-    for (FragmentView view : shard.source().views()) {
-      for (Field field : view.fields()) {
-        if (field.fragmentIndex() == later.fragmentIndex()
-            && before.hasField(field)
-            && earlier.setsField(field)
-            && !later.setsField(field)) {
-          before = before.with(field, earlierBefore.get(field));
-        }
-      }
-    }
-    return new RowChange(later.fragmentIndex(), before, later.after());
+    return lastNumber;
   }
 }

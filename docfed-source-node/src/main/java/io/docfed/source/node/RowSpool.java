@@ -1,11 +1,8 @@
 package io.docfed.source.node;
 
 import com.google.common.collect.Lists;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.model.value.Document;
-import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
@@ -26,29 +23,43 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * The rows of one large document, in a temporary file. Only their offsets are on the heap, so that
- * collections stay short while a node stages it. For one thread.
+ * The rows or row changes of one large document, in a temporary file. Only their offsets are on the
+ * heap, so that collections stay short while a node stages it. For one thread.
  *
  * <p>A record is the length of a row, its CRC-32C, and the row.
  */
-final class RowSpool implements Closeable {
+final class RowSpool<T> implements Closeable {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int BUFFER_BYTES = 256 << 10;
 
   private final Path path;
+  private final BiConsumer<T, ByteWriter> encoder;
+  private final Function<ByteReader, T> decoder;
+  private final Function<T, Object> keyFunction;
   private final FileChannel channel;
   private final Arena arena = Arena.ofConfined();
   private final ByteWriter buffer = new ByteWriter();
   private final List<LongArrayList> offsetsByFragment;
-  private final Map<Integer, Row> lastRowByFragment = new HashMap<>();
+  private final Map<Integer, T> lastRowByFragment = new HashMap<>();
   private boolean isSorted = true;
   private long flushedBytes;
 
-  RowSpool(Path directory, int fragmentCount) throws IOException {
+  RowSpool(
+      Path directory,
+      int fragmentCount,
+      BiConsumer<T, ByteWriter> encoder,
+      Function<ByteReader, T> decoder,
+      Function<T, Object> keyFunction)
+      throws IOException {
+    this.encoder = encoder;
+    this.decoder = decoder;
+    this.keyFunction = keyFunction;
     path = Files.createTempFile(directory, "rows", ".spool");
     channel =
         FileChannel.open(
@@ -60,14 +71,14 @@ final class RowSpool implements Closeable {
   }
 
   /** Rows may come in any order. */
-  void addRow(int fragmentIndex, Row row) throws IOException {
-    Row previous = lastRowByFragment.put(fragmentIndex, row);
-    isSorted &= previous == null || Values.compare(previous.getKey(), row.getKey()) < 0;
+  void addRow(int fragmentIndex, T row) throws IOException {
+    T previous = lastRowByFragment.put(fragmentIndex, row);
+    isSorted &= previous == null || compareKeys(previous, row) <= 0;
     int start = buffer.size();
     offsetsByFragment.get(fragmentIndex).add(flushedBytes + start);
     buffer.reserve(HEADER_BYTES);
     buffer.setSize(start + HEADER_BYTES);
-    row.write(buffer);
+    encoder.accept(row, buffer);
     int length = buffer.size() - start - HEADER_BYTES;
     ByteBuffer.wrap(buffer.getArray(), start, HEADER_BYTES)
         .order(ByteOrder.nativeOrder())
@@ -78,24 +89,29 @@ final class RowSpool implements Closeable {
     }
   }
 
-  /** Ends the input. The result decodes its rows on access, until the spool is closed. */
-  Document readDocument(DocumentId id) throws IOException {
+  /**
+   * Ends the input, and returns each fragment's rows by key, with equal keys in the order of their
+   * addition. The result decodes its rows on access, until the spool is closed.
+   */
+  List<List<T>> readSortedRows() throws IOException {
     flush();
     MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, flushedBytes, arena);
-    LongComparator byKey =
-        (left, right) ->
-            Values.compare(readRow(file, left).getKey(), readRow(file, right).getKey());
-    List<List<Row>> rowsByFragment = new ArrayList<>();
+    LongComparator byKey = (left, right) -> compareKeys(readRow(file, left), readRow(file, right));
+    List<List<T>> rowsByFragment = new ArrayList<>();
     for (LongArrayList offsets : offsetsByFragment) {
       if (!isSorted) {
         offsets.sort(byKey);
       }
       rowsByFragment.add(Lists.transform(offsets, offset -> readRow(file, offset)));
     }
-    return new Document(id, rowsByFragment);
+    return rowsByFragment;
   }
 
-  private Row readRow(MemorySegment file, long offset) {
+  private int compareKeys(T left, T right) {
+    return Values.compare(keyFunction.apply(left), keyFunction.apply(right));
+  }
+
+  private T readRow(MemorySegment file, long offset) {
     int length = file.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
     byte[] bytes = file.asSlice(offset + HEADER_BYTES, length).toArray(ValueLayout.JAVA_BYTE);
     if (computeChecksum(bytes, 0, length)
@@ -103,7 +119,7 @@ final class RowSpool implements Closeable {
       throw new UncheckedIOException(
           new IOException(path + " does not match its checksum at offset " + offset));
     }
-    return Row.read(new ByteReader(bytes));
+    return decoder.apply(new ByteReader(bytes));
   }
 
   private static int computeChecksum(byte[] bytes, int offset, int length) {

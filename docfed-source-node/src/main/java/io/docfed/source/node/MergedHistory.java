@@ -1,0 +1,130 @@
+package io.docfed.source.node;
+
+import com.google.common.collect.Lists;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The combined effect of one document's changes at a source, which are kept in a temporary file.
+ * For one thread.
+ */
+final class MergedHistory implements Closeable {
+  /** A part ends with the row whose latest change reaches this {@link RowChange#estimateBytes}. */
+  private static final long PART_BYTES = 4 << 20;
+
+  private final Source source;
+  private final DocumentId id;
+  private final RowSpool<RowChange> spool;
+
+  MergedHistory(Schema schema, Source source, DocumentId id, Path directory) throws IOException {
+    this.source = source;
+    this.id = id;
+    spool =
+        new RowSpool<>(
+            directory,
+            schema.fragments().size(),
+            RowChange::write,
+            RowChange::read,
+            MergedHistory::getKey);
+  }
+
+  /** Adds a change that is older than all added changes of the same rows. */
+  void addEarlierChange(DocumentChange change) throws IOException {
+    for (RowChange row : change.rows()) {
+      spool.addRow(row.fragmentIndex(), row);
+    }
+  }
+
+  /**
+   * Ends the input, and returns one change for each row, by fragment and key. Equal inputs give
+   * equal parts. The result decodes a part on access, until this is closed.
+   */
+  List<DocumentChange> listParts() throws IOException {
+    List<List<List<RowChange>>> parts = new ArrayList<>();
+    long byteCount = PART_BYTES;
+    for (List<RowChange> rows : spool.readSortedRows()) {
+      int start = 0;
+      RowChange previous = null;
+      for (int index = 0; index < rows.size(); index++) {
+        RowChange row = rows.get(index);
+        if (previous == null || !isSameRow(previous, row)) {
+          if (byteCount >= PART_BYTES) {
+            if (index > start) {
+              parts.getLast().add(rows.subList(start, index));
+            }
+            parts.add(new ArrayList<>());
+            start = index;
+            byteCount = 0;
+          }
+          byteCount += row.estimateBytes();
+        }
+        previous = row;
+      }
+      if (start < rows.size()) {
+        parts.getLast().add(rows.subList(start, rows.size()));
+      }
+    }
+    return Lists.transform(parts, this::mergePart);
+  }
+
+  /** Each element of rowsByFragment is sorted by key, with the latest change of a row first. */
+  private DocumentChange mergePart(List<List<RowChange>> rowsByFragment) {
+    List<RowChange> merged = new ArrayList<>();
+    for (List<RowChange> rows : rowsByFragment) {
+      for (RowChange row : rows) {
+        boolean isEarlier = !merged.isEmpty() && isSameRow(merged.getLast(), row);
+        merged.add(isEarlier ? mergeRow(merged.removeLast(), row) : row);
+      }
+    }
+    return new DocumentChange(id, merged);
+  }
+
+  private static boolean isSameRow(RowChange first, RowChange second) {
+    return first.fragmentIndex() == second.fragmentIndex()
+        && Values.compare(getKey(first), getKey(second)) == 0;
+  }
+
+  private static Object getKey(RowChange row) {
+    return row.fragmentIndex() == Schema.HEADER_INDEX ? (Object) 0L : row.getKey();
+  }
+
+  /** Returns a change with the result of later, which sets every field that either one sets. */
+  private RowChange mergeRow(RowChange later, RowChange earlier) {
+    Row before = later.before();
+    if (before == null || later.after() == null) {
+      return later;
+    }
+    Row earlierBefore = earlier.before();
+    if (earlierBefore == null) {
+      return new RowChange(later.fragmentIndex(), null, later.after());
+    }
+    for (FragmentView view : source.views()) {
+      for (Field field : view.fields()) {
+        if (field.fragmentIndex() == later.fragmentIndex()
+            && before.hasField(field)
+            && earlier.setsField(field)
+            && !later.setsField(field)) {
+          before = before.with(field, earlierBefore.get(field));
+        }
+      }
+    }
+    return new RowChange(later.fragmentIndex(), before, later.after());
+  }
+
+  @Override
+  public void close() throws IOException {
+    spool.close();
+  }
+}
