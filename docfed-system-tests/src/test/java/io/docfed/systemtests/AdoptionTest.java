@@ -18,7 +18,9 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AutoClose;
@@ -119,6 +121,61 @@ class AdoptionTest {
       assertAccepted(federation, SECOND);
       eraseNode(federation, FIRST);
       assertThat(queryOrders(federation).getColumn("reference")).containsExactly("a", "b");
+    }
+  }
+
+  /** The log holds the document, and only a checksum of the value that its column had. */
+  @ParameterizedTest
+  @ValueSource(strings = {"other default", "unmapped data", "both replicas empty"})
+  void emptyReplicaGetsTheValuesOfAnAppendedField(String situation) throws Exception {
+    server.execute("north", "TRUNCATE orders; ALTER TABLE orders ADD clerk text DEFAULT 'ann'");
+    if (situation.equals("unmapped data")) {
+      server.execute("north", "ALTER TABLE orders ADD remark text DEFAULT random()");
+    }
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      List<Map<String, Object>> options = new ArrayList<>();
+      for (String node : List.of(FIRST, SECOND)) {
+        startOnCopy(federation, node, "SELECT");
+        assertAccepted(federation, node);
+        options.add(server.getStoreOptions("copy" + (databaseCount - 1)));
+      }
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      JsonNode create = Json.parse("{\"create\": {\"region\": \"N\", \"reference\": \"a\"}}");
+      federation.getClient(0).sendAmendment("orders", 1, create).requireSuccess();
+
+      config.withObject("/fields").put("clerk", "VARCHAR?");
+      config
+          .withObject("/sources/north")
+          .put("view", "SELECT id, region, reference, clerk, lines FROM orders WHERE region = 'N'");
+      for (String node : List.of(FIRST, SECOND)) {
+        config
+            .withObject("/sources/north/store")
+            .set("options", Json.MAPPER.valueToTree(options.removeFirst()));
+        federation.restartNodes(config, node);
+      }
+      federation.restartNodes(config, "mediator-1");
+      Polling.waitUntil(
+          "the edit takes effect",
+          () -> federation.getClient(0).sendAmendment("orders", 2, create).status() == 200);
+
+      if (situation.equals("both replicas empty")) {
+        eraseNode(federation, SECOND);
+        startOnCopy(federation, FIRST, "SELECT");
+      }
+      startOnCopy(
+          federation,
+          SECOND,
+          situation.equals("other default")
+              ? "ALTER TABLE orders ALTER clerk DROP DEFAULT"
+              : "SELECT");
+      waitForState(federation, SECOND, "ready");
+      eraseNode(federation, FIRST);
+      assertThat(
+              federation
+                  .getClient(0)
+                  .sendQuery("SELECT clerk FROM orders ORDER BY id")
+                  .getColumn("clerk"))
+          .containsExactly("ann", "null");
     }
   }
 

@@ -219,6 +219,16 @@ final class AdoptionCommits {
     return output;
   }
 
+  /** Returns whether the commit's checksum covers any value but NULL. */
+  boolean recordsValues(Commit.Import commit) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    for (int indexCount = 2 * manifest.readVarInt(); indexCount > 0; indexCount--) {
+      var _ = manifest.readVarInt();
+    }
+    return manifest.readSignedVarLong() != 0;
+  }
+
   /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
   boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
     ByteReader manifest =

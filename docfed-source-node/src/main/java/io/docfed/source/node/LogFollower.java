@@ -191,7 +191,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     long unloggedImport =
         state.getAppliedCommit() == 0 && !state.isReady() ? findUnloggedImport(page) : 0;
     if (unloggedImport != 0) {
-      copyReplica(unloggedImport, "imported by commit " + unloggedImport);
+      copyReplica(unloggedImport, "imported or adopted by commit " + unloggedImport);
       return;
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
@@ -251,8 +251,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         if (commit instanceof Commit.Import imported
             && !adoption.replacesImport(imported)
             && !RowAttachment.isAttachment(imported)
-            && imported.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
-            && storage.call(data -> data.imports.findFinished(imported.importId()) == null)) {
+            && needsCopy(imported)) {
           return imported.getNumber();
         }
       }
@@ -260,6 +259,17 @@ final class LogFollower implements Runnable, AutoCloseable {
         return 0;
       }
     }
+  }
+
+  /**
+   * A replay gives adopted values only by chance, such as from a column's default. So it is the
+   * last resort, for when no replica can send them.
+   */
+  private boolean needsCopy(Commit.Import commit) {
+    return AdoptionCommits.isAdoption(commit)
+        ? adoptionCommits.recordsValues(commit) && copier.mayCopyRows(commit.getNumber())
+        : commit.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
+            && storage.call(data -> data.imports.findFinished(commit.importId()) == null);
   }
 
   private void handleMissingRows(Commit.Import commit) throws IOException, InterruptedException {

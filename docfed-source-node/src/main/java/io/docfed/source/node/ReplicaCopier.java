@@ -13,8 +13,10 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.client.ShardExport;
+import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Replaces a node's store with a copy of another replica's. Used by one thread. */
 final class ReplicaCopier {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   private final Shard shard;
   private final CommitLog log;
@@ -45,6 +48,21 @@ final class ReplicaCopier {
   /** Returns whether a copy consists of files, which costs less than computing the documents. */
   boolean canCopyFiles() {
     return !replicas.isEmpty() && shard.source().store().getProperties().hasLinkableFiles();
+  }
+
+  /** Returns false if every replica reports that it lacks minCommit, or has unmapped data. */
+  boolean mayCopyRows(long minCommit) {
+    try {
+      return replicas.stream()
+          .anyMatch(
+              replica ->
+                  SourceNodeStatus.fetch(replica, Deadline.after(STATUS_TIMEOUT)).appliedCommit()
+                          >= minCommit
+                      && ShardExport.listUnmappedData(replica).isEmpty());
+    } catch (DocfedException e) {
+      LOG.debug("A replica that may have commit {} does not answer: {}", minCommit, e.getMessage());
+      return true;
+    }
   }
 
   /**
