@@ -26,3 +26,5 @@
 
 - `override_constraints` as the default changes the owner's schema without consent, and cannot pass a unique index.
 - Side tables could hold the refused documents, and reads could unite them with the owner's tables. That changes reads, trials, checksums and the release of a database, and risks wrong answers in place of an outage.
+
+**Why no lock closes it.** A third design was worked through and not built: hold a table lock from the trial to the write. It cannot cover a node that is down, or a replica that had no part in the prepare, because the owner's `ALTER TABLE` then meets no session of docfed. An event trigger needs a superuser, and such a replica's database holds no trace of the commit for it to find. Once the constraint is valid and the write is acknowledged, the table cannot hold both. What remains is to weaken the constraint, to keep the rows elsewhere, or to wait, which is the default and loses nothing.

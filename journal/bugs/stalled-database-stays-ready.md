@@ -1,6 +1,6 @@
 # A source whose database completed no write stayed `ready`
 
-**Id:** `core/stalled-database-stays-ready`. **Fixed for PostgreSQL. Open for MongoDB.**
+**Id:** `core/stalled-database-stays-ready`.
 
 **Found by** a model tester of the core.
 

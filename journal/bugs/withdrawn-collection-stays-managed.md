@@ -8,8 +8,12 @@
 
 **Cause.** `state.guarded_tables` never loses a name (`WriteGuard.checkGuards`), and MongoDB keeps `row_count_N` (`ManagedSetup.isNew`).
 
-**Fix.** In part: the source no longer checks that table's guard, so the owner can drop the table or its triggers. The node does not drop them itself, because a store opens before the log has confirmed its file, and an outdated file would release a table that is still managed. Appending the collection again after its rows have changed is still refused.
+**A second symptom**, which a model developer found in the code: MongoDB's stored checkpoint kept the withdrawn collection's id, so the node could never save it again, and failed with "its checkpoint was dropped or restored".
 
-**Test.** The script of this name in `docfed-system-tests/src/test/known-issues`, which is expected to fail.
+**First attempt.** The source stopped checking that table's guard, so that the owner could drop it. The store cannot release the table when it opens: the log has not confirmed its file by then, and an outdated file would release a table that is still managed.
 
-**Cost.** None.
+**Fix.** `ViewActivation` calls `Store.releaseUnmappedTables` once the node is ready and its definition is the one in effect. No edit can be recorded from then on, because each needs this node's confirmation. On PostgreSQL, one transaction drops the triggers, the checksum and the name in `guarded_tables`. It runs on a pooled connection with a lock timeout of 20 ms, and is repeated every 2 s, so an owner's long query delays nothing else. On MongoDB, the state now lists the guarded collections. The node deletes the fragment's counts and restores the owner's validator, unless another source's state lists the collection. The checkpoint follows a withdrawal as it follows an appended collection. A table that a changed mapping has left is released in the same way.
+
+**Test.** `AppendedFieldTest.releasesWithdrawnTableOnceItsLockIsFree`, `OwnerDocumentTest.releasesWithdrawnCollectionAndAdoptsItAgain` and `savesCheckpointAfterACollectionIsWithdrawn`, each seen to fail without the fix. `LaterAdoptionTest.withdrawnCollectionIsReleasedButOneInEffectIsNot` also starts a node with an outdated file.
+
+**Cost.** Three statements at each start, and one more property in MongoDB's state. A MongoDB collection that was withdrawn under an earlier release is not listed there, so its owner restores its validator.
