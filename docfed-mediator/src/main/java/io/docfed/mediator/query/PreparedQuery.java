@@ -81,7 +81,7 @@ final class PreparedQuery {
     outputProjection =
         plan.wholeDocuments() ? projectWholeDocument(access) : projectColumns(plan, access);
     scanOrder = ScanOrder.choose(plan);
-    rowFormat = new RowFormat(plan);
+    rowFormat = new RowFormat(plan, access.getSchema().getHeader());
     rowAggregates =
         listRowNodes().stream()
             .filter(ItemAggregate.class::isInstance)

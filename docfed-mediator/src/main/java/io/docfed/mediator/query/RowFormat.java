@@ -13,6 +13,7 @@ import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
@@ -27,12 +28,14 @@ final class RowFormat {
   private static final byte[] TRUNCATED_KEY = JsonValues.encodeKey("_truncated");
   private static final byte[] MISSING_KEY = JsonValues.encodeKey("_missing");
 
+  private final Fragment header;
   private final List<OutputColumn> columns;
   private final boolean wholeDocuments;
   private final byte[][] keys;
   private final int[] tupleIndexes;
 
-  RowFormat(SelectPlan plan) {
+  RowFormat(SelectPlan plan, Fragment header) {
+    this.header = header;
     columns = plan.columns();
     wholeDocuments = plan.wholeDocuments();
     keys = new byte[columns.size()][];
@@ -148,15 +151,19 @@ final class RowFormat {
     }
   }
 
-  private static @Nullable Object readDocumentValue(AssembledDocument document, Expression column) {
+  private @Nullable Object readDocumentValue(AssembledDocument document, Expression column) {
     if (!(column instanceof HeaderField(Field field))) {
       return document.id().getStoredValue();
     }
     try {
       return field.type().toSqlValue(document.getHeaderValue(field));
     } catch (DocfedException e) {
-      // A document lacks part of its header only if the reader has marked the answer as partial.
-      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
+      // The reader has marked the answer as partial only for a source that was missing in the
+      // fetch.
+      // A header beyond the fetch's byte limit is read here, by a call that can fail later.
+      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE
+          || e.getUnreachableSources().isEmpty()
+          || !document.getMissingSources(header).containsAll(e.getUnreachableSources())) {
         throw e;
       }
       return new UnknownValue(e.getUnreachableSources());

@@ -60,6 +60,9 @@ final class InMemoryReaders implements DocumentReaderFactory {
   /** The documents that a scan finds and a fetch does not. */
   final Set<DocumentId> removedIds = new HashSet<>();
 
+  /** Whether the call fails that reads a header which its document's fetch did not return. */
+  boolean failsHeaderReads;
+
   long scannedDocumentCount;
   long fetchedDocumentCount;
   long itemCount;
@@ -253,6 +256,9 @@ final class InMemoryReaders implements DocumentReaderFactory {
     @Override
     public Object getHeaderValue(Field field) {
       assertThat(projection.headerFields()).contains(field);
+      if (failsHeaderReads) {
+        throw createUnreachableError(schema.getHeader());
+      }
       return header.get(field);
     }
 

@@ -1,13 +1,18 @@
 package io.docfed.mediator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unreachable source is unknown, never empty. */
 class PartialAnswerTest {
@@ -86,6 +91,27 @@ class PartialAnswerTest {
     OrdersFixture.Page first = orders.execute(QueryRequest.of(sql).withPageSize(2));
     assertThat(first.rows()).hasSize(1);
     assertThat(orders.resume(first.summary().nextCursor()).rows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headerThatFailsAfterItsFetchIsAnErrorAndNotNull(boolean allowPartial) {
+    orders.readers.unreachableCollections.clear();
+    QueryRequest request = QueryRequest.of("SELECT * FROM orders").withAllowPartial(allowPartial);
+    try (QueryResult result = orders.engine.execute(request, orders.user, orders.createContext())) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getValue(1)).isEqualTo("r1");
+      orders.readers.failsHeaderReads = true;
+
+      assertThatThrownBy(() -> result.getValue(1))
+          .isInstanceOfSatisfying(
+              DocfedException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SOURCE_UNREACHABLE));
+
+      // The fetch of a partial answer names the source as missing.
+      orders.readers.unreachableCollections.add(OrdersFixture.SCHEMA.getHeader().name());
+      assertThat(result.getValue(1)).isNull();
+    }
   }
 
   private List<String> queryPartially(String sql) {
