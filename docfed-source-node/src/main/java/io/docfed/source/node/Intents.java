@@ -11,6 +11,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
@@ -52,7 +53,9 @@ final class Intents {
   /**
    * @param needsMajority whether the changes can conflict with those of other documents
    */
-  record Trial(List<ConstraintValue> reservedValues, boolean needsMajority) {}
+  record Trial(List<ConstraintValue> reservedValues, boolean needsMajority) {
+    static final Trial INDEPENDENT = new Trial(List.of(), false);
+  }
 
   private final Store store;
   private final VersionedStore versions;
@@ -137,10 +140,7 @@ final class Intents {
    */
   Trial checkAndReserve(
       long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
-    if (intentCount >= MAX_COUNT) {
-      throw new DocfedException(
-          ErrorCode.OVERLOADED, "the source holds " + intentCount + " uncommitted intents");
-    }
+    checkCapacity();
     boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     synchronized (checkLock) {
       if (intentCount == 0) {
@@ -162,7 +162,7 @@ final class Intents {
         // The store has judged other rows than the changes expect. The log will reject them, and
         // the mediator then tries again.
         if (e.getCode() == ErrorCode.INVALID_REQUEST && getLastCommit(id) > snapshot) {
-          return new Trial(List.of(), false);
+          return Trial.INDEPENDENT;
         }
         throw e;
       }
@@ -187,6 +187,28 @@ final class Intents {
       }
       return new Trial(values, hasTriggers || !values.isEmpty());
     }
+  }
+
+  private void checkCapacity() {
+    if (intentCount >= MAX_COUNT) {
+      throw new DocfedException(
+          ErrorCode.OVERLOADED, "the source holds " + intentCount + " uncommitted intents");
+    }
+  }
+
+  /**
+   * Like {@link #checkAndReserve}, during a large commit. Returns false unless the changes are
+   * accepted and need no reservation.
+   */
+  boolean acceptsDuringLargeCommit(List<DocumentChange> changes, Deadline deadline) {
+    checkCapacity();
+    return ((ConcurrentTrialStore) store).acceptsIndependently(changes, deadline);
+  }
+
+  /** Like {@link #save}, during a large commit. */
+  void saveDuringLargeCommit(List<Intent> intents, Map<String, byte[]> puts) {
+    ((ConcurrentTrialStore) store).saveJournalRecords(puts);
+    track(intents);
   }
 
   /** See {@link ChangeTrials#recordLease}. */

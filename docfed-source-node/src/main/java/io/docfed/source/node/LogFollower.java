@@ -13,6 +13,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Peer;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoggedImport;
@@ -340,22 +341,35 @@ final class LogFollower implements Runnable, AutoCloseable {
   private int applyPrefix(List<Commit> commits) {
     state.setApplying(true);
     try {
-      return switch (commits.getFirst()) {
-        case Commit.Amendment amendment when adoption.precedesForcedAdoption(amendment) -> {
-          storage.run(data -> adoption.replayAmendment(data, amendment));
-          yield 1;
-        }
-        case Commit.Amendment _ -> {
-          ReplayBatch batch = ReplayBatch.collectPrefix(commits);
-          storage.run(batch::applyTo);
-          yield batch.amendments().size();
-        }
-        case Commit.Import committed ->
-            storage.call(data -> tryApplyImport(data, committed)) ? 1 : 0;
-      };
+      Commit first = commits.getFirst();
+      if (!LogPrefetcher.isLarge(first)
+          || !storage.call(data -> data.store instanceof ConcurrentTrialStore)) {
+        return writePrefix(commits);
+      }
+      return state.largeCommitGate.applyCommit(
+          first.getNumber(),
+          () -> {
+            state.signalPendingCommits();
+            return writePrefix(commits);
+          });
     } finally {
       state.setApplying(false);
     }
+  }
+
+  private int writePrefix(List<Commit> commits) {
+    return switch (commits.getFirst()) {
+      case Commit.Amendment amendment when adoption.precedesForcedAdoption(amendment) -> {
+        storage.run(data -> adoption.replayAmendment(data, amendment));
+        yield 1;
+      }
+      case Commit.Amendment _ -> {
+        ReplayBatch batch = ReplayBatch.collectPrefix(commits);
+        storage.run(batch::applyTo);
+        yield batch.amendments().size();
+      }
+      case Commit.Import committed -> storage.call(data -> tryApplyImport(data, committed)) ? 1 : 0;
+    };
   }
 
   private boolean tryApplyImport(ShardData data, Commit.Import committed) {

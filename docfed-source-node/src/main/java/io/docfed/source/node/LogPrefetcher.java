@@ -37,9 +37,7 @@ final class LogPrefetcher {
 
   /** Must be called with the commit that follows the applied one, before it is applied. */
   void startIfLarge(Commit commit) {
-    if (pending != null
-        || !state.isReady()
-        || (commit instanceof Commit.Amendment amendment && !amendment.isChunked())) {
+    if (pending != null || !state.isReady() || !isLarge(commit)) {
       return;
     }
     PendingCommits started =
@@ -52,6 +50,10 @@ final class LogPrefetcher {
           .name("log-prefetcher")
           .start(() -> readCommits(started, commit.position()));
     }
+  }
+
+  static boolean isLarge(Commit commit) {
+    return !(commit instanceof Commit.Amendment amendment) || amendment.isChunked();
   }
 
   private void readCommits(PendingCommits target, LogPosition start) {

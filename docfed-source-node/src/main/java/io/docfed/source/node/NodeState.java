@@ -35,6 +35,8 @@ final class NodeState {
 
   final CompletableFuture<IOException> failure = new CompletableFuture<>();
 
+  final LargeCommitGate largeCommitGate = new LargeCommitGate();
+
   private final String nodeName;
   private final CommitWaiters waiters = new CommitWaiters(this);
   private volatile StateAndReason current =
@@ -244,6 +246,31 @@ final class NodeState {
   void runAfterCommit(
       long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
     runWaiter(new CommitWaiters.Waiter(number, false, deadline, () -> false, action, onFailure));
+  }
+
+  /**
+   * Like {@link #runAfterCommit}, for a prepare. It runs earlier once {@link
+   * #findCommitsDuringLarge} has a result.
+   */
+  void prepareAfterCommit(
+      long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
+    runWaiter(
+        new CommitWaiters.Waiter(
+            number,
+            false,
+            deadline,
+            () -> findCommitsDuringLarge(number) != null,
+            action,
+            onFailure));
+  }
+
+  /** Returns the pending commits if a large one is being applied, and they reach lastCommit. */
+  @Nullable PendingCommits findCommitsDuringLarge(long lastCommit) {
+    long largeCommit = largeCommitGate.getCommitNumber();
+    PendingCommits pending = largeCommit == 0 ? null : findPendingCommits();
+    return pending != null && pending.reachesCommit(Math.max(largeCommit, lastCommit))
+        ? pending
+        : null;
   }
 
   /**

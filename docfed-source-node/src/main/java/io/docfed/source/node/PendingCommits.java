@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Subquery;
@@ -28,6 +29,9 @@ final class PendingCommits implements AutoCloseable {
 
   /** Limits the rows that commits hold inline. Their encoding is smaller than this estimate. */
   static final long MAX_INLINE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** Prepares wait beyond this share of either limit, because reads need the rest. */
+  private static final double MAX_PREPARE_SHARE = 0.25;
 
   private final Source source;
   private final Runnable loadListener;
@@ -99,6 +103,37 @@ final class PendingCommits implements AutoCloseable {
         : 0;
   }
 
+  synchronized boolean reachesCommit(long number) {
+    return !commits.isEmpty() && commits.getLast().getNumber() >= number;
+  }
+
+  /**
+   * Returns the document's pending changes up to lastCommit, after which a prepare must try its
+   * own. Returns null if it must wait, as when a pending large commit can change the document.
+   */
+  synchronized @Nullable List<DocumentChange> findEarlierChanges(DocumentId id, long lastCommit) {
+    if (inlineBytes > MAX_PREPARE_SHARE * MAX_INLINE_BYTES
+        || commits.size() > MAX_PREPARE_SHARE * MAX_COMMIT_COUNT
+        || !reachesCommit(lastCommit)) {
+      return null;
+    }
+    List<DocumentChange> changes = new ArrayList<>();
+    for (Commit commit : commits) {
+      if (commit instanceof Commit.Import imported && imported.idBounds().contains(id)) {
+        return null;
+      }
+      if (commit instanceof Commit.Amendment amendment && amendment.documentId().equals(id)) {
+        if (amendment.isChunked()) {
+          return null;
+        }
+        if (amendment.getNumber() <= lastCommit) {
+          amendment.changes().forEach(part -> changes.add(part.change()));
+        }
+      }
+    }
+    return changes;
+  }
+
   synchronized boolean isEmpty() {
     return commits.isEmpty();
   }
@@ -122,7 +157,7 @@ final class PendingCommits implements AutoCloseable {
    */
   synchronized @Nullable RetainedChanges findChanges(
       Subquery<?> subquery, long snapshot, long lastCommit, boolean includesHiddenRows) {
-    if (commits.isEmpty() || commits.getLast().getNumber() < lastCommit) {
+    if (!reachesCommit(lastCommit)) {
       return null;
     }
     SubqueryIds ids = SubqueryIds.of(subquery);

@@ -33,6 +33,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Checks prepared changes and saves them as intents. One thread takes all waiting requests in one
@@ -76,7 +77,15 @@ final class PrepareService implements Runnable, AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
-    runWhenCurrent(call, () -> enqueue(new Request(call, System.nanoTime())));
+    enqueueAfterCommit(call, checkAmendable(call));
+  }
+
+  private void enqueueAfterCommit(ServerCall call, long number) {
+    state.prepareAfterCommit(
+        number,
+        call.getDeadline(),
+        () -> enqueue(new Request(call, System.nanoTime())),
+        call::fail);
   }
 
   /** Runs on the event loop. */
@@ -123,12 +132,17 @@ final class PrepareService implements Runnable, AutoCloseable {
 
   /** A node that lags must not acknowledge, as its disk may be an old one. */
   private void runWhenCurrent(ServerCall call, Runnable action) {
+    state.runAfterCommit(checkAmendable(call), call.getDeadline(), action, call::fail);
+  }
+
+  /** Returns the shard's last commit in the call's snapshot. */
+  private long checkAmendable(ServerCall call) {
     state.checkReady();
     ByteReader input = new ByteReader(call.getPayload());
     input.readVarLong();
     long lastCommit = input.readVarLong();
     state.getVisibility().checkAmendable(lastCommit);
-    state.runAfterCommit(lastCommit, call.getDeadline(), action, call::fail);
+    return lastCommit;
   }
 
   private void enqueueUploaded(Request request) {
@@ -185,7 +199,7 @@ final class PrepareService implements Runnable, AutoCloseable {
         queue.drainTo(batch, MAX_BATCH_SIZE);
         state.checkReady();
         storage.checkFreeSpace();
-        storage.run(data -> saveBatch(data, batch));
+        state.largeCommitGate.runBatch(() -> storage.run(data -> saveBatch(data, batch)));
       } catch (InterruptedException e) {
         return;
       } catch (RuntimeException e) {
@@ -207,6 +221,7 @@ final class PrepareService implements Runnable, AutoCloseable {
     List<Intents.Intent> intents = new ArrayList<>();
     Map<String, byte[]> puts = new HashMap<>();
     Map<ServerCall, WriteAcknowledgement> accepted = new LinkedHashMap<>();
+    long largeCommit = state.largeCommitGate.getCommitNumber();
     for (Request request : batch) {
       ServerCall call = request.call();
       runOrDefer(
@@ -215,13 +230,19 @@ final class PrepareService implements Runnable, AutoCloseable {
             call.getDeadline().check();
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
-            input.readVarLong();
-            List<DocumentChange> changes = readChanges(input);
+            long lastCommit = input.readVarLong();
+            Map<DocumentId, List<DocumentChange>> changesById =
+                Multimaps.asMap(Multimaps.index(readChanges(input), DocumentChange::id));
+            boolean isAhead = largeCommit != 0 || state.getAppliedCommit() < lastCommit;
+            if (isAhead && !tryAheadOfStore(data, call, lastCommit, changesById)) {
+              return;
+            }
             boolean needsMajority = false;
-            for (Map.Entry<DocumentId, List<DocumentChange>> entry :
-                Multimaps.asMap(Multimaps.index(changes, DocumentChange::id)).entrySet()) {
+            for (Map.Entry<DocumentId, List<DocumentChange>> entry : changesById.entrySet()) {
               Intents.Trial trial =
-                  runTrial(data, snapshot, entry.getKey(), entry.getValue(), false);
+                  isAhead
+                      ? Intents.Trial.INDEPENDENT
+                      : runTrial(data, snapshot, entry.getKey(), entry.getValue(), false);
               List<ConstraintValue> values = trial.reservedValues();
               for (DocumentChange change : entry.getValue()) {
                 intents.add(data.intents.encodeIntent(snapshot, change, values, puts));
@@ -234,9 +255,46 @@ final class PrepareService implements Runnable, AutoCloseable {
           this::enqueue);
     }
     if (!intents.isEmpty()) {
-      data.intents.save(intents, puts);
+      if (largeCommit == 0) {
+        data.intents.save(intents, puts);
+      } else {
+        data.intents.saveDuringLargeCommit(intents, puts);
+      }
     }
     accepted.forEach((call, acknowledgement) -> call.respond(acknowledgement.encode()));
+  }
+
+  /**
+   * Tries a call's changes while the store lacks a commit up to lastCommit, or is applying a large
+   * one. Returns whether they are accepted, and otherwise queues the call again for later.
+   */
+  private boolean tryAheadOfStore(
+      ShardData data,
+      ServerCall call,
+      long lastCommit,
+      Map<DocumentId, List<DocumentChange>> changesById) {
+    long awaitedCommit = Math.max(lastCommit, state.largeCommitGate.getCommitNumber());
+    PendingCommits pending = state.findCommitsDuringLarge(lastCommit);
+    if (pending == null) {
+      enqueueAfterCommit(call, awaitedCommit);
+      return false;
+    }
+    for (Map.Entry<DocumentId, List<DocumentChange>> entry : changesById.entrySet()) {
+      List<DocumentChange> earlier = pending.findEarlierChanges(entry.getKey(), lastCommit);
+      if (earlier == null
+          || !data.intents.acceptsDuringLargeCommit(
+              Stream.concat(earlier.stream(), entry.getValue().stream()).toList(),
+              call.getDeadline())) {
+        // Only a trial after the pending commits can refuse the changes, or reserve their values.
+        state.runAfterCommit(
+            awaitedCommit,
+            call.getDeadline(),
+            () -> enqueue(new Request(call, System.nanoTime())),
+            call::fail);
+        return false;
+      }
+    }
+    return true;
   }
 
   private void prepareUploaded(ServerCall call) {

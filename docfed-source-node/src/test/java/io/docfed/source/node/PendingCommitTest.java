@@ -1,12 +1,15 @@
 package io.docfed.source.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
@@ -23,6 +26,7 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;
@@ -36,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +141,110 @@ class PendingCommitTest {
   void onlyReadsWithinTheBoundsOfAnImportWaitForIt() throws Exception {
     Deadline deadline = Deadline.after(READ_TIMEOUT);
     DocumentId importedId = DocumentId.of(100);
+    commitBlockedImport(importedId, deadline);
+
+    CompletableFuture<SourceClient.Response<Long>> importedCount =
+        cluster.send(
+            new Subquery.Count(Selection.of().withRange(IdRange.atLeast(importedId))),
+            deadline,
+            false);
+    assertReadIsExact(
+        new Subquery.Count(Selection.of().withRange(IdRange.below(importedId))),
+        new ExpectedState(cluster.readSnapshot(), states.getLast().store()));
+    writePermits.release(1000);
+    assertThat(deadline.await(importedCount).result()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void preparesOtherDocumentsAfterTheirPendingChanges(boolean isImport) throws Exception {
+    Deadline deadline = Deadline.after(READ_TIMEOUT);
+    if (isImport) {
+      commitBlockedImport(DocumentId.of(100), deadline);
+    } else {
+      blockWrites();
+      commitLargeChange();
+      awaitBlockedWrite();
+    }
+    List<Integer> trialSizes = new CopyOnWriteArrayList<>();
+    cluster.getStore(0).trialHook = changes -> trialSizes.add(changes.size());
+    int journalSize = cluster.getStore(0).getJournalSize();
+
+    // This amendment read its snapshot before the large commit.
+    deadline.await(
+        cluster.sources.prepare(
+            cluster.shard,
+            List.of(drawChange(DocumentId.of(4))),
+            states.getFirst().snapshot(),
+            deadline));
+    for (long id : new long[] {3, 4, 3, 3}) {
+      LogHead head = cluster.log.readHead(deadline);
+      DocumentChange change = drawChange(DocumentId.of(id));
+      deadline.await(
+          cluster.sources.prepare(cluster.shard, List.of(change), head.snapshot(), deadline));
+      cluster.commitParts(
+          head,
+          change,
+          List.of(ChangePart.encode(new ShardChange(cluster.shard.getName(), change))));
+      recordState();
+    }
+
+    assertThat(trialSizes).containsExactly(1, 1, 1, 2, 3);
+    assertThat(cluster.getStore(0).getJournalSize()).isEqualTo(journalSize + 5);
+    writePermits.release(1_000_000);
+    awaitAppliedCommits();
+    assertThat(cluster.nodes[0].getStatus().intentCount()).isZero();
+    assertReadIsExact(
+        new Subquery.Count(Selection.of().withRange(IdRange.below(DocumentId.of(100)))),
+        states.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"imported id", "large document", "constraint", "trigger", "refusal"})
+  void dependentChangeIsTriedAgainAfterTheLargeCommit(String dependence) throws Exception {
+    Deadline deadline = Deadline.after(READ_TIMEOUT);
+    MemoryStore store = cluster.getStore(0);
+    DocumentId id = dependence.equals("imported id") ? DocumentId.of(100) : ID;
+    if (dependence.equals("large document")) {
+      blockWrites();
+      commitLargeChange();
+      awaitBlockedWrite();
+    } else {
+      commitBlockedImport(DocumentId.of(100), deadline);
+    }
+    Snapshot snapshot = cluster.readSnapshot();
+    store.trialHook =
+        _ -> {
+          if (store.getPosition() >= snapshot.number()) {
+            throw new DocfedException(ErrorCode.INVALID_REQUEST, "refused after the commit");
+          }
+          if (dependence.equals("refusal")) {
+            throw new DocfedException(ErrorCode.INVALID_REQUEST, "refused before the commit");
+          }
+        };
+    if (dependence.equals("constraint")) {
+      store.constraintValues = List.of(new ConstraintValue("unique", 1, "holder"));
+    } else if (dependence.equals("trigger")) {
+      store.changeDependence = ChangeDependence.ARBITRARY;
+    }
+
+    CompletableFuture<Void> prepared =
+        cluster.sources.prepare(cluster.shard, List.of(drawChange(id)), snapshot, deadline);
+    // This prepare follows the first through the node's queue.
+    deadline.await(cluster.sources.prepare(cluster.shard, List.of(), snapshot, deadline));
+    assertThat(prepared).isNotDone();
+    writePermits.release(1_000_000);
+
+    assertThatThrownBy(() -> deadline.await(prepared)).hasMessageContaining("refused after");
+  }
+
+  private DocumentChange drawChange(DocumentId id) {
+    return cluster.orders.drawChange(
+        id, id.equals(ID) ? null : states.getLast().store().findDocument(id));
+  }
+
+  private void commitBlockedImport(DocumentId importedId, Deadline deadline)
+      throws InterruptedException {
     ShardImport staging = cluster.sources.beginImport(cluster.shard, "large", deadline);
     try (BulkLoad load = staging.beginLoad()) {
       load.add(cluster.orders.drawDocument(100, 3));
@@ -151,17 +260,6 @@ class PendingCommitTest {
         _ -> false,
         deadline);
     awaitBlockedWrite();
-
-    CompletableFuture<SourceClient.Response<Long>> importedCount =
-        cluster.send(
-            new Subquery.Count(Selection.of().withRange(IdRange.atLeast(importedId))),
-            deadline,
-            false);
-    assertReadIsExact(
-        new Subquery.Count(Selection.of().withRange(IdRange.below(importedId))),
-        new ExpectedState(cluster.readSnapshot(), states.getLast().store()));
-    writePermits.release(1000);
-    assertThat(deadline.await(importedCount).result()).isEqualTo(1);
   }
 
   /** Also makes the store apply every chunk in a write of its own, as an external database does. */

@@ -2,6 +2,7 @@ package io.docfed.source.testing;
 
 import com.google.common.collect.Lists;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -23,9 +24,9 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * the contract allows: writes can apply during a read, and an amended document loses its import
  * position.
  */
-public final class MemoryStore implements Store {
+public final class MemoryStore implements ConcurrentTrialStore {
   private record StoredDocument(Document document, long importPosition) {}
 
   /** Runs in a read before each document is examined. */
@@ -120,6 +121,20 @@ public final class MemoryStore implements Store {
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     trialHook.accept(changes);
     return constraintValues;
+  }
+
+  @Override
+  public boolean acceptsIndependently(List<DocumentChange> changes, Deadline deadline) {
+    try {
+      return changeDependence != ChangeDependence.ARBITRARY && checkChanges(changes).isEmpty();
+    } catch (DocfedException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void saveJournalRecords(Map<String, byte[]> puts) {
+    journal.putAll(puts);
   }
 
   @Override

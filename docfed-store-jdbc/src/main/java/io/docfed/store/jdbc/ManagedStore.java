@@ -16,6 +16,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
@@ -41,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * position in one transaction, so any older copy of the database is a state that the commit log can
  * continue.
  */
-final class ManagedStore extends PostgresStore {
+final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
   private static final Logger LOG = LoggerFactory.getLogger(ManagedStore.class);
   private static final int JOURNAL_PAGE_SIZE = 256;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -342,14 +343,7 @@ final class ManagedStore extends PostgresStore {
       statements.add(Sql.of("SET LOCAL synchronous_commit = on"));
     }
     if (!write.journalPuts().isEmpty()) {
-      List<String> keys = List.copyOf(write.journalPuts().keySet());
-      statements.add(
-          Sql.of(
-              "INSERT INTO {} SELECT * FROM unnest((SELECT {}), (SELECT {})) ON CONFLICT (key) DO UPDATE SET value = excluded.value",
-              journalTable,
-              Sql.bindArray(keys, "text"),
-              Sql.bind(
-                  keys.stream().map(write.journalPuts()::get).toArray(byte[][]::new), "bytea[]")));
+      statements.add(formatJournalInsert(write.journalPuts()));
     }
     if (!write.journalDeletes().isEmpty()) {
       statements.add(
@@ -359,6 +353,15 @@ final class ManagedStore extends PostgresStore {
               Sql.bindArray(write.journalDeletes(), "text")));
     }
     return statements;
+  }
+
+  private Sql formatJournalInsert(Map<String, byte[]> puts) {
+    List<String> keys = List.copyOf(puts.keySet());
+    return Sql.of(
+        "INSERT INTO {} SELECT * FROM unnest((SELECT {}), (SELECT {})) ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+        journalTable,
+        Sql.bindArray(keys, "text"),
+        Sql.bind(keys.stream().map(puts::get).toArray(byte[][]::new), "bytea[]"));
   }
 
   private Sql updateState(long newPosition, Sql precondition) {
@@ -391,17 +394,7 @@ final class ManagedStore extends PostgresStore {
     writer.rollBack(
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
-          Sql constraintCheck =
-              changes.size() == 1
-                  ? Sql.of("SET CONSTRAINTS ALL IMMEDIATE")
-                  : OwnerRules.formatConstraintCheck(connection);
-          for (DocumentChange change : changes) {
-            List<Sql> statements = new ArrayList<>(listStatements(change));
-            statements.add(constraintCheck);
-            values.addAll(constrained.listRemoved(change));
-            executeAll(connection, statements);
-            values.addAll(constrained.listEntered(change));
-          }
+          values.addAll(applyInTrial(connection, constrained, changes));
           if (!values.isEmpty()) {
             constrained.checkStagedLoads(
                 loads.listAll(connection), values, "an import in progress");
@@ -409,6 +402,70 @@ final class ManagedStore extends PostgresStore {
           return true;
         });
     return values;
+  }
+
+  /** Returns the values that the changes need. The caller rolls them back. */
+  private List<ConstraintValue> applyInTrial(
+      Connection connection, ConstrainedValues constrained, List<DocumentChange> changes)
+      throws SQLException {
+    List<ConstraintValue> values = new ArrayList<>();
+    Sql constraintCheck =
+        changes.size() == 1
+            ? Sql.of("SET CONSTRAINTS ALL IMMEDIATE")
+            : OwnerRules.formatConstraintCheck(connection);
+    for (DocumentChange change : changes) {
+      List<Sql> statements = new ArrayList<>(listStatements(change));
+      statements.add(constraintCheck);
+      values.addAll(constrained.listRemoved(change));
+      executeAll(connection, statements);
+      values.addAll(constrained.listEntered(change));
+    }
+    return values;
+  }
+
+  /** Uses a pooled connection. Any error, such as a lock of the running write, gives false. */
+  @Override
+  public boolean acceptsIndependently(List<DocumentChange> changes, Deadline deadline) {
+    writer.checkOpen();
+    ManagedTables.Binding binding = tables.getBinding();
+    return database.call(
+        deadline,
+        connection -> {
+          connection.setAutoCommit(false);
+          try {
+            Sql.of("{}; SELECT {}", WriterSession.TRIAL_SETTINGS, binding.precondition())
+                .execute(connection);
+            return OwnerRules.readDependence(connection, tables.list())
+                    != ChangeDependence.ARBITRARY
+                && applyInTrial(
+                        connection,
+                        new ConstrainedValues(connection, loads, tables.list()),
+                        changes)
+                    .isEmpty();
+          } catch (SQLException | DocfedException e) {
+            LOG.debug("A change must wait for the running write: {}", e.getMessage());
+            return false;
+          } finally {
+            connection.rollback();
+          }
+        });
+  }
+
+  @Override
+  public void saveJournalRecords(Map<String, byte[]> puts) {
+    writer.checkOpen();
+    database.call(
+        Deadline.createUnlimited(),
+        connection -> {
+          connection.setAutoCommit(false);
+          Sql.of(
+                  "SELECT {}; SET LOCAL synchronous_commit = on; {}",
+                  tables.getSameStateCondition(),
+                  formatJournalInsert(puts))
+              .execute(connection);
+          connection.commit();
+          return true;
+        });
   }
 
   @Override

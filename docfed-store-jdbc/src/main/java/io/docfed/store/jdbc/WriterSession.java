@@ -25,6 +25,8 @@ final class WriterSession implements AutoCloseable {
       "SET synchronous_commit = off; SET statement_timeout = 0; SET lock_timeout = '3s'; SET tcp_keepalives_idle = 15;"
           + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3";
 
+  static final String TRIAL_SETTINGS = "SET LOCAL lock_timeout = '20ms'";
+
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   private final PostgresSettings settings;
@@ -106,7 +108,7 @@ final class WriterSession implements AutoCloseable {
   void rollBack(Database.Work<?> work) {
     runTransaction(
         connection -> {
-          Sql.of("SET LOCAL lock_timeout = '20ms'").execute(connection);
+          Sql.of(TRIAL_SETTINGS).execute(connection);
           return work.run(connection);
         },
         false);

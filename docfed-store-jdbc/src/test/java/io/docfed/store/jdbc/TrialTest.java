@@ -5,12 +5,14 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
@@ -19,9 +21,13 @@ import io.docfed.store.jdbc.table.Sql;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +79,46 @@ class TrialTest extends ManagedFixture {
               SERVER.queryStrings(
                   source.database, "SELECT reltuples FROM pg_class WHERE relname = 'lines'"))
           .containsExactly("1000");
+    }
+  }
+
+  @Test
+  void triesAndSavesIndependentChangesWhileAnImportIsAttached() throws Exception {
+    Deadline deadline = Deadline.createUnlimited();
+    source.execute("CREATE UNIQUE INDEX ON orders (total)");
+    DocumentChange line =
+        new DocumentChange(DocumentId.of(1), List.of(new RowChange(1, null, Row.of(2L))));
+    try (ConcurrentTrialStore store = (ConcurrentTrialStore) source.openManaged("", directory);
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection blocker = SERVER.get().connect(source.database)) {
+      stageAndCheck(store, "import", createImport(2, "N", 10));
+      // The attachment deletes this row last.
+      blocker.setAutoCommit(false);
+      Sql.of("SELECT FROM docfed.{} FOR UPDATE", SideTables.LOADS).execute(blocker);
+      Future<?> attachment = executor.submit(() -> store.write(createAttach(5, "import")));
+      while (!attachment.isDone()
+          && SERVER
+              .queryStrings(source.database, "SELECT pid FROM pg_locks WHERE NOT granted")
+              .isEmpty()) {
+        Thread.sleep(5);
+      }
+
+      assertThat(store.acceptsIndependently(List.of(line), deadline)).isTrue();
+      store.saveJournalRecords(Map.of("intent/1", new byte[1]));
+      for (long total : new long[] {10, 20, -10}) {
+        assertThat(store.acceptsIndependently(List.of(createOrder(3, "N", total)), deadline))
+            .isFalse();
+      }
+      blocker.rollback();
+      attachment.get();
+
+      List<String> keys = new ArrayList<>();
+      store.scanJournal("intent/", (key, _) -> keys.add(key));
+      assertThat(keys).containsExactly("intent/1");
+      assertThat(SERVER.queryStrings(source.database, "SELECT n FROM lines")).containsExactly("1");
+      createTrigger("AFTER INSERT ON lines", "RETURN NULL");
+      store.sync();
+      assertThat(store.acceptsIndependently(List.of(line), deadline)).isFalse();
     }
   }
 
