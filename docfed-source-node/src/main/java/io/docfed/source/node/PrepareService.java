@@ -1,7 +1,9 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -66,6 +68,10 @@ final class PrepareService implements Runnable, AutoCloseable {
   private final ExecutorService checkExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("preview-check").factory());
+
+  /** The calls that are queued for a thread that writes to the disk, or run on it. */
+  private final Multiset<ServerCall> writingCalls = ConcurrentHashMultiset.create();
+
   private volatile boolean closed;
 
   PrepareService(Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
@@ -146,8 +152,23 @@ final class PrepareService implements Runnable, AutoCloseable {
   }
 
   private void enqueueUploaded(Request request) {
+    state.checkWritable();
+    writingCalls.add(request.call());
     uploadExecutor.execute(
-        () -> runOrDefer(request, () -> prepareUploaded(request.call()), this::enqueueUploaded));
+        () -> {
+          runOrDefer(request, () -> prepareUploaded(request.call()), this::enqueueUploaded);
+          writingCalls.remove(request.call());
+        });
+  }
+
+  /** Ends the calls that wait for a stalled disk. A large one's deadline can be an hour away. */
+  void failRunningCalls() {
+    for (ServerCall call : writingCalls) {
+      if (!call.getDeadline().isCancelled()) {
+        call.fail(state.createProgressError());
+        call.getDeadline().cancel();
+      }
+    }
   }
 
   /**
@@ -180,7 +201,10 @@ final class PrepareService implements Runnable, AutoCloseable {
   }
 
   private void enqueue(Request request) {
+    state.checkWritable();
+    writingCalls.add(request.call());
     if (!queue.offer(request)) {
+      writingCalls.remove(request.call());
       throw new DocfedException(
           ErrorCode.OVERLOADED, "too many amendments wait for the disk of " + shard);
     }
@@ -206,6 +230,7 @@ final class PrepareService implements Runnable, AutoCloseable {
         DocfedException failure = state.classifyStoreFailure(e);
         batch.forEach(request -> request.call().fail(failure));
       }
+      batch.forEach(request -> writingCalls.remove(request.call()));
     }
   }
 

@@ -102,7 +102,15 @@ public final class SourceNode implements AutoCloseable {
     transfers = new TransferService(shard, log, state, storage);
     ruleMonitor = new RuleMonitor(log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
-    monitor = new ProgressMonitor(state, storage, replicas, transfers::failRunningCalls);
+    monitor =
+        new ProgressMonitor(
+            state,
+            storage,
+            replicas,
+            () -> {
+              transfers.failRunningCalls();
+              prepares.failRunningCalls();
+            });
     isReadOnly = shard.source().readOnly();
     activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);

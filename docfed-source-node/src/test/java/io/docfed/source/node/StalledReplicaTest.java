@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.LogHead;
 import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -72,21 +77,61 @@ class StalledReplicaTest {
   @Test
   void onlyReplicaWithAStalledDiskRefusesAnImportAndReturns() throws Exception {
     cluster = new ShardCluster(directory, 1);
-    // Opening a pipe for writing blocks until it has a reader.
-    Path probe = cluster.getDirectory(0).resolve("disk-probe");
-    Files.deleteIfExists(probe);
-    assertThat(new ProcessBuilder("mkfifo", probe.toString()).start().waitFor()).isZero();
-    stallStore(0);
+    Path probe = stallDisk();
     assertThatThrownBy(
             () -> cluster.importDocuments("refused", List.of(cluster.orders.drawDocument(1, 4))))
         .hasMessageContaining("its disk has not completed a write");
     assertThat(cluster.nodes[0].isReady()).isFalse();
 
+    resumeDisk(probe);
+    cluster.importDocuments("retried", List.of(cluster.orders.drawDocument(1, 4)));
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void onlyReplicaWithAStalledDiskFailsPreparesBeforeTheirDeadline() throws Exception {
+    cluster = new ShardCluster(directory, 1);
+    Deadline deadline = Deadline.createUnlimited();
+    LogHead head = cluster.log.readHead(deadline);
+    DocumentChange change = cluster.orders.drawChange(DocumentId.of(1), null);
+    Supplier<List<CompletableFuture<Void>>> prepares =
+        () ->
+            List.of(
+                cluster.sources.prepare(cluster.shard, List.of(change), head.snapshot(), deadline),
+                cluster.sources.prepareUploaded(
+                    cluster.shard,
+                    change.id(),
+                    cluster.uploadChange(head, change),
+                    head.snapshot(),
+                    deadline));
+    Path probe = stallDisk();
+
+    // The first prepares begin before the stall is detected.
+    for (int i = 0; i < 2; i++) {
+      for (CompletableFuture<Void> prepare : prepares.get()) {
+        assertThatThrownBy(prepare::get).hasMessageContaining("its disk has not completed a write");
+      }
+    }
+
+    resumeDisk(probe);
+    cluster.amend(5);
+    cluster.assertServesExpectedData();
+  }
+
+  /** Stalls the only replica, and returns its probe file. */
+  private Path stallDisk() throws Exception {
+    // Opening a pipe for writing blocks until it has a reader.
+    Path probe = cluster.getDirectory(0).resolve("disk-probe");
+    Files.deleteIfExists(probe);
+    assertThat(new ProcessBuilder("mkfifo", probe.toString()).start().waitFor()).isZero();
+    stallStore(0);
+    return probe;
+  }
+
+  private void resumeDisk(Path probe) throws Exception {
     resumed.countDown();
     var _ = Files.readAllBytes(Files.move(probe, directory.resolve("pipe")));
     waitUntil(cluster.nodes[0]::isReady);
-    cluster.importDocuments("retried", List.of(cluster.orders.drawDocument(1, 4)));
-    cluster.assertServesExpectedData();
   }
 
   private void stallStore(int index) {
