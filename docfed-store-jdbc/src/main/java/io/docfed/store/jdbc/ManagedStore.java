@@ -433,7 +433,11 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
         connection -> {
           connection.setAutoCommit(false);
           try {
-            Sql.of("{}; SELECT {}", WriterSession.TRIAL_SETTINGS, binding.precondition())
+            // A table that an import fills is far larger than its statistics say.
+            Sql.of(
+                    "{}; SET LOCAL enable_seqscan = off; SELECT {}",
+                    WriterSession.TRIAL_SETTINGS,
+                    binding.precondition())
                 .execute(connection);
             return OwnerRules.readDependence(connection, tables.list())
                     != ChangeDependence.ARBITRARY
