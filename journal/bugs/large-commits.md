@@ -1,6 +1,6 @@
 # One large write makes other queries wait
 
-**Ids:** `mongo-http/known-k12-large-drop-blocks-queries`, `known/large-create-blocks-postgresql-source`, `known/large-update-blocks-embedded-source`, `known/small-imports-slow-postgresql-source`. **Open:** `known/import-pauses-postgresql-amendments`.
+**Ids:** `mongo-http/known-k12-large-drop-blocks-queries`, `known/large-create-blocks-postgresql-source`, `known/large-update-blocks-embedded-source`, `known/small-imports-slow-postgresql-source`.
 
 **Found by** model testers of the MongoDB store and of the known defects.
 
@@ -32,8 +32,6 @@
 
 **What still waits.**
 
-- Amendments at that shard, because their trial needs the applied state.
+- Amendments at that shard, except [independent ones on PostgreSQL](import-pauses-postgresql-amendments.md).
 - A read that could select a pending document, until its rows are loaded. It waits for the store if they exceed the memory limit or lack an appended field, or if the document is created again after a pending drop.
 - A read that overlaps the id bounds of a pending import.
-
-**The open bug.** Reads outside an import's bounds no longer wait, but amendments do: PostgreSQL attaches an import in one transaction of the only writing session, which prepares need too. A fix needs an attachment in resumable batches, and prepares that run ahead of the store without weakening the trials of constraints. That was not built, for lack of time. Its script in `docfed-system-tests/src/test/known-issues` is still expected to fail.

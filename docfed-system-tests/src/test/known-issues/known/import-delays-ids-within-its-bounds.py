@@ -1,5 +1,5 @@
 # Depends on a race: the script compares times.
-"""During an import into a PostgreSQL source, amendments and queries of other documents must continue.
+"""During an import into a PostgreSQL source, a document between the imported ids must stay available.
 
 The control imports the same documents into a second PostgreSQL source.
 """
@@ -26,6 +26,7 @@ sources:
     store: {type: postgresql, options: {url: "%s", user: docfed, create_tables: true}}
 """
 DOCUMENT_COUNT, MAX_DELAY_SECONDS = 80_000, 3
+DOCUMENT_ID = 3
 
 
 def test_import(cluster):
@@ -33,11 +34,12 @@ def test_import(cluster):
     postgres.execute("CREATE DATABASE depot OWNER keeper", user="postgres")
     cluster.start(FEDERATION % (postgres.url, postgres.url.replace("/shop", "/depot")))
     cluster.commit_amendment(
-        1, create={"total": 1, "items": [{"number": 1, "label": "first"}], "parcels": [{"number": 1, "label": "first"}]}
+        DOCUMENT_ID,
+        create={"total": 1, "items": [{"number": 1, "label": "first"}], "parcels": [{"number": 1, "label": "first"}]},
     )
     items = [{"number": number, "label": f"item {number}"} for number in range(20)]
     path = cluster.write_documents(
-        {"order_id": 2 + index, "total": 1, "parcels" if IS_CONTROL else "items": items}
+        {"order_id": 2 + 2 * index, "total": 1, "parcels" if IS_CONTROL else "items": items}
         for index in range(DOCUMENT_COUNT)
     )
     has_finished, amendments = threading.Event(), []
@@ -45,13 +47,13 @@ def test_import(cluster):
     def send_amendments():
         while not has_finished.wait(0.1):
             start_time = time.monotonic()
-            status, _ = cluster.send_amendment(1, upsert={"items": [{"number": 1, "label": str(start_time)}]})
+            status, _ = cluster.send_amendment(DOCUMENT_ID, upsert={"items": [{"number": 1, "label": str(start_time)}]})
             amendments.append((time.monotonic() - start_time, status))
 
     thread = threading.Thread(target=send_amendments, daemon=True)
     thread.start()
     _, queries = cluster.measure_queries_during(
-        lambda: cluster.run_docfed("import", path), "SELECT items FROM orders WHERE order_id = 1"
+        lambda: cluster.run_docfed("import", path), f"SELECT items FROM orders WHERE order_id = {DOCUMENT_ID}"
     )
     has_finished.set()
     thread.join()
