@@ -24,4 +24,4 @@
 
 **Cost.** The key returns as `NOT VALID`, even if the other source was only behind. The node's role must own the referencing table.
 
-**Review of consent.** Adoption alters no constraint: `OwnerRules.checkForeignKeys` only refuses. `ConstraintOverride` is the only code that does, and only after a write was refused. Without `override_constraints` it covers two cases, which the manual states: the key above, and the triggers and `NOT VALID` constraints that refuse a copy, which return unchanged.
+**Review of consent.** Adoption alters no constraint: `OwnerRules.checkForeignKeys` only refuses, and in a cluster that was started over such a key, the key stayed valid. `ConstraintOverride` is the only code that does, and only after a write was refused. Without `override_constraints` it covers two cases, which the manual states: the key above, and the triggers and `NOT VALID` constraints that refuse a copy, which return unchanged.

@@ -11,3 +11,5 @@
 **Test.** `LongTextFetchTest` counts the transferred bytes. Its three tests of that failed without the fix. In the tester's script no node exits any more, but its four concurrent searches over 1 GB each reached their timeout of 15 s, on 4 cores shared with two other clusters.
 
 **Cost and limits.** A fetch of texts has one window function more, and another for each block of items. That cost was not measured.
+
+**Sorting was checked too.** A find has no byte limit, but the mediator does not ask one for a text's sort values. With 3,000 texts of 100 KB and a heap of 256 MiB, `ORDER BY` with and without `LIMIT`, and `max`, answered on a managed and on a read-only source, one query at a time.

@@ -17,3 +17,5 @@
 **Test.** `AppendedFieldTest.releasesWithdrawnTableOnceItsLockIsFree`, `OwnerDocumentTest.releasesWithdrawnCollectionAndAdoptsItAgain` and `savesCheckpointAfterACollectionIsWithdrawn`, each seen to fail without the fix. `LaterAdoptionTest.withdrawnCollectionIsReleasedButOneInEffectIsNot` also starts a node with an outdated file.
 
 **Cost.** Three statements at each start, and one more property in MongoDB's state. A MongoDB collection that was withdrawn under an earlier release is not listed there, so its owner restores its validator.
+
+**Not run.** In a source with several shards, an edit can be withdrawn after only some have recorded its checksum. By the code, those keep that checksum if the collection is appended again with other rows, so it would not refuse a dump that has the earlier ones.
