@@ -10,8 +10,8 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,27 +26,37 @@ import java.util.stream.IntStream;
 
 /** Sorts the rows of one large commit by fragment and key, in runs in temporary files. */
 final class ChangeSorter implements Closeable {
-  private static final int RUN_BYTES = 4 << 20;
-  private static final int MAX_RUN_ROW_COUNT = 50_000;
+  private static final int RUN_HEAP_BYTES = 12 << 20;
   private static final int SPOOL_CHUNK_BYTES = 16 << 10;
+  private static final int ROW_OVERHEAD_BYTES = 40;
   private static final Comparator<ShardRow> ROW_ORDER =
       Comparator.<ShardRow>comparingInt(row -> row.change().fragmentIndex())
-          .thenComparing(
-              row ->
-                  row.change().fragmentIndex() == Schema.HEADER_INDEX
-                      ? (Object) 0L
-                      : row.change().getKey(),
-              Values::compare)
+          .thenComparing(ShardRow::getKey, Values::compare)
           .thenComparing(ShardRow::shardName);
 
-  private record ShardRow(String shardName, RowChange change) {
+  /**
+   * A row in a run.
+   *
+   * @param spoolOffset where {@link #largeRows} holds the whole change, of which only the key is
+   *     here; or -1
+   */
+  private record ShardRow(String shardName, RowChange change, long spoolOffset) {
+    Object getKey() {
+      return change.fragmentIndex() == Schema.HEADER_INDEX ? (Object) 0L : change.getKey();
+    }
+
+    long estimateBytes() {
+      return ROW_OVERHEAD_BYTES + change.estimateBytes();
+    }
+
     void write(ByteWriter output) {
       output.writeString(shardName);
       change.write(output);
+      output.writeSignedVarLong(spoolOffset);
     }
 
     static ShardRow read(ByteReader input) {
-      return new ShardRow(input.readString(), RowChange.read(input));
+      return new ShardRow(input.readString(), RowChange.read(input), input.readSignedVarLong());
     }
   }
 
@@ -58,8 +68,12 @@ final class ChangeSorter implements Closeable {
   private final MemoryReservation diskSpace;
   private final Closer spools = Closer.create();
 
+  /** The rows above a chunk's size. A merge holds a row of every run, so these are in none. */
+  private final RecordSpool largeRows = createSpool();
+
   private long runHeapBytes;
-  private long spooledBytes;
+  private long runDiskBytes;
+  private long maxLargeRowBytes;
 
   /**
    * The listener receives the sorter's heap size as it changes. Closing the sorter closes
@@ -75,41 +89,66 @@ final class ChangeSorter implements Closeable {
   Iterator<ShardChange> sortRows(Iterable<ShardChange> parts) throws IOException {
     List<Iterator<ShardRow>> runs = new ArrayList<>();
     List<ShardRow> rows = new ArrayList<>();
-    long byteCount = 0;
     long rowHeapBytes = 0;
     for (ShardChange part : parts) {
-      part.change().rows().forEach(change -> rows.add(new ShardRow(part.shardName(), change)));
-      byteCount += Codecs.encode(part.change()::write).length;
-      rowHeapBytes += part.change().rows().stream().mapToLong(RowChange::estimateBytes).sum();
-      heapListener.accept(runHeapBytes + rowHeapBytes);
-      if (byteCount >= RUN_BYTES || rows.size() >= MAX_RUN_ROW_COUNT) {
-        spooledBytes += byteCount;
-        diskSpace.setByteCount(spooledBytes);
+      for (RowChange change : part.change().rows()) {
+        rows.add(createRow(part.shardName(), change));
+        rowHeapBytes += rows.getLast().estimateBytes();
+      }
+      heapListener.accept(runHeapBytes + rowHeapBytes + RUN_BUFFER_COUNT * maxLargeRowBytes);
+      if (rowHeapBytes >= RUN_HEAP_BYTES) {
         runHeapBytes +=
             RUN_BUFFER_COUNT
                 * (SPOOL_CHUNK_BYTES
-                    + rows.stream().mapToLong(row -> row.change().estimateBytes()).max().orElse(0));
+                    + rows.stream().mapToLong(ShardRow::estimateBytes).max().orElse(0));
         rowHeapBytes = 0;
         runs.add(writeRun(rows));
         rows.clear();
-        byteCount = 0;
       }
+      diskSpace.setByteCount(runDiskBytes + largeRows.getByteCount());
     }
     rows.sort(ROW_ORDER);
     runs.add(rows.iterator());
     return Iterators.transform(
         Iterators.mergeSorted(runs, ROW_ORDER),
-        row -> new ShardChange(row.shardName(), new DocumentChange(id, List.of(row.change()))));
+        row -> new ShardChange(row.shardName(), new DocumentChange(id, List.of(loadChange(row)))));
+  }
+
+  private ShardRow createRow(String shardName, RowChange change) throws IOException {
+    ShardRow row = new ShardRow(shardName, change, -1);
+    long byteCount = row.estimateBytes();
+    if (byteCount <= SPOOL_CHUNK_BYTES) {
+      return row;
+    }
+    maxLargeRowBytes = Math.max(maxLargeRowBytes, byteCount);
+    long offset = largeRows.getByteCount();
+    largeRows.appendRecord(change::write);
+    return new ShardRow(
+        shardName, new RowChange(change.fragmentIndex(), null, Row.of(row.getKey())), offset);
+  }
+
+  private RowChange loadChange(ShardRow row) {
+    try {
+      return row.spoolOffset() < 0
+          ? row.change()
+          : largeRows.readRecordAt(row.spoolOffset(), RowChange::read);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private RecordSpool createSpool() {
+    return spools.register(
+        new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), SPOOL_CHUNK_BYTES));
   }
 
   private Iterator<ShardRow> writeRun(List<ShardRow> rows) throws IOException {
-    RecordSpool spool =
-        spools.register(
-            new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), SPOOL_CHUNK_BYTES));
+    RecordSpool spool = createSpool();
     rows.sort(ROW_ORDER);
     for (ShardRow row : rows) {
       spool.appendRecord(row::write);
     }
+    runDiskBytes += spool.getByteCount();
     RecordSpool.Reader reader = spool.openReader();
     return IntStream.range(0, rows.size()).mapToObj(_ -> readRow(reader)).iterator();
   }
