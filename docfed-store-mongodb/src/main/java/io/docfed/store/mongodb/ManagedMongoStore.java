@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
@@ -12,6 +13,8 @@ import com.mongodb.client.model.Sorts;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.WriteModel;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
@@ -37,6 +40,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.conversions.Bson;
@@ -62,6 +66,9 @@ final class ManagedMongoStore extends MongoStore {
   private volatile long lastImportPosition;
 
   private long checkpointedImportPosition;
+
+  /** Once set, the store must be opened again. See {@link #callTransaction}. */
+  private volatile @Nullable DocfedException transactionFailure;
 
   ManagedMongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
     super(shard, database, fragments, false);
@@ -106,6 +113,10 @@ final class ManagedMongoStore extends MongoStore {
 
   @Override
   public void checkConnection() {
+    DocfedException failure = transactionFailure;
+    if (failure != null) {
+      throw failure;
+    }
     database.run(
         () ->
             verifyDatabase(
@@ -135,7 +146,23 @@ final class ManagedMongoStore extends MongoStore {
         () ->
             fragments.forEach(
                 fragment -> new UnselectedRows(database, fragment).checkInserts(changes)));
-    return database.call(() -> ChangeTrial.checkChanges(database, fragments, changes));
+    return callTransaction(() -> ChangeTrial.checkChanges(database, fragments, changes));
+  }
+
+  /**
+   * A transaction that ends with SOURCE_UNREACHABLE may have committed, so that writeCount is out
+   * of date, or may still hold its locks. Opening the store reads the state, and aborts it.
+   */
+  @CanIgnoreReturnValue
+  private <T> T callTransaction(Supplier<T> transaction) {
+    try {
+      return database.call(transaction);
+    } catch (DocfedException e) {
+      if (e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
+        transactionFailure = e;
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -149,7 +176,7 @@ final class ManagedMongoStore extends MongoStore {
     Map<String, List<WriteModel<BsonDocument>>> modelsByCollection =
         writeModels.createModels(write);
     String importId = write.attachedImportId();
-    database.run(
+    callTransaction(
         () -> {
           checkpointLastImport();
           if (importId != null) {
@@ -184,6 +211,7 @@ final class ManagedMongoStore extends MongoStore {
           if (importId != null) {
             staging.discard(importId);
           }
+          return true;
         });
   }
 

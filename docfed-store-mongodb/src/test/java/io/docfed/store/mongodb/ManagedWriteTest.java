@@ -129,6 +129,43 @@ class ManagedWriteTest extends PaymentsFixture {
   }
 
   @Test
+  void needsReopeningAfterAWriteWithUnknownOutcome() {
+    try (Store store = openStore(false)) {
+      // The server commits, and then reports an error.
+      setFailPoint(
+          "failCommand",
+          "{times: 1}",
+          "failCommands: ['commitTransaction'], writeConcernError: {code: 100, errmsg: 'test'}");
+      assertFails(
+          () -> store.write(createWrite(1, createChange(1, 0L))),
+          ErrorCode.SOURCE_UNREACHABLE,
+          "tested");
+      assertThat(payments.countDocuments()).isEqualTo(1);
+      assertFails(store::checkConnection, ErrorCode.SOURCE_UNREACHABLE, "tested");
+    }
+    try (Store store = openStore(false)) {
+      store.checkConnection();
+      store.write(createWrite(2, createChange(2, 0L)));
+      assertThat(store.count(large, LATEST)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void needsReopeningAfterATrialThatMeetsAnAbandonedTransaction() {
+    List<DocumentChange> changes = List.of(createChange(1, 0L));
+    try (Store store = openStore(false)) {
+      // 112 is WriteConflict.
+      setFailPoint("failCommand", "{times: 1}", "failCommands: ['insert'], errorCode: 112");
+      assertFails(() -> store.checkChanges(changes), ErrorCode.SOURCE_UNREACHABLE, "tested");
+      assertFails(store::checkConnection, ErrorCode.SOURCE_UNREACHABLE, "tested");
+    }
+    try (Store store = openStore(false)) {
+      store.checkChanges(changes);
+      store.checkConnection();
+    }
+  }
+
+  @Test
   void hidesInterruptedImportAndCompletesItLater() {
     try (Store store = openStore(false)) {
       stage(
