@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterSession implements AutoCloseable {
   /**
-   * The keepalives release the locks of a machine that crashed within half a minute. A lock request
-   * that waits blocks every other write of the shard, and the owner's sessions behind it.
+   * The keepalives release the locks of a machine that crashed within half a minute. None is sent
+   * while a reply is unacknowledged, when tcp_user_timeout applies instead. A lock request that
+   * waits blocks every other write of the shard, and the owner's sessions behind it.
    */
   private static final String SETTINGS =
       "SET synchronous_commit = off; SET statement_timeout = 0; SET lock_timeout = '3s'; SET tcp_keepalives_idle = 15;"
-          + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3";
+          + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3; SET tcp_user_timeout = 30000";
 
   static final String TRIAL_SETTINGS = "SET LOCAL lock_timeout = '20ms'";
 

@@ -116,6 +116,18 @@ class ConnectionTest extends ReadOnlyFixture {
   }
 
   @Test
+  void serverEndsWriterSessionWhoseReplyStaysUnacknowledged() {
+    TestSource source = createSource("integer", "INTEGER", "1");
+    PostgresSettings settings =
+        PostgresSettings.read(source.schema, source.configureShard(false, ""));
+    try (WriterSession session = WriterSession.open(settings)) {
+      // The server reads this value from its socket.
+      long timeoutMillis = session.commit(Sql.of("SHOW tcp_user_timeout")::queryLong);
+      assertThat(timeoutMillis).isBetween(1L, 30_000L);
+    }
+  }
+
+  @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void closesUnresponsiveConnectionAndKeepsActiveOne(@TempDir Path directory) throws Exception {
     TestSource source = createSource("integer", "INTEGER", "1");
