@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * Answers a find with alternatives. Without a snapshot, separate scans would miss a row that its
- * owner moves from one alternative to another between them. So those on one fragment share a scan.
+ * owner moves from one alternative to another between them. So those on one fragment share a scan,
+ * unless immutable fields separate them.
  */
 final class FindAnyScan {
   private final CheckedScanner scanner;
@@ -71,25 +72,51 @@ final class FindAnyScan {
     if (!hasSeveralMutable(alternatives)) {
       return findSeparately(alternatives);
     }
-    Atom first = atoms.iterator().next();
-    List<FieldFilter> commonFilters = new ArrayList<>(first.filters());
-    atoms.forEach(atom -> commonFilters.retainAll(atom.filters()));
-    Atom common = new Atom(first.fragment(), List.copyOf(commonFilters));
-    if (scanner.getSource().capabilities().isBoundBy(List.of(common))) {
-      return new FindResult(findInOneScan(common, atoms), List.of());
+    List<Atom> scans = listCoveringAtoms(atoms);
+    if (scans.stream()
+        .allMatch(scan -> scanner.getSource().capabilities().isBoundBy(List.of(scan)))) {
+      return any.merge(
+          scans.stream()
+              .map(scan -> new FindResult(findInOneScan(scan, atoms), List.of()))
+              .toList());
     }
     // The system accepts no scan that covers all. A row must now move in both rounds to be missed.
     return any.merge(List.of(findSeparately(alternatives), findSeparately(alternatives)));
   }
 
-  private IdList findInOneScan(Atom common, Collection<Atom> atoms) {
+  /**
+   * Returns atoms that a row cannot leave while it matches any of the given ones. Each keeps the
+   * filters on immutable fields, and those that all have in common.
+   */
+  private List<Atom> listCoveringAtoms(Collection<Atom> atoms) {
+    Atom first = atoms.iterator().next();
+    List<FieldFilter> commonFilters = new ArrayList<>(first.filters());
+    atoms.forEach(atom -> commonFilters.retainAll(atom.filters()));
+    List<Atom> covering = new ArrayList<>();
+    for (Atom atom : atoms) {
+      List<FieldFilter> filters =
+          atom.filters().stream()
+              .filter(
+                  filter ->
+                      commonFilters.contains(filter)
+                          || !scanner.getUncheckedScanner().mayChangeBetweenScans(filter.field()))
+              .toList();
+      if (covering.stream().noneMatch(wider -> filters.containsAll(wider.filters()))) {
+        covering.removeIf(narrower -> narrower.filters().containsAll(filters));
+        covering.add(new Atom(first.fragment(), filters));
+      }
+    }
+    return covering;
+  }
+
+  private IdList findInOneScan(Atom covering, Collection<Atom> atoms) {
     Source source = scanner.getSource();
-    boolean testsHeader = !common.fragment().isHeader() && !source.getHeaderSelection().isEmpty();
+    boolean testsHeader = !covering.fragment().isHeader() && !source.getHeaderSelection().isEmpty();
     IdList ids = IdList.EMPTY;
     try (Stream<ScannedRow> rows =
         scanner.scan(
             scanner.createScan(
-                common,
+                covering,
                 any.range(),
                 null,
                 listFields(atoms),

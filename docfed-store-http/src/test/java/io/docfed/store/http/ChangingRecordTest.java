@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.Store;
 import io.docfed.store.http.FakeService.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,6 +110,71 @@ class ChangingRecordTest extends LicencesFixture {
     assertThat(service.listCalls())
         .extracting(call -> call.get("state", ""))
         .containsExactly("V", "V");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alternativesSendTheirImmutableFilters(boolean isBinding) {
+    Field number = licences.getKeyField();
+    if (isBinding) {
+      bindingFields = Set.of(number);
+    }
+    endpoint.put("id_parameter", "id");
+    endpoint.put(
+        "filters",
+        Map.of(
+            "status",
+            Map.of("equals", "state", "validated", true),
+            number.name(),
+            Map.of(
+                "equals",
+                "number",
+                "min",
+                "from",
+                "max",
+                "to",
+                "validated",
+                true,
+                "immutable",
+                true)));
+    // The owner changes the records before each request for a status, which therefore has none.
+    service.setHandler(
+        call ->
+            Reply.of(
+                Stream.of("a1", "b2", "c3")
+                    .filter(key -> key.endsWith(call.get("number", "")))
+                    .filter(_ -> call.get("state", "").isEmpty())
+                    .map(key -> RECORD.formatted(key.charAt(0), key.charAt(1) - '0', "V"))
+                    .collect(Collectors.joining(",", "[", "]"))));
+    BiFunction<Long, String, List<Atom>> createAlternative =
+        (key, value) ->
+            List.of(
+                Atom.of(
+                    licences, FieldFilter.In.of(number, key), FieldFilter.In.of(status, value)));
+    List<List<Atom>> pairs =
+        List.of(
+            createAlternative.apply(1L, "VALID"),
+            createAlternative.apply(1L, "REVOKED"),
+            createAlternative.apply(2L, "REVOKED"),
+            createAlternative.apply(3L, "VALID"));
+    assertThat(findAny(pairs, false, 10)).map(DocumentId::toString).containsExactly("a", "c");
+    assertThat(service.listCalls())
+        .extracting(call -> call.get("number", ""))
+        .containsExactly("1", "2", "3");
+    assertThat(findAny(pairs, true, 1)).map(DocumentId::toString).containsExactly("c");
+  }
+
+  @Test
+  void alternativesSkipAListThatAnotherContains() {
+    Field number = licences.getKeyField();
+    endpoint.put(
+        "filters",
+        Map.of(number.name(), Map.of("equals", "number", "validated", true, "immutable", true)));
+    serveRecord(_ -> true);
+    List<List<Atom>> atoms = new ArrayList<>(alternatives);
+    atoms.addFirst(List.of(Atom.of(licences, FieldFilter.In.of(number, 2L))));
+    assertThat(findAny(atoms, false, 10)).containsExactly(DocumentId.of("a"));
+    assertThat(service.listCalls()).extracting(call -> call.get("number", "")).containsExactly("");
   }
 
   private Atom createAtom(String value) {
