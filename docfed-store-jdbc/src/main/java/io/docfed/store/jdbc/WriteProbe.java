@@ -1,10 +1,13 @@
 package io.docfed.store.jdbc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +17,9 @@ final class WriteProbe {
 
   /** A connection costs the server a new process, so work that ends within this time needs none. */
   private static final long CONNECT_DELAY_SECONDS = 1;
+
+  private static final int MAX_CANCEL_COUNT = 3;
+  private static final Duration CANCEL_INTERVAL = Duration.ofMillis(300);
 
   /**
    * A row lock is written to the WAL, so its commit waits for the disk and the synchronous
@@ -34,12 +40,26 @@ final class WriteProbe {
       return;
     }
     try (Connection connection = settings.endpoint().connect()) {
-      Thread.startVirtualThread(() -> commitRowLock(settings, connection, progress));
+      Thread commit =
+          Thread.startVirtualThread(() -> commitRowLock(settings, connection, progress));
       if (progress.join()) {
-        connection.abort(Runnable::run);
+        cancelCommit(connection, commit);
       }
     } catch (SQLException e) {
       LOG.debug("The connection of a write probe failed", e);
+    }
+  }
+
+  /** A backend that waits for a standby does not notice a closed socket, and would remain. */
+  private static void cancelCommit(Connection connection, Thread commit) throws SQLException {
+    try {
+      // The server ignores a request that arrives before its statement, so it is repeated.
+      for (int i = 0; i < MAX_CANCEL_COUNT && commit.isAlive(); i++) {
+        connection.unwrap(PGConnection.class).cancelQuery();
+        Uninterruptibles.joinUninterruptibly(commit, CANCEL_INTERVAL);
+      }
+    } finally {
+      connection.abort(Runnable::run);
     }
   }
 

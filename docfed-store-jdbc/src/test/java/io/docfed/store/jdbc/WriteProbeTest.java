@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,10 +40,7 @@ class WriteProbeTest extends ManagedFixture {
 
   @Test
   void returnsDuringASlowWrite() throws Exception {
-    source.execute("CREATE TABLE resumed (id integer)");
-    createTrigger(
-        "AFTER INSERT ON orders",
-        "WHILE NOT EXISTS (SELECT FROM resumed) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN NEW");
+    delayWritesUntilResumed();
     try (Store store = source.openManaged("", directory);
         Connection admin = SERVER.get().connect(source.database)) {
       CompletableFuture<?> write =
@@ -53,6 +51,40 @@ class WriteProbeTest extends ManagedFixture {
       source.execute("INSERT INTO resumed VALUES (1)");
       write.get();
     }
+  }
+
+  @Test
+  void endsItsBackendWhenTheWorkEndsFirst() throws Exception {
+    delayWritesUntilResumed();
+    try (Store store = source.openManaged("", directory);
+        Connection admin = SERVER.get().connect(source.database)) {
+      CompletableFuture<?> trial =
+          startTask(() -> store.checkChanges(List.of(createOrder(2, "N", 100))));
+      assertThat(awaitWaitEvent(admin, "PgSleep", 1, trial)).isTrue();
+      setStandbyNames(admin, "absent");
+      try {
+        CompletableFuture<?> probe;
+        do {
+          probe = startTask(store::probeWrites);
+        } while (!awaitWaitEvent(admin, "SyncRep", 1, probe));
+        Sql.of("SET synchronous_commit = local; INSERT INTO resumed VALUES (1)").execute(admin);
+        trial.get();
+        probe.get();
+        CompletableFuture<Boolean> timeout =
+            new CompletableFuture<Boolean>().completeOnTimeout(true, 30, TimeUnit.SECONDS);
+        assertThat(awaitWaitEvent(admin, "SyncRep", 0, timeout)).as("the backend ends").isTrue();
+      } finally {
+        setStandbyNames(admin, "");
+      }
+    }
+  }
+
+  /** Makes each new order wait until the table resumed has a row. */
+  private void delayWritesUntilResumed() {
+    source.execute("CREATE TABLE resumed (id integer)");
+    createTrigger(
+        "AFTER INSERT ON orders",
+        "WHILE NOT EXISTS (SELECT FROM resumed) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN NEW");
   }
 
   private static CompletableFuture<?> startTask(Runnable task) {
