@@ -35,7 +35,7 @@ public enum CsvDialect {
     return NEEDS_ESCAPE.matcher(text).lookingAt();
   }
 
-  /** Returns whether docfed sql wrote the file. */
+  /** Returns whether docfed sql or COPY wrote the file. */
   boolean isExport() {
     return this == CSV || this == RAW_CSV;
   }

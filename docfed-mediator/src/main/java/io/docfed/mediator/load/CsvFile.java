@@ -104,7 +104,8 @@ final class CsvFile {
               CSVFormat.RFC4180
                   .builder()
                   .setDelimiter(delimiter)
-                  .setIgnoreSurroundingSpaces(true)
+                  // COPY does not quote text for its spaces.
+                  .setIgnoreSurroundingSpaces(!options.dialect().isExport())
                   .setNullString("")
                   .setQuoteMode(QuoteMode.ALL_NON_NULL);
           if (options.dialect() == CsvDialect.UNQUOTED) {
@@ -209,7 +210,10 @@ final class CsvFile {
     return cell != null && !cell.isBlank();
   }
 
-  /** Only a quoted cell can be white space, so such a row is not an empty line of a spreadsheet. */
+  /**
+   * Only a quoted cell or an export keeps white space, so such a row is not an empty line of a
+   * spreadsheet.
+   */
   private boolean hasBlankTextId(List<@Nullable String> cells) {
     return schema.identityType().isText()
         && identityIndex < cells.size()

@@ -222,6 +222,21 @@ class InputFileTest {
     assertFirstValue("note", "");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "RAW_CSV, ' Ada ', ' Ada '",
+    "RAW_CSV, ' ', ' '",
+    "CSV, ' Ada ', ' Ada '",
+    "AUTO, ' Ada ', Ada"
+  })
+  void keepsSpacesAroundUnquotedTextOfAnExport(CsvDialect dialect, String cell, String expected)
+      throws IOException {
+    importCsv(
+        "id,note\n1," + cell + "\n",
+        new CsvOptions(CsvDates.UNAMBIGUOUS, dialect, DecimalMark.AUTO));
+    assertFirstValue("note", expected);
+  }
+
   @Test
   void textIdentityMayBeBlankButNotAHeaderRow() throws IOException {
     Federation federation =
