@@ -49,6 +49,33 @@ testInBrowser("text typed while a preview loads is never left out of a commit", 
   assert.equal((await getDossier(id)).mrn, "26LATE");
 });
 
+testInBrowser("a draft that the browser cannot store is reported, and commits once there is room", async (page) => {
+  const { id } = await createDossier();
+  await openHeaderEditor(page, id);
+  await page.evaluate(() => {
+    for (let length = 2 ** 23; length >= 1; length /= 2) {
+      try {
+        localStorage.setItem("filler", (localStorage.getItem("filler") ?? "") + "x".repeat(length));
+      } catch {
+        // The next length is smaller.
+      }
+    }
+  });
+  await fillEditor(page, { Status: "HELD" });
+  await waitForText(page, "storage is full");
+  await clickButton(page, "Preview");
+  await clickButton(page, "Commit");
+  await waitForText(page, "storage is full");
+  assert.equal((await getDossier(id)).status, "RELEASED");
+
+  await page.evaluate(() => localStorage.removeItem("filler"));
+  await fillEditor(page, { Mrn: "26ROOM" });
+  await page.reload();
+  await previewAndCommit(page);
+  const { status, mrn } = await getDossier(id);
+  assert.deepEqual([status, mrn], ["HELD", "26ROOM"]);
+});
+
 for (const lineBreak of ["\n", "\r\n"]) {
   testInBrowser(`editing text keeps its line breaks ${JSON.stringify(lineBreak)}`, async (page) => {
     const description = `first${lineBreak}second`;

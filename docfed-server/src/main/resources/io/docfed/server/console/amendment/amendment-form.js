@@ -102,18 +102,35 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
     if (loadDraft() && BigInt(draft.version) > BigInt(version)) reload();
   }
 
-  /** Returns false, and stores nothing, if that would overwrite another tab's draft. */
+  /** Returns false after showing that the browser has refused the draft. @param {Draft} newDraft */
+  function trySaveDraft(newDraft) {
+    try {
+      saveDraft(user, id, newDraft);
+      return true;
+    } catch (error) {
+      if (!(error instanceof DOMException && error.name === "QuotaExceededError")) throw error;
+      const text =
+        "The browser's storage is full, so these edits are not kept and cannot be committed. " +
+        "Remove rows from this amendment, or finish your other drafts.";
+      setChildren(outcome, createBanner("error", text));
+      return false;
+    }
+  }
+
+  /** Returns false, and stores nothing, if that would overwrite another tab's draft or exceed the quota. */
   function storeDraft() {
     if (loadDraft()) {
       return false;
     }
     element.hidden = editors.length === 0;
     Object.assign(draft, { reason: reason.value, edits: editors.map((editor) => editor.getEdit()) });
-    if (editors.length > 0) {
-      saveDraft(user, id, draft);
-    } else {
+    if (editors.length === 0) {
       deleteDraft(user, id);
       draft.version = version;
+    } else if (!trySaveDraft(draft)) {
+      // An amendment is sent only once the stored draft records it.
+      draft.unresolved = findDraft(user, id)?.unresolved;
+      return false;
     }
     storedText = JSON.stringify(findDraft(user, id));
     return true;
@@ -207,8 +224,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   async function showConflict(signal) {
     const rebased = await rebaseDraft(schema, id, draft, signal);
     const repeatPreview = () => {
-      if (!loadDraft()) {
-        saveDraft(user, id, rebased);
+      if (!loadDraft() && trySaveDraft(rebased)) {
         reload({ showsPreview: true });
       }
     };
