@@ -276,9 +276,7 @@ final class ChangeReport {
       this.id = id;
       Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
       DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
-      if (!draft.isVisible(guard)) {
-        throw Refusals.createNotFound(schema, id);
-      }
+      draft.checkExists(guard);
       header = draft.readFilterValues(guard).applyTo(requireNonNull(draft.getHeader()));
       undoneVersion = snapshot.number() + 1;
     }

@@ -107,7 +107,7 @@ final class ChangeRouter {
         }
       }
     }
-    return after == null ? null : new StoredHeader(after, sourcesWithoutRow);
+    return after == null ? null : new StoredHeader(after, sourcesWithoutRow, List.of());
   }
 
   /** Ignores {@code _version}. */

@@ -130,7 +130,21 @@ final class DocumentDraft {
   boolean isVisible(PolicyGuard guard) {
     // Read for an absent document too, so that an outage does not distinguish it from a hidden one.
     AmendmentRequest.Patch filterValues = readFilterValues(guard);
-    return stored != null && guard.permits(id, filterValues.applyTo(stored.row()));
+    return stored != null
+        && Stream.concat(Stream.of(stored.row()), stored.conflictingRows().stream())
+            .anyMatch(header -> guard.permits(id, filterValues.applyTo(header)));
+  }
+
+  /** Throws unless exactly one document has the id. A hidden one counts as absent. */
+  void checkExists(PolicyGuard guard) {
+    if (!isVisible(guard)) {
+      throw Refusals.createNotFound(schema, id);
+    }
+    if (!requireNonNull(stored).conflictingRows().isEmpty()) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "two read-only sources hold a document with %s %s".formatted(schema.identityName(), id));
+    }
   }
 
   /** Returns the values that the row filter needs from read-only parts of the header. */
@@ -148,9 +162,7 @@ final class DocumentDraft {
       }
       return;
     }
-    if (!isVisible(guard)) {
-      throw Refusals.createNotFound(schema, id);
-    }
+    checkExists(guard);
     Object version = requireNonNull(getHeader()).get(Schema.VERSION_FIELD);
     if (request.expectedVersion() != null && !request.expectedVersion().equals(version)) {
       throw new DocfedException(

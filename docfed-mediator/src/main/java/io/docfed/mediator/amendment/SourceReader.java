@@ -3,6 +3,7 @@ package io.docfed.mediator.amendment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.docfed.mediator.amendment.PageFetcher.Page;
 import io.docfed.model.DocfedException;
@@ -121,7 +122,7 @@ final class SourceReader {
    */
   @Nullable StoredHeader awaitPredictedHeader() {
     Row header = isReading ? prediction.join().orElse(null) : null;
-    return header != null && isReading ? new StoredHeader(header, Set.of()) : null;
+    return header != null && isReading ? new StoredHeader(header, Set.of(), List.of()) : null;
   }
 
   /** Returns the header, or null if it certainly is absent. */
@@ -133,23 +134,53 @@ final class SourceReader {
 
   private @Nullable StoredHeader fetchHeader() {
     prefetchItems(source -> source.getHeaderSelection().isEmpty());
-    Row header = Row.of();
+    List<Row> headers = findRootRows();
+    if (headers.isEmpty()) {
+      return null;
+    }
     Set<Source> sourcesWithoutRow = new HashSet<>();
-    for (ViewGroup group : router.getHeaderGroups()) {
+    for (ViewGroup group : Iterables.skip(router.getHeaderGroups(), 1)) {
       Row part = findHeaderPart(group);
       if (part != null) {
-        header =
-            group.isRoot()
-                ? part
-                : new AmendmentRequest.Patch(group.fields(), part).applyTo(header);
-      } else if (group.isRoot()) {
-        return null;
+        headers =
+            headers.stream()
+                .map(new AmendmentRequest.Patch(group.fields(), part)::applyTo)
+                .toList();
       } else {
         sourcesWithoutRow.addAll(group.sources());
       }
     }
     sourcesWithoutRow.removeAll(federation.getRootGroup().sources());
-    return new StoredHeader(header, sourcesWithoutRow);
+    return new StoredHeader(
+        headers.getFirst(), sourcesWithoutRow, headers.subList(1, headers.size()));
+  }
+
+  /**
+   * Returns the root part of the header, or several if read-only partitions share the id. An owner
+   * can reuse the id of any other partition's document, so a read-only row counts only once all
+   * partitions have answered. The id's other rows belong to a managed partition's document.
+   */
+  private List<Row> findRootRows() {
+    ViewGroup root = federation.getRootGroup();
+    Row row = findHeaderPart(root);
+    if (row == null) {
+      return List.of();
+    }
+    Source holder = HeaderLocator.findHolder(root, row);
+    if (holder == null || !holder.readOnly()) {
+      return List.of(row);
+    }
+    SourceCalls<Page> readOnlyCalls =
+        fetchFirstRows(List.of(root), source -> source.readOnly() && !source.equals(holder));
+    List<Source> managedSources =
+        root.sources().stream().filter(source -> !source.readOnly()).toList();
+    Row managedRow = managedSources.isEmpty() ? null : querySources(root, managedSources);
+    if (managedRow != null) {
+      return List.of(managedRow);
+    }
+    List<Row> rows = new ArrayList<>(List.of(row));
+    readOnlyCalls.awaitAll().forEach(page -> rows.addAll(page.decodeRows()));
+    return rows;
   }
 
   /** Sends the first fetch of the items that the expected requests edit or move. */

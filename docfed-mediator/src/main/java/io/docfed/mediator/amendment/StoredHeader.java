@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import io.docfed.model.catalog.Source;
 import io.docfed.model.value.Row;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -9,5 +10,6 @@ import java.util.Set;
  *
  * @param sourcesWithoutRow hold a part of the header, but no row of this document yet. That is the
  *     state of a document that its owner created outside the engine
+ * @param conflictingRows the headers that other read-only partitions hold with the same id
  */
-record StoredHeader(Row row, Set<Source> sourcesWithoutRow) {}
+record StoredHeader(Row row, Set<Source> sourcesWithoutRow, List<Row> conflictingRows) {}
