@@ -9,6 +9,7 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -30,6 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class JwtVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(JwtVerifier.class);
 
+  /** For connecting and for each read. A distant provider exceeds the library's 500 ms. */
+  private static final int KEY_TIMEOUT_MILLIS = 5000;
+
+  private static final int MAX_KEY_SET_BYTES = 1 << 20;
+
   /** The claims of a verified JWT. {@code role} is the highest role that it claims. */
   record Identity(String user, @Nullable Role role, long expiresAtMillis) {}
 
@@ -45,7 +51,12 @@ public final class JwtVerifier {
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(
             algorithms,
-            JWKSourceBuilder.create(settings.jwksUrl().toURL()).retrying(true).build()));
+            JWKSourceBuilder.create(
+                    settings.jwksUrl().toURL(),
+                    new DefaultResourceRetriever(
+                        KEY_TIMEOUT_MILLIS, KEY_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
+                .retrying(true)
+                .build()));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
             settings.audience(),
