@@ -109,6 +109,11 @@ public final class RequestTracker {
    */
   DocfedException toClientError(Throwable failure, long queryId, Principal user) {
     if (failure instanceof DocfedException known && known.getCode() != ErrorCode.INTERNAL) {
+      // A recovering node's reason can quote ids and values. The cluster's status keeps it.
+      if (known.getCode() == ErrorCode.SOURCE_UNREACHABLE && !user.policy().isUnrestricted()) {
+        return DocfedException.createSourceUnreachable(
+            known.getUnreachableSources(), "the request needs a source that cannot serve it now");
+      }
       if (known.getCode() != ErrorCode.SOURCE_ERROR || !hidesPlacement.test(user)) {
         return known;
       }
