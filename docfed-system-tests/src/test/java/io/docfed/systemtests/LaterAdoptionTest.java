@@ -230,6 +230,62 @@ class LaterAdoptionTest {
     }
   }
 
+  @Test
+  void forcedAdoptionRaisesEveryVersion() throws Exception {
+    try (LocalFederation federation =
+        LocalFederation.start(
+            config,
+            List.of(Json.parse("{\"id\": 5, \"region\": \"N\", \"reference\": \"5\"}")),
+            1)) {
+      long lastVersion = amendReference(federation, "new").requireSuccess().get("version").asLong();
+      federation.eraseNode(NODE);
+      server.execute(
+          "north",
+          "DROP SCHEMA docfed CASCADE; UPDATE orders SET reference = 'owner' WHERE id = 2");
+      startOnDatabase(federation, "north");
+      forceAdoption(federation, "did not begin with the rows");
+
+      assertThat(queryColumn(federation, "_version"))
+          .hasSize(5)
+          .allSatisfy(version -> assertThat(Long.parseLong(version)).isGreaterThan(lastVersion));
+      federation
+          .getClient(0)
+          .sendAmendment(
+              "orders",
+              2,
+              Json.parse("{\"expected_version\": 1, \"set\": {\"reference\": \"stale\"}}"))
+          .requireError(409, "VERSION_CONFLICT");
+    }
+  }
+
+  @Test
+  void recoveryReasonIsHiddenFromAUserWithAPolicy() throws Exception {
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient officer = federation.getClient(0).createUser("bob", "officer", "region = 'N'");
+      String reason = "did not begin with the rows";
+      federation.eraseNode(NODE);
+      server.execute("north", "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (6, 'N', 6)");
+      startOnDatabase(federation, "north");
+      waitForStatus(federation, reason);
+      Polling.waitUntil(
+          "an administrator gets the reason",
+          () ->
+              amendReference(federation, "new")
+                  .requireError(503, "SOURCE_UNREACHABLE")
+                  .contains(reason));
+
+      assertThat(
+              List.of(
+                  officer.sendAmendment("orders", 1, Json.parse("{\"drop\": true}")),
+                  officer.sendPost(
+                      "/v1/amendment-previews",
+                      "{\"type\": \"orders\", \"id\": 1, \"drop\": true}"),
+                  officer.sendGet("/v1/documents/orders/1/history")))
+          .map(response -> response.requireError(503, "SOURCE_UNREACHABLE"))
+          .containsOnly("unreachable: north (the request needs a source that cannot serve it now)");
+    }
+  }
+
   private void copyDatabase(String from, String to) throws Exception {
     server.execute("postgres", "CREATE DATABASE " + to + " TEMPLATE " + from);
   }

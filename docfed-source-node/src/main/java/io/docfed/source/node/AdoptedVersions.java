@@ -28,12 +28,15 @@ import io.docfed.source.version.JournalUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives adopted headers the versions that their documents have. While a header's source is
- * read-only, the other fragments can be amended, and only the commit log knows the version.
+ * read-only, the other fragments can be amended, and only the commit log knows the version. A
+ * forced adoption may have changed any header, so it gives all of them a new version.
  */
 final class AdoptedVersions {
   private static final String JOURNAL_KEY = "adopted-versions";
@@ -106,7 +109,25 @@ final class AdoptedVersions {
     return true;
   }
 
+  /** Raises every lower version to {@code version}. The snapshots below it expire. */
+  void raiseVersions(ShardData data, long version, Deadline deadline) {
+    if (isNeeded(federation, shard.source())) {
+      replaceVersions(
+          data,
+          version - 1,
+          ids -> LongStream.generate(() -> version).limit(ids.size()).toArray(),
+          deadline);
+    }
+  }
+
   private void copyVersions(ShardData data, long snapshot, Deadline deadline) {
+    replaceVersions(
+        data, MAX_ADOPTED_VERSION, ids -> log.readVersions(ids, snapshot, deadline), deadline);
+  }
+
+  /** Replaces each version up to maxVersion by the result of newVersions, if that is above it. */
+  private void replaceVersions(
+      ShardData data, long maxVersion, Function<IdList, long[]> newVersions, Deadline deadline) {
     Fragment header = federation.getSchema().getHeader();
     for (IdRange range = IdRange.ALL; ; ) {
       FindResult page =
@@ -121,10 +142,9 @@ final class AdoptedVersions {
         return;
       }
       IdList adoptedIds =
-          page.ids().select(i -> page.columns().getFirst().getLong(i) <= MAX_ADOPTED_VERSION);
-      long[] versions =
-          adoptedIds.isEmpty() ? new long[0] : log.readVersions(adoptedIds, snapshot, deadline);
-      for (IdList pending = adoptedIds.select(i -> versions[i] > MAX_ADOPTED_VERSION);
+          page.ids().select(i -> page.columns().getFirst().getLong(i) <= maxVersion);
+      long[] versions = adoptedIds.isEmpty() ? new long[0] : newVersions.apply(adoptedIds);
+      for (IdList pending = adoptedIds.select(i -> versions[i] > maxVersion);
           !pending.isEmpty(); ) {
         pending = writeVersions(data, pending, id -> versions[adoptedIds.indexOf(id)], deadline);
       }

@@ -167,6 +167,11 @@ final class Adoption {
     return precedesForcedAdoption(commit);
   }
 
+  /** Returns the log's head when force-adoption last replaced the rows or the mapping, or -1. */
+  long getChangedSnapshot() {
+    return changedSnapshot;
+  }
+
   boolean precedesForcedAdoption(Commit commit) {
     return commit.getNumber() <= forcedSnapshot;
   }

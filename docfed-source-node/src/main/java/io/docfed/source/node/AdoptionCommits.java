@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdoptionCommits {
   private static final String IMPORT_ID_PREFIX = "adopt-";
+  private static final String FORCED_PREFIX = "forced-";
 
   /** Precedes the id of each import that has committed. */
   private static final String RECORDED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adoption-commits/";
@@ -172,12 +173,17 @@ final class AdoptionCommits {
   }
 
   boolean isForcedAdoptionRecorded(long forcedSnapshot, Map<String, byte[]> metadata) {
-    return isRecorded(shard, "forced-" + forcedSnapshot, metadata);
+    return isRecorded(shard, FORCED_PREFIX + forcedSnapshot, metadata);
+  }
+
+  boolean isForcedAdoption(Commit.Import commit, long forcedSnapshot) {
+    return commit.importId().equals(formatImportId(shard, FORCED_PREFIX + forcedSnapshot));
   }
 
   /** Records all values. The store must have applied every commit, and accept no further change. */
   void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
-    commitChecksum("forced-" + forcedSnapshot, listFields(shard.source().views()), null, deadline);
+    commitChecksum(
+        FORCED_PREFIX + forcedSnapshot, listFields(shard.source().views()), null, deadline);
   }
 
   private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {

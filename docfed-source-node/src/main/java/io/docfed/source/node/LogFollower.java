@@ -380,6 +380,9 @@ final class LogFollower implements Runnable, AutoCloseable {
         && !adoptionCommits.hasValues(data, committed, lifetime)) {
       return false;
     }
+    if (adoptionCommits.isForcedAdoption(committed, adoption.getChangedSnapshot())) {
+      adoptedVersions.raiseVersions(data, adoption.getChangedSnapshot(), lifetime);
+    }
     if (isReplaced
         || AdoptionCommits.isAdoption(committed)
         || RowAttachment.isAttachment(committed)) {
