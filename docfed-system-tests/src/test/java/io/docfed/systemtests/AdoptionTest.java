@@ -232,6 +232,31 @@ class AdoptionTest {
     }
   }
 
+  @Test
+  void forcedAdoptionOfMongoDatabaseReplaysAnAmendment(@TempDir Path directory) throws Exception {
+    assumeTrue(MongoDatabases.isInstalled(), "MongoDB is not installed");
+    try (PortRange ports = PortRange.reserve();
+        MongoDatabases mongo = new MongoDatabases(directory, "127.0.0.1", ports.firstPort())) {
+      mongo.attachSource(config, "north");
+      String first = "{id: 1, region: 'N', reference: 'a'}";
+      try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+        startOnMongo(federation, first);
+        federation.getClient(0).waitUntilSourcesAreReachable();
+        federation
+            .getClient(0)
+            .sendAmendment("orders", 1, Json.parse("{\"set\": {\"reference\": \"new\"}}"))
+            .requireSuccess();
+
+        startOnMongo(federation, first, "{id: 2, region: 'N', reference: 'b'}");
+        assertRefused(federation, FIRST);
+        String reason = getStatus(federation, FIRST).get("reason").asText();
+        Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+        waitForState(federation, FIRST, "ready");
+        assertThat(queryOrders(federation).getColumn("reference")).containsExactly("new", "b");
+      }
+    }
+  }
+
   private void startOnMongo(LocalFederation federation, String... documents) throws Exception {
     eraseNode(federation, FIRST);
     try (MongoClient client =

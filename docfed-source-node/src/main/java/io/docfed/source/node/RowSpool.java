@@ -43,7 +43,10 @@ final class RowSpool<T> implements Closeable {
   private final Function<ByteReader, T> decoder;
   private final Function<T, Object> keyFunction;
   private final FileChannel channel;
-  private final Arena arena = Arena.ofConfined();
+
+  /** Shared, because a store can read the sorted rows on a thread of its own. */
+  private final Arena arena = Arena.ofShared();
+
   private final ByteWriter buffer = new ByteWriter();
   private final List<LongArrayList> offsetsByFragment;
   private final Map<Integer, T> lastRowByFragment = new HashMap<>();
