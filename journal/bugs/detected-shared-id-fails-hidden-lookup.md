@@ -1,0 +1,17 @@
+# A hidden shared id gets 502 once a source node has detected it
+
+`clients/detected-shared-id-fails-hidden-lookup`. **Open.**
+
+**Found by** a model tester of the fixes to reads.
+
+**How it shows.** Two read-only partitions hold order 7, which the row filter `status <> 'SECRET'` hides in both. Its lookup gets 502, and that of an absent id no rows, so the user learns the id. The user's listings fail too, unless the sources evaluate the whole row filter. The previous release does the same.
+
+**Cause.** The [earlier fix](hidden-shared-id-fails-lookup.md) changed only the mediator's comparison. Each read-only node also compares its ids with the other partitions, at least ten seconds apart. `IdConflicts.checkResult` then fails every subquery that returns such an id, before the mediator has applied the row filter.
+
+**Options.** None was built.
+
+- Skip the node's check for users with a row filter. The mediator compares only headers, and only those of reachable partitions, so another document's items could join a visible one. That is worse than the disclosure.
+- Skip it only for the row filter's own subqueries. The listing that supplies their candidates would still fail.
+- Return the conflicting ids with each result, and let the mediator fail if one is visible. This is the right fix. It changes the protocol, and every operator that consumes a result.
+
+**Test.** The script `detected-shared-id-fails-hidden-lookup`, which showed the bug in three of three runs.
