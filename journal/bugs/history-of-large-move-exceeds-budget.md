@@ -10,6 +10,6 @@
 
 **Fix.** A row above 16 KiB goes to a file of its own, and its run holds only its key and offset. Runs are cut by heap size. Merging in several passes was rejected: it rewrites every row in each pass, and still holds several rows for each level.
 
-**Test.** `ChangeSorterTest.sortsRowsOfAnySizeInBoundedMemory`.
+**Test.** `ChangeSorterTest.sortsRowsOfAnySizeInBoundedMemory`. `AmendmentResourcesTest.historyAndPreviewReserveLargeRows` expected 413 for twelve inserted rows of 1 MB with a request limit of 8 MiB, which now suffices. It expects the same refusal for an update of those rows.
 
 **Cost.** One random read for each large row. Memory still grows with the number of runs if the keys themselves are that large.

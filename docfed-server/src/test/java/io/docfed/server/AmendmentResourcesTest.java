@@ -68,6 +68,8 @@ class AmendmentResourcesTest extends ClusterTestBase {
   @Test
   void historyAndPreviewReserveLargeRows() throws IOException {
     admin.post("/v1/amendments", formatInsert(6, 12, 1_000_000)).getOk();
+    // A history holds copies of one change at a time, which here has two texts of 1 MB.
+    admin.post("/v1/amendments", formatInsert(6, 12, 999_999).replace("insert", "upsert")).getOk();
     ApiClient small =
         new ApiClient(cluster.startServer("{memory_budget_mib: 16}"), TestCluster.ADMIN_TOKEN);
 
