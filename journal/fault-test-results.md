@@ -15,6 +15,7 @@ These are the runs of [the independent check](independent-check.md) up to commit
 | A complete answer has every matching row once, in order, and no other. | `OMISSION`, `DUPLICATE`, `WRONG_ROW` |
 | An answer is partial only on request, and names its unreachable sources. It has only rows that match, and all that the other sources establish. | `UNMARKED_PARTIAL`, `OMISSION`, `WRONG_ROW` |
 | A document's history lists exactly its committed amendments, in order. | `WRONG_HISTORY` |
+| A refusal is justified, and only a component that is down is reported as unavailable ([how](refusal-checks.md)). | `UNJUSTIFIED_REFUSAL`, `FALSE_OUTAGE` |
 | When the faults end, the cluster serves again with no manual step, except as listed. Until then it gives only the documented errors. | `NO_RECOVERY`, `UNEXPECTED_ERROR` |
 
 ## The workload

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.cli.Main;
 import io.docfed.rpc.CertificateAuthority;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
+import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code docfed verify} on real processes. */
 class VerifyCommandTest {
@@ -40,6 +45,45 @@ class VerifyCommandTest {
           .requireSuccess();
       assertThat(Files.readAllLines(directory.resolve("nodes/mediator-1/data/audit/audit.jsonl")))
           .anyMatch(line -> line.contains("\"protocol\":\"postgresql\",\"operation\":\"query\""));
+    }
+  }
+
+  @Test
+  void reportsAnUnreachableSourceThatMayNotFail(@TempDir Path directory) throws Exception {
+    try (LocalFederation federation =
+        LocalFederation.start(new CustomsConfig(2).toTree(), List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      List<String> arguments =
+          List.of(
+              "verify",
+              "--url=" + client.address(),
+              "--token-file=" + Files.writeString(directory.resolve("token"), client.token()),
+              "--history=" + directory.resolve("history.jsonl.gz"),
+              "--ports=2",
+              "--duration=0",
+              "--may-fail=lab,port-01");
+      federation.stopSource("port-02");
+      FutureTask<Commands.Result> verify =
+          new FutureTask<>(
+              () ->
+                  Commands.runCommand(
+                      new ProcessBuilder(
+                          Commands.createJavaCommand(List.of(), Main.class, arguments))));
+      Thread.startVirtualThread(verify);
+      Path auditLog =
+          federation.getClusterFile().path().resolveSibling("mediator-1/data/audit/audit.jsonl");
+      // The first refusal may have come too late for the client.
+      Polling.waitUntil(
+          "two creates are refused",
+          () ->
+              Files.readAllLines(auditLog).stream()
+                      .filter(line -> line.contains("SOURCE_UNREACHABLE"))
+                      .count()
+                  >= 2);
+      federation.startStoppedSources();
+
+      assertThat(verify.get().standardOutput()).contains("FALSE_OUTAGE", "unreachable [port-02]");
+      assertThat(verify.get().exitCode()).isEqualTo(1);
     }
   }
 

@@ -2,6 +2,7 @@ package io.docfed.benchmark.history;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import io.docfed.benchmark.history.Event.Amendment;
 import io.docfed.benchmark.history.Event.Outcome;
 import io.docfed.benchmark.history.Event.Status;
@@ -19,22 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that each amendment has one final outcome, and replays the committed ones. */
 final class AmendmentChecker {
-  /** Refusals that a mediator can give before it knows whether the id has committed. */
-  private static final Set<String> EARLY_REFUSALS = Set.of("OVERLOADED", "COMMIT_LOG_UNAVAILABLE");
+  /** The refusal that a mediator can give before it knows whether the id has committed. */
+  private static final String EARLY_REFUSAL = "OVERLOADED";
 
   private static final Set<String> OTHER_REFUSALS =
-      Set.of(
-          "SOURCE_UNREACHABLE",
-          "VERSION_CONFLICT",
-          "ALREADY_EXISTS",
-          "NOT_FOUND",
-          "INVALID_REQUEST");
+      Sets.union(
+          Set.of("SOURCE_UNREACHABLE", "COMMIT_LOG_UNAVAILABLE"), RefusalChecker.STATE_REFUSALS);
 
   private record Response(Event.Call call, Outcome outcome, boolean isPoll) {}
 
-  /**
-   * A committed amendment; {@code start} is that of the earliest attempt that can have committed.
-   */
+  /** A committed amendment; {@code start} is the earliest time at which it can have committed. */
   private record Commit(Amendment firstAttempt, long start, Response firstResult) {}
 
   private final Map<String, Amendment> firstAttempts = new HashMap<>();
@@ -96,7 +91,7 @@ final class AmendmentChecker {
             Kind.INVALID_COMMIT,
             amendmentId,
             result,
-            "its snapshot was visible before it was sent");
+            "its snapshot was visible before it was sent, or before it was reported as aborted");
       }
       try {
         Set<String> sources =
@@ -140,6 +135,7 @@ final class AmendmentChecker {
     // An attempt without a response may be in transit, so no later "aborted" covers it.
     long inTransitSince = Long.MAX_VALUE;
     long pendingSince = Long.MAX_VALUE;
+    long lastAbortStart = 0;
     List<Response> calls = responses.getOrDefault(amendmentId, List.of());
     for (Response response : calls) {
       Outcome outcome = response.outcome;
@@ -150,6 +146,8 @@ final class AmendmentChecker {
             commit = response;
             long openSince = Math.min(inTransitSince, pendingSince);
             commitStart = Math.min(openSince, response.call.start());
+            // An attempt in transit may commit after an abort, but cannot have committed before it.
+            commitStart = Math.max(commitStart, lastAbortStart);
             if (response.isPoll && openSince == Long.MAX_VALUE) {
               report(Kind.ABORTED_WRITE_COMMITTED, amendmentId, response, "no attempt was open");
             }
@@ -158,8 +156,11 @@ final class AmendmentChecker {
           }
         }
         case ABORTED -> {
-          pendingSince = response.isPoll ? Long.MAX_VALUE : pendingSince;
-          boolean isEarlyRefusal = EARLY_REFUSALS.contains(errorCode);
+          boolean isEarlyRefusal = errorCode.equals(EARLY_REFUSAL);
+          if (!isEarlyRefusal) {
+            pendingSince = Long.MAX_VALUE;
+            lastAbortStart = response.call.start();
+          }
           if (commit != null && !isEarlyRefusal) {
             report(Kind.LOST_WRITE, amendmentId, response, "it had committed: " + commit);
           } else if (!response.isPoll && !isEarlyRefusal && !OTHER_REFUSALS.contains(errorCode)) {

@@ -9,6 +9,7 @@ import java.util.Set;
  *
  * @param largestUnpaidAmount zero if no payment is unpaid
  * @param chapters the first two digits of every line item's code
+ * @param itemKeys the items of all collections, as {@link #formatItemKey} writes them
  */
 record DossierState(
     DocumentDigest digest,
@@ -17,7 +18,8 @@ record DossierState(
     long declaredValue,
     boolean hasFailedInspection,
     long largestUnpaidAmount,
-    Set<String> chapters) {
+    Set<String> chapters,
+    Set<String> itemKeys) {
 
   static DossierState of(JsonNode document) {
     boolean hasFailedInspection = false;
@@ -34,6 +36,12 @@ record DossierState(
     for (JsonNode item : document.path("line_items")) {
       chapters.add(item.path("hs_code").asText().substring(0, 2));
     }
+    Set<String> itemKeys = new HashSet<>();
+    for (Part part : Part.COLLECTIONS) {
+      for (JsonNode item : document.path(part.field)) {
+        itemKeys.add(formatItemKey(part, item.path(part.keyField)).intern());
+      }
+    }
     return new DossierState(
         DocumentDigest.of(document),
         document.path("carrier").asText(),
@@ -41,6 +49,15 @@ record DossierState(
         document.path("declared_value").asLong(),
         hasFailedInspection,
         largestUnpaidAmount,
-        Set.copyOf(chapters));
+        Set.copyOf(chapters),
+        Set.copyOf(itemKeys));
+  }
+
+  boolean hasItem(Part part, JsonNode key) {
+    return itemKeys.contains(formatItemKey(part, key));
+  }
+
+  private static String formatItemKey(Part part, JsonNode key) {
+    return part.field + "/" + key.asText();
   }
 }

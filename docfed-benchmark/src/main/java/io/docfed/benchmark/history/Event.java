@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.StatusPoll.class),
   @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.DocumentHistory.class),
-  @JsonSubTypes.Type(Event.Fault.class)
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.OutageList.class)
 })
 public sealed interface Event {
   /** The value of a snapshot or version that a request or response does not state. */
@@ -37,8 +38,21 @@ public sealed interface Event {
     UNKNOWN
   }
 
-  /** The response to an amendment or a status poll. */
-  record Outcome(Status status, long snapshot, long version, @Nullable String errorCode) {}
+  /**
+   * The response to an amendment or a status poll.
+   *
+   * @param unreachableSources the sources that the error names; null in an older history
+   */
+  record Outcome(
+      Status status,
+      long snapshot,
+      long version,
+      @Nullable String errorCode,
+      @Nullable Set<String> unreachableSources) {
+    Outcome(Status status, long snapshot, long version, @Nullable String errorCode) {
+      this(status, snapshot, version, errorCode, Set.of());
+    }
+  }
 
   /** Dossiers that existed before the first request. */
   record Import(List<ObjectNode> documents) implements Event {}
@@ -72,6 +86,7 @@ public sealed interface Event {
    *
    * @param errorCode why the query ended before its last page, or null if it did not
    * @param isFinal whether all faults had ended, so that the query had to succeed
+   * @param unreachableSources the sources that the error names; null in an older history
    */
   record Read(
       Call call,
@@ -80,8 +95,20 @@ public sealed interface Event {
       long requestedSnapshot,
       List<Page> pages,
       @Nullable String errorCode,
-      boolean isFinal)
-      implements Event {}
+      boolean isFinal,
+      @Nullable Set<String> unreachableSources)
+      implements Event {
+    Read(
+        Call call,
+        Search search,
+        boolean allowPartial,
+        long requestedSnapshot,
+        List<Page> pages,
+        @Nullable String errorCode,
+        boolean isFinal) {
+      this(call, search, allowPartial, requestedSnapshot, pages, errorCode, isFinal, Set.of());
+    }
+  }
 
   /**
    * The history of a dossier, read when every amendment has its final outcome.
@@ -98,4 +125,18 @@ public sealed interface Event {
    */
   record Fault(long start, long end, String kind, List<String> nodes, Set<String> stoppedSources)
       implements Event {}
+
+  /**
+   * A period in which a component may be unavailable.
+   *
+   * @param component the name of a source, or one of this record's constants
+   */
+  record Outage(long start, long end, String component) {
+    public static final String COMMIT_LOG = "commit-log";
+    public static final String MEDIATOR = "mediator";
+    public static final String AUDIT_LOG = "audit-log";
+  }
+
+  /** All outages of a run. In a history without this event, anything may be down at any time. */
+  record OutageList(List<Outage> outages) implements Event {}
 }

@@ -60,6 +60,7 @@ public final class HistoryChecker {
     List<Violation> violations = new ArrayList<>();
     Map<String, Long> counts = new TreeMap<>();
     List<Event.Fault> faults = new ArrayList<>();
+    List<OutageChecker> outageCheckers = new ArrayList<>();
     Timeline timeline = new Timeline();
     RunningMaximum observed = new RunningMaximum();
     RunningMaximum submitted = new RunningMaximum();
@@ -71,6 +72,7 @@ public final class HistoryChecker {
             switch (event) {
               case Event.Import imported -> imported.documents().forEach(timeline::addImported);
               case Event.Fault fault -> faults.add(fault);
+              case Event.OutageList list -> outageCheckers.add(new OutageChecker(list.outages()));
               case Event.Amendment attempt -> {
                 amendments.addAttempt(attempt);
                 observed.add(attempt.call().end(), attempt.outcome().snapshot());
@@ -88,10 +90,14 @@ public final class HistoryChecker {
     counts.put(
         "distinct commits", (long) amendments.replayCommits(timeline, observed, submitted, faults));
     ReadChecker reads = new ReadChecker(timeline, observed, submitted);
+    RefusalChecker refusals = new RefusalChecker(timeline, observed, submitted);
     try (Stream<Event> events = history.get()) {
       events.forEachOrdered(
           event -> {
-            if (event instanceof Event.Read read) {
+            outageCheckers.forEach(outages -> outages.checkEvent(event).ifPresent(violations::add));
+            if (event instanceof Event.Amendment attempt) {
+              refusals.checkAttempt(attempt).ifPresent(violations::add);
+            } else if (event instanceof Event.Read read) {
               reads.checkRead(read).ifPresent(violations::add);
             } else if (event instanceof Event.DocumentHistory read) {
               amendments.checkDocumentHistory(read);
@@ -105,6 +111,7 @@ public final class HistoryChecker {
   private static String getLabel(Event event) {
     return switch (event) {
       case Event.Import _ -> "import";
+      case Event.OutageList _ -> "outage list";
       case Event.DocumentHistory _ -> "document history";
       case Event.Fault fault -> "fault " + fault.kind();
       case Event.StatusPoll poll -> "status poll " + poll.outcome().status();

@@ -61,6 +61,15 @@ public final class HistoryCommand implements Callable<Integer> {
         description = "The certificate authority of the https and JDBC URLs, as PEM.")
     @Nullable Path authority;
 
+    @Option(
+        names = "--may-fail",
+        split = ",",
+        paramLabel = "COMPONENT",
+        description =
+            "The sources that your faults affect, and commit-log, mediator or audit-log; or none."
+                + " No other may be reported as unavailable (default: any may).")
+    @Nullable List<String> failingComponents;
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: 60.")
     int durationSeconds = 60;
 
@@ -103,6 +112,14 @@ public final class HistoryCommand implements Callable<Integer> {
     RequestGenerator generator = new RequestGenerator(options.seed, options.portCount);
     try (HistoryFile history = new HistoryFile(historyPath);
         Workload workload = new Workload(target, generator, history)) {
+      if (options.failingComponents != null) {
+        history.append(
+            new Event.OutageList(
+                options.failingComponents.stream()
+                    .filter(component -> !component.equals("none"))
+                    .map(component -> new Event.Outage(0, Long.MAX_VALUE, component))
+                    .toList()));
+      }
       workload.createInitialDocuments();
       System.err.printf(
           "Recording for %d s with seed %d.%n", options.durationSeconds, options.seed);

@@ -46,6 +46,10 @@ final class RecordingClient implements AutoCloseable {
           ? null
           : error.path("code").asText("HTTP " + status);
     }
+
+    Set<String> getUnreachableSources() {
+      return parseSourceNames(body.path("error"));
+    }
   }
 
   private final HttpClient http =
@@ -87,7 +91,15 @@ final class RecordingClient implements AutoCloseable {
         errorCode == null
             ? List.of(new Page(ABSENT, true, Set.of(), documents, List.of(), false))
             : List.of();
-    return new Read(endCall(start, mediator), search, false, ABSENT, pages, errorCode, false);
+    return new Read(
+        endCall(start, mediator),
+        search,
+        false,
+        ABSENT,
+        pages,
+        errorCode,
+        false,
+        response.getUnreachableSources());
   }
 
   /** Reads all pages of a dossier's history. */
@@ -138,7 +150,7 @@ final class RecordingClient implements AutoCloseable {
       if (errorCode == null) {
         pages.add(parsePage(search, response.body));
       } else if (errorCode.equals("SOURCE_UNREACHABLE")
-          && response.body.path("error").path("unreachable_sources").isEmpty()) {
+          && response.getUnreachableSources().isEmpty()) {
         errorCode += " without unreachable_sources";
       }
       JsonNode cursor = response.body.path("next_cursor");
@@ -150,7 +162,8 @@ final class RecordingClient implements AutoCloseable {
             options.snapshot,
             pages,
             errorCode,
-            options.isFinal);
+            options.isFinal,
+            response.getUnreachableSources());
       }
       request = HistoryFile.JSON.createObjectNode().set("cursor", cursor);
     }
@@ -167,8 +180,6 @@ final class RecordingClient implements AutoCloseable {
         documents.add(DocumentDigest.of(row));
       }
     }
-    Set<String> unreachable = new TreeSet<>();
-    body.path("unreachable_sources").forEach(source -> unreachable.add(source.asText()));
     JsonNode contactedSources = body.at("/stats/sources_contacted");
     boolean hasViewHeaders =
         !body.path("rows").isEmpty()
@@ -177,10 +188,16 @@ final class RecordingClient implements AutoCloseable {
     return new Page(
         body.path("snapshot").asLong(ABSENT),
         body.path("complete").asBoolean(true),
-        unreachable,
+        parseSourceNames(body),
         documents,
         counts,
         hasViewHeaders);
+  }
+
+  private static Set<String> parseSourceNames(JsonNode parent) {
+    Set<String> names = new TreeSet<>();
+    parent.path("unreachable_sources").forEach(source -> names.add(source.asText()));
+    return names;
   }
 
   private static Outcome parseOutcome(Response response) {
@@ -196,7 +213,8 @@ final class RecordingClient implements AutoCloseable {
         status,
         body.path("snapshot").asLong(ABSENT),
         body.path("version").asLong(ABSENT),
-        response.getErrorCode());
+        response.getErrorCode(),
+        response.getUnreachableSources());
   }
 
   private Call endCall(long start, URI mediator) {

@@ -30,6 +30,10 @@ public record Violation(Kind kind, long timeMicros, String description) {
     UNMARKED_PARTIAL,
     /** A dossier's history differs from its committed amendments or from their order. */
     WRONG_HISTORY,
+    /** Neither the dossier's state nor the sources that an amendment needs explain its refusal. */
+    UNJUSTIFIED_REFUSAL,
+    /** A response reports a source or a log as unavailable, although it had no outage. */
+    FALSE_OUTAGE,
     /** A valid request got an error that no fault explains. */
     UNEXPECTED_ERROR,
     /** A request still failed after all faults had ended. */

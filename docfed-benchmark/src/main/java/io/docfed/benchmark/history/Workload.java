@@ -22,9 +22,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Concurrent clients that amend and search a few dossiers, recording all that they see. */
 public final class Workload implements AutoCloseable {
@@ -48,6 +50,10 @@ public final class Workload implements AutoCloseable {
   private final String runId = Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final Queue<String> amendmentIds = new ConcurrentLinkedQueue<>();
   private final Map<Long, Long> knownVersions = new ConcurrentHashMap<>();
+
+  /** A committed request that its client no longer sends. */
+  private final AtomicReference<@Nullable ObjectNode> lastCommittedRequest =
+      new AtomicReference<>();
 
   /** Creates a workload that appends to {@code history}. */
   public Workload(Target target, RequestGenerator generator, HistoryFile history) {
@@ -140,6 +146,15 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Sends a committed amendment to {@code mediator} again. Returns false if there is none yet. */
+  public boolean resendCommittedAmendment(URI mediator) throws InterruptedException {
+    ObjectNode request = lastCommittedRequest.getAndSet(null);
+    if (request != null) {
+      history.append(client.sendAmendment(mediator, request));
+    }
+    return request != null;
+  }
+
   private void runAmendment(String amendmentId, RandomGenerator random)
       throws InterruptedException {
     long id = generator.drawId(random);
@@ -163,6 +178,7 @@ public final class Workload implements AutoCloseable {
     }
     if (outcome.status() == Status.COMMITTED) {
       knownVersions.merge(id, outcome.version(), Math::max);
+      lastCommittedRequest.set(request);
       if (random.nextInt(4) == 0) {
         // The earliest read after an acknowledgement is the likeliest to be stale.
         history.append(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.history.Event.Call;
+import io.docfed.benchmark.history.Event.Outage;
 import io.docfed.benchmark.history.Event.Outcome;
 import io.docfed.benchmark.history.Event.Page;
 import io.docfed.benchmark.history.Event.Status;
@@ -18,6 +19,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants one anomaly at a time in a correct history, and expects the checker to name it. */
 class HistoryCheckerTest {
@@ -140,7 +143,7 @@ class HistoryCheckerTest {
   @Test
   void detectsCommitOfRefusedAmendment() throws IOException {
     ObjectNode request = AMENDMENT.deepCopy().put("amendment_id", "b");
-    Outcome refusal = new Outcome(Status.ABORTED, ABSENT, ABSENT, "SOURCE_UNREACHABLE");
+    Outcome refusal = createRefusal("SOURCE_UNREACHABLE", "tariff");
     events.add(new Event.Amendment(new Call(400, 410, ""), request, refusal));
     events.add(new Event.StatusPoll(new Call(500, 510, ""), "b", createCommit(6)));
     assertThat(findViolations()).containsExactly(Kind.ABORTED_WRITE_COMMITTED);
@@ -195,6 +198,143 @@ class HistoryCheckerTest {
     events.add(new Event.Read(call, ALL, false, ABSENT, List.of(), "INTERNAL", false));
     events.add(new Event.Read(call, ALL, false, ABSENT, List.of(), "AUDIT_LOG_UNAVAILABLE", true));
     assertThat(findViolations()).containsExactly(Kind.UNEXPECTED_ERROR, Kind.NO_RECOVERY);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NOT_FOUND        | "id": 3, "drop": true             | "id": 2, "drop": true
+          ALREADY_EXISTS   | "id": 2, "create": {}             | "id": 3, "create": {}
+          VERSION_CONFLICT | "id": 1, "expected_version": 1    | "id": 1, "expected_version": 5
+          VERSION_CONFLICT | "id": 1, "expected_version": 1    | "id": 3, "expected_version": 1
+          INVALID_REQUEST  | "id": 1, "delete": {"payments": [1]} | "id": 1, "delete": {"line_items": [1]}
+          ALREADY_EXISTS   | "id": 1, "insert": {"line_items": [{"line_number": 1}]} | "id": 1, "insert": {"line_items": [{"line_number": 2}]}
+          """)
+  void detectsRefusalThatTheStateDoesNotCause(
+      String errorCode, String invalidFields, String validFields) throws IOException {
+    addAttempt(400, "b", invalidFields, createRefusal(errorCode));
+    assertThat(findViolations()).isEmpty();
+    addAttempt(400, "c", validFields, createRefusal(errorCode));
+    assertThat(findViolations()).containsExactly(Kind.UNJUSTIFIED_REFUSAL);
+  }
+
+  @Test
+  void permitsRefusalOnlyForAStateDuringItsCall() throws IOException {
+    addAttempt(400, "drop", "\"id\": 2, \"drop\": true", createCommit(6));
+    addAttempt(405, "b", "\"id\": 2, \"drop\": true", createRefusal("NOT_FOUND"));
+    addAttempt(405, "c", "\"id\": 2, \"create\": {}", createRefusal("ALREADY_EXISTS"));
+    assertThat(findViolations()).isEmpty();
+    addAttempt(380, "early", "\"id\": 2, \"drop\": true", createRefusal("NOT_FOUND"));
+    addAttempt(420, "stale", "\"id\": 2, \"create\": {}", createRefusal("ALREADY_EXISTS"));
+    assertThat(findViolations())
+        .containsExactly(Kind.UNJUSTIFIED_REFUSAL, Kind.UNJUSTIFIED_REFUSAL);
+  }
+
+  @Test
+  void detectsRefusalThatNamesNoNeededSource() throws IOException {
+    String fields = "\"id\": 1, \"delete\": {\"line_items\": [1]}";
+    addAttempt(400, "b", fields, createRefusal("SOURCE_UNREACHABLE", "tariff"));
+    addAttempt(400, "c", fields, createRefusal("SOURCE_UNREACHABLE", "lab", "port-01"));
+    addAttempt(400, "d", "\"id\": 1, \"drop\": true", createRefusal("SOURCE_UNREACHABLE", "lab"));
+    assertThat(findViolations()).isEmpty();
+    addAttempt(400, "e", fields, createRefusal("SOURCE_UNREACHABLE", "lab"));
+    addAttempt(400, "f", fields, createRefusal("SOURCE_UNREACHABLE"));
+    assertThat(findViolations())
+        .containsExactly(Kind.UNJUSTIFIED_REFUSAL, Kind.UNJUSTIFIED_REFUSAL);
+  }
+
+  @Test
+  void permitsOnlyOverloadAsTheRefusalOfACommittedAmendment() throws IOException {
+    events.add(new Event.Amendment(new Call(400, 410, ""), AMENDMENT, createRefusal("OVERLOADED")));
+    assertThat(findViolations()).isEmpty();
+    Outcome refusal = createRefusal("COMMIT_LOG_UNAVAILABLE");
+    events.add(new Event.Amendment(new Call(420, 430, ""), AMENDMENT, refusal));
+    assertThat(findViolations()).containsExactly(Kind.LOST_WRITE);
+  }
+
+  @Test
+  void detectsCommitOfAPendingAttemptAfterItsResendWasAborted() throws IOException {
+    addAttempt(400, "b", "\"id\": 2", new Outcome(Status.PENDING, ABSENT, ABSENT, null));
+    addAttempt(420, "b", "\"id\": 2", createRefusal("COMMIT_LOG_UNAVAILABLE"));
+    events.add(new Event.StatusPoll(new Call(500, 510, ""), "b", createCommit(6)));
+    assertThat(findViolations()).containsExactly(Kind.ABORTED_WRITE_COMMITTED);
+  }
+
+  @Test
+  void detectsAbortOfAnUnansweredAttemptWhoseCommitWasVisible() throws IOException {
+    Outcome lost = new Outcome(Status.UNKNOWN, ABSENT, ABSENT, RecordingClient.NO_RESPONSE);
+    addAttempt(400, "b", "\"id\": 2, \"drop\": true", lost);
+    addAttempt(450, "b", "\"id\": 2, \"drop\": true", createRefusal("COMMIT_LOG_UNAVAILABLE"));
+    events.add(new Event.StatusPoll(new Call(500, 510, ""), "b", createCommit(6)));
+    assertThat(findViolations()).isEmpty();
+    addRead(420, ALL, createPage(6, newFirst));
+    assertThat(findViolations()).containsExactly(Kind.INVALID_COMMIT);
+  }
+
+  @Test
+  void detectsSourceThatIsNamedOutsideItsOutage() throws IOException {
+    events.add(new Event.OutageList(List.of(new Outage(410, 500, "port-02"))));
+    addResponsesNaming(400, "port-02");
+    addResponsesNaming(500, "port-02");
+    assertThat(findViolations()).isEmpty();
+    addResponsesNaming(370, "port-02");
+    addResponsesNaming(501, "port-02");
+    addResponsesNaming(450, "port-02", "port-03");
+    assertThat(findViolations()).hasSize(9).containsOnly(Kind.FALSE_OUTAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AUDIT_LOG_UNAVAILABLE, audit-log, mediator",
+    "COMMIT_LOG_UNAVAILABLE, commit-log, lab",
+    "COMMIT_LOG_UNAVAILABLE, mediator, audit-log",
+    "SOURCE_UNREACHABLE, lab, audit-log",
+    "SOURCE_UNREACHABLE, commit-log, audit-log"
+  })
+  void detectsErrorThatNoOutageExplains(String errorCode, String cause, String otherComponent)
+      throws IOException {
+    events.add(
+        new Event.OutageList(
+            List.of(new Outage(400, 410, cause), new Outage(500, 510, otherComponent))));
+    events.add(
+        new Event.Read(new Call(400, 410, ""), ALL, false, ABSENT, List.of(), errorCode, false));
+    assertThat(findViolations()).isEmpty();
+    events.add(
+        new Event.Read(new Call(500, 510, ""), ALL, false, ABSENT, List.of(), errorCode, false));
+    assertThat(findViolations()).containsExactly(Kind.FALSE_OUTAGE);
+  }
+
+  @Test
+  void acceptsRefusalInAHistoryThatRecordsNoSourceNames() throws IOException {
+    String line =
+        """
+        {"event": "Amendment", "call": {"start": 400, "end": 410, "endpoint": ""},
+         "request": {"amendment_id": "b", "id": 1},
+         "outcome": {"status": "ABORTED", "snapshot": -1, "version": -1, "errorCode": "SOURCE_UNREACHABLE"}}""";
+    events.add(HistoryFile.JSON.readValue(line, Event.class));
+    assertThat(findViolations()).isEmpty();
+  }
+
+  /** Adds a partial answer, a failed read and a refused amendment that name the sources. */
+  private void addResponsesNaming(long start, String... sources) {
+    List<DocumentDigest> rows = List.of(DocumentDigest.of(newFirst));
+    addRead(start, ALL, new Page(5, false, Set.of(sources), rows, List.of(), false));
+    Call call = new Call(start, start + 10, "");
+    events.add(
+        new Event.Read(
+            call, ALL, false, ABSENT, List.of(), "SOURCE_UNREACHABLE", false, Set.of(sources)));
+    addAttempt(start, "b" + start, "\"id\": 2", createRefusal("SOURCE_UNREACHABLE", sources));
+  }
+
+  private void addAttempt(long start, String amendmentId, String fields, Outcome outcome) {
+    ObjectNode request = parseObject("{" + fields + "}").put("amendment_id", amendmentId);
+    events.add(new Event.Amendment(new Call(start, start + 10, ""), request, outcome));
+  }
+
+  private static Outcome createRefusal(String errorCode, String... unreachableSources) {
+    return new Outcome(Status.ABORTED, ABSENT, ABSENT, errorCode, Set.of(unreachableSources));
   }
 
   private List<Kind> findViolations() throws IOException {

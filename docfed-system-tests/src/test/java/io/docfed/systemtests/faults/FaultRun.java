@@ -1,17 +1,20 @@
 package io.docfed.systemtests.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.history.Event;
 import io.docfed.benchmark.history.HistoryChecker;
 import io.docfed.benchmark.history.HistoryFile;
 import io.docfed.benchmark.history.RequestGenerator;
 import io.docfed.benchmark.history.Workload;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.ClusterFile.Node;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DatabaseServer;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.MongoDatabases;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresDatabases;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -19,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,6 +32,12 @@ import java.util.concurrent.Future;
  * with 0 only if every node recovered from every fault and the history violates no guarantee.
  */
 final class FaultRun {
+  /** The exit code of a run that needs connection resets, on a kernel without them. */
+  static final int UNSUPPORTED_EXIT_CODE = 77;
+
+  /** A carrier has about 20 dossiers, so most of its searches call a shard several times. */
+  private static final int MAX_BOUND_IDS = 3;
+
   private static final int PORT_COUNT = 3;
   private static final int MEDIATOR_COUNT = 2;
   private static final int NODE_PORT = 7000;
@@ -40,8 +50,8 @@ final class FaultRun {
 
   /**
    * Takes the output directory, the seed, the number of faults, the operations per second, {@code
-   * embedded} or {@code mixed}, and where the views are: {@code mediators}, {@code view-nodes} or
-   * {@code none}.
+   * embedded} or {@code mixed}, where the views are: {@code mediators}, {@code view-nodes} or
+   * {@code none}, and what fails: {@code nodes} or {@code calls}.
    */
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectories(Path.of(arguments[0]));
@@ -57,7 +67,8 @@ final class FaultRun {
               Integer.parseInt(arguments[2]),
               Integer.parseInt(arguments[3]),
               arguments[4].equals("mixed"),
-              viewPlacement);
+              viewPlacement,
+              arguments[6].equals("calls"));
     }
     HistoryChecker.Report report =
         HistoryChecker.checkHistory(() -> HistoryFile.readEvents(historyPath));
@@ -80,7 +91,8 @@ final class FaultRun {
       int faultCount,
       int rate,
       boolean isMixed,
-      String viewPlacement)
+      String viewPlacement,
+      boolean failsCalls)
       throws Exception {
     // Sources with one copy make answers partial, and those with two make reads fail over.
     ObjectNode config =
@@ -94,6 +106,14 @@ final class FaultRun {
       config.putObject("materialized_views");
     }
     VirtualNetwork network = new VirtualNetwork();
+    if (failsCalls) {
+      if (!VirtualNetwork.canResetConnections()) {
+        System.exit(UNSUPPORTED_EXIT_CODE);
+      }
+      for (JsonNode capabilities : config.findValues("capabilities")) {
+        ((ObjectNode) capabilities).put("max_bound_ids", MAX_BOUND_IDS);
+      }
+    }
     List<DatabaseServer> databases = isMixed ? attachDatabases(directory, config) : List.of();
     ClusterFile clusterFile =
         ClusterFile.write(
@@ -114,6 +134,9 @@ final class FaultRun {
 
     clusterFile.importDocuments(generator.createInitialDocuments());
     history.append(new Event.Import(generator.createInitialDocuments()));
+    if (failsCalls) {
+      assertSplitsIdSets(clusterFile.createClient(0), generator.createInitialDocuments().size());
+    }
     System.out.println(
         "The history starts at " + Instant.now().minusNanos(1000 * history.getTimeMicros()));
 
@@ -123,16 +146,48 @@ final class FaultRun {
         clusterFile.getNodes("mediator").stream()
             .map(node -> "jdbc:postgresql://" + node.formatAddress(2) + "/docfed")
             .toList();
-    FaultInjector injector = new FaultInjector(federation, databases, network, history, seed);
+    // A mediator checks the administrator's token by itself, and all others against the commit log.
+    String token =
+        failsCalls
+            ? clusterFile.createClient(0).createUser("officer", "officer", null).token()
+            : clusterFile.token();
     try (Workload workload =
-            new Workload(
-                new Workload.Target(mediators, jdbcUrls, clusterFile.token()), generator, history);
-        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        new Workload(new Workload.Target(mediators, jdbcUrls, token), generator, history)) {
+      if (!failsCalls) {
+        FaultInjector injector = new FaultInjector(federation, databases, network, history, seed);
+        return runWorkload(workload, seed, rate, faultCount, injector::runRound);
+      }
+      try (OutageMonitor outages = new OutageMonitor(clusterFile, history)) {
+        CallFaultInjector injector = new CallFaultInjector(federation, network, history, seed);
+        return runWorkload(
+            workload, seed, rate, faultCount, () -> injector.runRound(workload, outages));
+      }
+    }
+  }
+
+  private static void assertSplitsIdSets(ApiClient client, int dossierCount) {
+    ObjectNode query =
+        ApiClient.createQuery("SELECT mrn, inspections FROM dossiers")
+            .put("use_views", false)
+            .put("page_size", dossierCount);
+    // The cluster has only just started, and may still refuse a query.
+    Polling.waitUntil(
+        "a query needs a call for every " + MAX_BOUND_IDS + " ids",
+        () ->
+            client.sendQuery(query).body().at("/stats/subquery_count").asInt()
+                >= dossierCount / MAX_BOUND_IDS);
+  }
+
+  /** Runs the clients until {@code round} has injected {@code faultCount} faults. */
+  private static boolean runWorkload(
+      Workload workload, long seed, int rate, int faultCount, Callable<Integer> round)
+      throws Exception {
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
       Future<?> faults =
           executor.submit(
               () -> {
                 for (int count = 0; count < faultCount; ) {
-                  count += injector.runRound();
+                  count += round.call();
                 }
                 return null;
               });

@@ -23,25 +23,34 @@ class FaultTest {
   @Test
   void historyUnderFaultsViolatesNoGuarantee(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    runFaults(directory, "14", System.getProperty("faults.views", "mediators"));
+    runFaults(directory, "14", System.getProperty("faults.views", "mediators"), "nodes");
   }
 
   @Test
   void historyUnderFaultsOfViewNodesViolatesNoGuarantee(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    runFaults(directory, "10", "view-nodes");
+    runFaults(directory, "10", "view-nodes", "nodes");
   }
 
-  private static void runFaults(Path directory, String defaultFaultCount, String viewPlacement)
+  /** The clients are an officer's, and the sources take few ids in a call. */
+  @Test
+  void historyUnderFailedCallsViolatesNoGuaranteeAndReportsOnlyRealOutages(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    runFaults(directory, "9", System.getProperty("faults.views", "mediators"), "calls");
+  }
+
+  private static void runFaults(
+      Path directory, String defaultFaultCount, String viewPlacement, String faultTarget)
       throws Exception {
     List<String> arguments =
         List.of(
             directory.toString(),
             System.getProperty("faults.seed", "1"),
             System.getProperty("faults.count", defaultFaultCount),
-            System.getProperty("faults.rate", "200"),
+            System.getProperty("faults.rate", faultTarget.equals("calls") ? "100" : "200"),
             System.getProperty("faults.stores", "embedded"),
-            viewPlacement);
+            viewPlacement,
+            faultTarget);
     // PostgreSQL runs as another user.
     Commands.runChecked("chmod", "a+x", directory.toString());
     List<String> command = new ArrayList<>(VirtualNetwork.ISOLATION_COMMAND);
@@ -51,6 +60,10 @@ class FaultTest {
     Assumptions.assumeTrue(
         probe.exitCode() == 0, "no permission to create namespaces: " + probe.standardError());
     command.addAll(Commands.createJavaCommand(List.of(), FaultRun.class, arguments));
-    System.out.println(Commands.runCommand(new ProcessBuilder(command)).requireSuccess());
+    Commands.Result result = Commands.runCommand(new ProcessBuilder(command));
+    Assumptions.assumeFalse(
+        result.exitCode() == FaultRun.UNSUPPORTED_EXIT_CODE,
+        "the kernel lacks CONFIG_INET_DIAG_DESTROY, which resets a connection");
+    System.out.println(result.requireSuccess());
   }
 }

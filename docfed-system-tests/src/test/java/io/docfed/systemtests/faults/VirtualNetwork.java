@@ -1,11 +1,16 @@
 package io.docfed.systemtests.faults;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Commands;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 
@@ -95,11 +100,47 @@ final class VirtualNetwork {
     runScript(sender, "ip rule flush table 100");
   }
 
-  private void runScript(ClusterFile.Node node, String script)
+  /**
+   * Resets one of the client's connections to the server, and leaves its others open. Returns false
+   * if it has none.
+   */
+  boolean resetConnection(ClusterFile.Node client, ClusterFile.Node server, Random random)
       throws IOException, InterruptedException {
-    Commands.runChecked(
-        Stream.concat(getCommandPrefix(node).stream(), Stream.of("sh", "-ec", script))
-            .toArray(String[]::new));
+    String filter = "state established dst " + server.formatAddress(0);
+    // The columns are the two queue sizes, the local address and the peer's address.
+    List<String> localAddresses =
+        runScript(client, "ss -Htn " + filter)
+            .lines()
+            .map(line -> line.split(" +", -1)[2])
+            .toList();
+    if (localAddresses.isEmpty()) {
+      return false;
+    }
+    String localAddress = localAddresses.get(random.nextInt(localAddresses.size()));
+    return !runScript(client, "ss -Htn --kill " + filter + " src " + localAddress).isBlank();
+  }
+
+  /**
+   * Returns whether the kernel lets {@code ss} close a socket. Closes one of its own to test it.
+   */
+  static boolean canResetConnections() throws IOException, InterruptedException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
+      String filter = "sport = %d dport = %d".formatted(socket.getLocalPort(), socket.getPort());
+      return !Commands.runCommand(new ProcessBuilder("ss", "-Htn", "--kill", filter))
+          .requireSuccess()
+          .isBlank();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private String runScript(ClusterFile.Node node, String script)
+      throws IOException, InterruptedException {
+    return Commands.runCommand(
+            new ProcessBuilder(
+                Stream.concat(getCommandPrefix(node).stream(), Stream.of("sh", "-ec", script))
+                    .toList()))
+        .requireSuccess();
   }
 
   private static String formatInterfaceSetup(String host) {
