@@ -16,12 +16,17 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every way of ending a query releases a source that is blocked before its first row. */
+@ParameterizedClass(name = "hasViews = {0}")
+@ValueSource(booleans = {false, true})
 class CancellationTest {
   /** Longer than any wait of the test, so that only cancellation can release the source. */
   private static final int LONG_TIMEOUT_MILLIS = 600_000;
@@ -29,20 +34,27 @@ class CancellationTest {
   private static LocalFederation federation;
   private final ApiClient client = federation.getClient(0);
 
-  @BeforeAll
-  static void startFederation() throws Exception {
-    ObjectNode config = new CustomsConfig(1).removeViews().toTree();
-    config.withObject("/sources/lab/store").put("type", "blocking");
+  @Parameter boolean hasViews;
+
+  @BeforeParameterizedClassInvocation
+  static void startFederation(boolean hasViews) throws Exception {
+    ObjectNode config = new CustomsConfig(1).retainViewsIf(hasViews).toTree();
+    // The views answer for the lab, but hold no line items of this dossier.
+    config
+        .withObject(hasViews ? "/sources/tariff/store" : "/sources/lab/store")
+        .put("type", "blocking");
     federation =
         LocalFederation.start(
             config,
             List.of(new DossierBuilder(1, "P01").addInspection("VISUAL", "FAILED").build()),
             1);
+    federation.getClient(0).waitUntilViewsAreBuilt();
     BlockingStoreProvider.IS_BLOCKING.set(true);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopFederation() throws IOException {
+    BlockingStoreProvider.IS_BLOCKING.set(false);
     federation.close();
   }
 
@@ -109,9 +121,12 @@ class CancellationTest {
         "a find is blocked", () -> BlockingStoreProvider.BLOCKED_FIND_COUNT.get() > 0);
   }
 
-  private static ObjectNode createRequest(int timeoutMillis) {
+  private ObjectNode createRequest(int timeoutMillis) {
     return ApiClient.createQuery(
-            "SELECT * FROM dossiers d WHERE EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')")
+            "SELECT * FROM dossiers d WHERE EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')"
+                + (hasViews
+                    ? " AND EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code = '0101210000')"
+                    : ""))
         .put("timeout_ms", timeoutMillis);
   }
 }

@@ -217,6 +217,23 @@ class OwnerRowsTest {
   }
 
   @Test
+  void commitsEitherAPreparedAmendmentOrAnImportOfItsUniqueValue() throws Exception {
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      String line = "{\"id\": 6, \"region\": \"N\", \"reference\": \"contended\"}";
+      FutureTask<Integer> load =
+          new FutureTask<>(() -> client.sendPost("/v1/imports", line).status());
+      CommitPause.runBeforeNextCommit(DocumentId.of(3), load);
+      int amendmentStatus = setReference(client, 3, "contended").status();
+
+      assertThat(List.of(amendmentStatus, load.resultNow())).containsExactlyInAnyOrder(200, 400);
+      setReference(client, 1, "later").requireSuccess();
+      assertThat(client.sendQuery("SELECT reference FROM orders").getColumn("reference"))
+          .containsOnlyOnce("contended", "later");
+    }
+  }
+
+  @Test
   void commitsOneOfTheAmendmentsThatWriteTheSameUniqueValue() throws Exception {
     server.execute(
         "south",

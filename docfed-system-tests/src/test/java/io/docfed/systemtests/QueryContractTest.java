@@ -1,9 +1,11 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.CustomsConfig;
@@ -11,14 +13,20 @@ import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JSON form of documents, and the query and document endpoints. */
+@ParameterizedClass(name = "hasViews = {0}")
+@ValueSource(booleans = {false, true})
 class QueryContractTest {
   private static final ObjectNode FIRST =
       new DossierBuilder(1, "P01")
@@ -37,11 +45,15 @@ class QueryContractTest {
   private static final String UNPAID =
       "EXISTS (SELECT 1 FROM d.payments p WHERE p.status = 'UNPAID')";
 
+  private static final String VIEWS_ANSWER = "a view answers while these sources are stopped";
+
   private static LocalFederation federation;
   private final ApiClient client = federation.getClient(0);
 
-  @BeforeAll
-  static void startFederation() throws Exception {
+  @Parameter boolean hasViews;
+
+  @BeforeParameterizedClassInvocation
+  static void startFederation(boolean hasViews) throws Exception {
     List<ObjectNode> dossiers =
         List.of(
             new DossierBuilder(3, "P03")
@@ -51,10 +63,12 @@ class QueryContractTest {
             FIRST,
             new DossierBuilder(2, "P02").addPayment("UNPAID", "5.00").build(),
             new DossierBuilder(4, "P01").build());
-    federation = LocalFederation.start(new CustomsConfig(3).removeViews().toTree(), dossiers, 1);
+    federation =
+        LocalFederation.start(new CustomsConfig(3).retainViewsIf(hasViews).toTree(), dossiers, 1);
+    federation.getClient(0).waitUntilViewsAreBuilt();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopFederation() throws Exception {
     federation.close();
   }
@@ -93,7 +107,8 @@ class QueryContractTest {
     assertThat(body.at("/stats/elapsed_ms").isNumber()).isTrue();
     assertThat(body.at("/stats/subquery_count").longValue()).isPositive();
     assertThat(body.at("/stats/bytes_from_sources").longValue()).isPositive();
-    assertThat(response.getStrings("/stats/sources_contacted")).contains("lab", "port-03");
+    assertThat(response.getStrings("/stats/sources_contacted"))
+        .containsAll(hasViews ? List.of("tariff") : List.of("lab", "port-03"));
     assertThat(response.getColumn("dossier_id")).containsExactly("3", "1");
   }
 
@@ -154,7 +169,11 @@ class QueryContractTest {
             .sendQuery("EXPLAIN ANALYZE SELECT * FROM dossiers d WHERE port = 'P01' AND " + FAILED)
             .requireSuccess()
             .get("rows");
-    assertThat(rows.toString()).contains("lab", "port-01", "FAILED");
+    assertThat(rows.toString())
+        .contains(
+            hasViews
+                ? List.of("failed_inspection", "tariff", "FAILED")
+                : List.of("lab", "port-01", "FAILED"));
   }
 
   @Test
@@ -197,6 +216,7 @@ class QueryContractTest {
 
   @Test
   void absentDocumentIsNotFoundOnlyIfEveryPortAnswers() throws Exception {
+    assumeFalse(hasViews, VIEWS_ANSWER);
     client.getDocument("dossiers", 99).requireError(404, "NOT_FOUND");
     federation.stopSource("port-02");
     client.getDocument("dossiers", 2).requireError(503, "SOURCE_UNREACHABLE");
@@ -205,6 +225,7 @@ class QueryContractTest {
 
   @Test
   void stoppedPortIsNamedInRowsAndAggregatesUnlessTheViewsExcludeIt() throws Exception {
+    assumeFalse(hasViews, VIEWS_ANSWER);
     federation.stopSource("port-02");
     for (String select : List.of("*", "count(*) AS n")) {
       ApiResponse refusal = client.sendQuery("SELECT " + select + " FROM dossiers");
@@ -222,6 +243,7 @@ class QueryContractTest {
 
   @Test
   void stoppedTreasuryIsUnknownAndNeverEmpty() throws Exception {
+    assumeFalse(hasViews, VIEWS_ANSWER);
     federation.stopSource("treasury");
     String select = "SELECT d.dossier_id FROM dossiers d WHERE ";
     client.sendQuery(select + UNPAID).requireError(503, "SOURCE_UNREACHABLE");
@@ -240,6 +262,7 @@ class QueryContractTest {
 
   @Test
   void missingFragmentIsNullAndNamedAndRemovesTheVersion() throws Exception {
+    assumeFalse(hasViews, VIEWS_ANSWER);
     federation.stopSource("lab");
     JsonNode row =
         sendPartialQuery("SELECT * FROM dossiers WHERE dossier_id = 1", "lab").body().at("/rows/0");
@@ -251,6 +274,7 @@ class QueryContractTest {
 
   @Test
   void cursorStaysPartialAfterTheSourceReturns() throws Exception {
+    assumeFalse(hasViews, VIEWS_ANSWER);
     federation.stopSource("port-03");
     ApiResponse first =
         client.sendQuery(
@@ -263,6 +287,39 @@ class QueryContractTest {
     assertThat(second.getColumn("dossier_id")).containsExactly("1");
     assertThat(second.body().get("complete").booleanValue()).isFalse();
     assertThat(second.getStrings("/unreachable_sources")).containsExactly("port-03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"port-02", "lab", "treasury", "tariff"})
+  void answerDuringAnOutageIsUnchangedOrNamesTheSource(String source) throws Exception {
+    String select = "SELECT d.dossier_id FROM dossiers d WHERE ";
+    Map<String, JsonNode> expectedRows =
+        Maps.toMap(
+            List.of(
+                "SELECT * FROM dossiers",
+                "SELECT count(*) AS n FROM dossiers",
+                "SELECT sum(duty) AS total FROM line_items",
+                select + "NOT " + UNPAID,
+                select + UNPAID + " OR " + FAILED,
+                select + "(SELECT count(*) FROM d.payments p) = 0",
+                select + "NOT EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code LIKE '01%')"),
+            sql ->
+                client
+                    .sendQuery(ApiClient.createQuery(sql).put("use_views", false))
+                    .requireSuccess()
+                    .get("rows"));
+    federation.stopSource(source);
+    expectedRows.forEach(
+        (sql, rows) -> {
+          ApiResponse response = client.sendQuery(sql);
+          if (response.status() == 200) {
+            assertThat(response.body().get("rows")).as(sql).isEqualTo(rows);
+          } else {
+            response.requireError(503, "SOURCE_UNREACHABLE");
+            assertThat(response.getStrings("/error/unreachable_sources")).containsExactly(source);
+            sendPartialQuery(sql, source).requireSuccess();
+          }
+        });
   }
 
   private ApiResponse sendPartialQuery(String sql, String expectedSource) {

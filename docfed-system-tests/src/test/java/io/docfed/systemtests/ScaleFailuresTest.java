@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -39,9 +40,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Skewed fragments, selective filters, torn documents and slow sources, on real processes whose
  * mediator has a heap of 256 MiB.
  */
+@ParameterizedClass(name = "hasViews = {0}")
+@ValueSource(booleans = {false, true})
 class ScaleFailuresTest {
   private static final int DOSSIER_COUNT = 100_000;
   private static final int MATCH_COUNT = DOSSIER_COUNT / 10_000;
@@ -71,9 +76,11 @@ class ScaleFailuresTest {
   private record Totals(
       BigDecimal declaredValue, int itemCount, BigDecimal itemValue, BigDecimal payment) {}
 
-  @BeforeAll
-  static void startCluster() throws Exception {
-    cluster = new ProcessCluster(new CustomsConfig(3).removeViews().toTree());
+  @Parameter boolean hasViews;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(boolean hasViews) throws Exception {
+    cluster = new ProcessCluster(new CustomsConfig(3).retainViewsIf(hasViews).toTree());
     Path file = cluster.resolvePath("import.jsonl");
     try (BufferedWriter lines = Files.newBufferedWriter(file)) {
       DossierBuilder huge =
@@ -100,9 +107,10 @@ class ScaleFailuresTest {
     cluster.setEnvironment("DOCFED_MEDIATOR_JAVA_OPTIONS", "-Xmx256m");
     cluster.runUp("--import", file.toString()).requireSuccess();
     client = cluster.createClient(0);
+    client.waitUntilViewsAreBuilt();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws IOException {
     cluster.close();
   }
@@ -138,6 +146,7 @@ class ScaleFailuresTest {
 
   @Test
   void amendmentBetweenFilterAndFetchCausesNoTornRead() throws Exception {
+    assumeFalse(hasViews, "a view evaluates the filter, so the query does not wait for the lab");
     long id = 5 * ID_STEP;
     long labPid = cluster.getPid("lab");
     String sql =
@@ -220,7 +229,11 @@ class ScaleFailuresTest {
 
   @Test
   void portCrashBetweenFetchesFailsAPostgresqlQueryAndNamesThePort() throws Exception {
-    assertThat((Throwable) readMrnsWhilePortCrashes()).hasMessageContaining("port-02");
+    Throwable failure = readMrnsWhilePortCrashes();
+    // A view may supply all rows instead.
+    if (!hasViews || failure != null) {
+      assertThat(failure).hasMessageContaining("port-02");
+    }
   }
 
   /**
@@ -244,6 +257,7 @@ class ScaleFailuresTest {
           String mrn = rows.getString(1);
           assertThat(unreadMrns.remove(mrn)).as(mrn).isTrue();
         }
+        assertThat(unreadMrns).isEmpty();
         return null;
       } catch (SQLException failure) {
         return failure;
@@ -278,10 +292,10 @@ class ScaleFailuresTest {
 
   @Test
   void pausedSourceHoldsNoThreadsAndStopsNoQueryThatDoesNotNeedIt() throws Exception {
-    long labPid = cluster.getPid("lab");
+    long sourcePid = cluster.getPid(hasViews ? "tariff" : "lab");
     long mediatorPid = cluster.getPid("mediator-1");
     long threadCountBefore = countThreads(mediatorPid);
-    Commands.sendSignal(labPid, "STOP");
+    Commands.sendSignal(sourcePid, "STOP");
     try {
       Tasks.runForEach(
           IntStream.rangeClosed(1, 400).boxed().toList(),
@@ -305,7 +319,7 @@ class ScaleFailuresTest {
           });
       assertThat(countThreads(mediatorPid)).isLessThan(threadCountBefore + 100);
     } finally {
-      Commands.sendSignal(labPid, "CONT");
+      Commands.sendSignal(sourcePid, "CONT");
       client.waitUntilSourcesAreReachable();
     }
   }
