@@ -21,6 +21,9 @@ public final class BlockingStoreProvider implements StoreProvider {
   /** False while the node starts, which runs a find of its own. */
   static final AtomicBoolean IS_BLOCKING = new AtomicBoolean();
 
+  /** Only a find whose description has this text blocks, so that a view's build need not. */
+  static volatile String blockedFilterText = "";
+
   @Override
   public String type() {
     return "blocking";
@@ -32,7 +35,9 @@ public final class BlockingStoreProvider implements StoreProvider {
     return Reflection.newProxy(
         Store.class,
         (_, method, arguments) -> {
-          if (!IS_BLOCKING.get() || !method.getName().equals("find")) {
+          if (!IS_BLOCKING.get()
+              || !method.getName().equals("find")
+              || !arguments[0].toString().contains(blockedFilterText)) {
             return method.invoke(store, arguments);
           }
           BLOCKED_FIND_COUNT.incrementAndGet();

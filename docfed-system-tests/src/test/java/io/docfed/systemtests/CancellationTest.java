@@ -48,7 +48,11 @@ class CancellationTest {
             config,
             List.of(new DossierBuilder(1, "P01").addInspection("VISUAL", "FAILED").build()),
             1);
-    federation.getClient(0).waitUntilViewsAreBuilt();
+    if (hasViews) {
+      federation.waitUntilAViewAnswers(
+          "SELECT mrn FROM dossiers d WHERE EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')");
+    }
+    BlockingStoreProvider.blockedFilterText = hasViews ? "0101210000" : "";
     BlockingStoreProvider.IS_BLOCKING.set(true);
   }
 

@@ -12,6 +12,7 @@ import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.Polling;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -65,7 +66,19 @@ class QueryContractTest {
             new DossierBuilder(4, "P01").build());
     federation =
         LocalFederation.start(new CustomsConfig(3).retainViewsIf(hasViews).toTree(), dossiers, 1);
-    federation.getClient(0).waitUntilViewsAreBuilt();
+    if (hasViews) {
+      federation.waitUntilAViewAnswers("SELECT mrn FROM dossiers");
+      federation.waitUntilAViewAnswers("SELECT mrn FROM dossiers d WHERE " + FAILED);
+      Polling.waitUntil(
+          "failed_inspection is used",
+          () ->
+              federation
+                  .getClient(0)
+                  .sendQuery("EXPLAIN ANALYZE SELECT * FROM dossiers d WHERE " + FAILED)
+                  .body()
+                  .toString()
+                  .contains("failed_inspection"));
+    }
   }
 
   @AfterParameterizedClassInvocation
