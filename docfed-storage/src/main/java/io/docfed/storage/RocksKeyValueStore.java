@@ -17,6 +17,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -25,6 +26,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -192,13 +194,69 @@ public final class RocksKeyValueStore implements KeyValueStore {
         });
   }
 
-  /** Rewrites the table files that overlap a key range, without their deleted values. */
-  public void compactRange(byte[] from, byte[] to) {
+  /**
+   * Rewrites the table files that overlap a key range, without their deleted values. Returns false
+   * if {@link #suspendCompactions} has aborted that.
+   */
+  public boolean tryCompactRange(byte[] from, byte[] to) {
+    return execute(
+        open -> {
+          try {
+            open.compactRange(from, to);
+            return true;
+          } catch (RocksDBException e) {
+            rethrowUnless(Status.Code.Incomplete, e);
+            return false;
+          }
+        });
+  }
+
+  /**
+   * Aborts the running compactions, deletes their output, and disables the automatic ones. Writes
+   * then never wait for a compaction.
+   */
+  public void suspendCompactions() {
     execute(
         open -> {
-          open.compactRange(from, to);
+          open.abortAllCompactions();
+          try {
+            setAutomaticCompactions(open, false);
+          } finally {
+            open.resumeAllCompactions();
+          }
           return true;
         });
+  }
+
+  public void resumeCompactions() {
+    execute(
+        open -> {
+          setAutomaticCompactions(open, true);
+          return true;
+        });
+  }
+
+  private void setAutomaticCompactions(RocksDB open, boolean isEnabled) throws RocksDBException {
+    // For the database that restoreCheckpoint opens.
+    options.setDisableAutoCompactions(!isEnabled);
+    try {
+      open.setOptions(
+          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!isEnabled).build());
+    } catch (RocksDBException e) {
+      // The option is in effect even if a full disk refuses the OPTIONS file, which is never read.
+      rethrowUnless(Status.Code.IOError, e);
+    }
+  }
+
+  private static void rethrowUnless(Status.Code code, RocksDBException e) throws RocksDBException {
+    if (e.getStatus() == null || e.getStatus().getCode() != code) {
+      throw e;
+    }
+  }
+
+  /** Returns the number of flushed files that no compaction has merged. Every scan reads all. */
+  public int countLevelZeroFiles() {
+    return Integer.parseInt(execute(open -> open.getProperty("rocksdb.num-files-at-level0")));
   }
 
   @Override

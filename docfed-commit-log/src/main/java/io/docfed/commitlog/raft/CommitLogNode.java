@@ -105,6 +105,11 @@ public final class CommitLogNode implements AutoCloseable {
       RocksKeyValueStore store =
           ArchiveStores.open(LogDirectory.getArchive(directory), this::stopOnFailure);
       closers.push(store::close);
+      disks = new MemberDisks(peers.values(), directory.toFile()::getUsableSpace);
+      // Opening the store may already have started a compaction.
+      CompactionThrottle throttle = new CompactionThrottle(store, disks::readOwnFreeBytes);
+      closers.push(
+          Thread.ofPlatform().daemon().name("compaction-throttle").start(throttle)::interrupt);
 
       RecoveryGate gate = new RecoveryGate();
       RaftNetwork network =
@@ -132,7 +137,6 @@ public final class CommitLogNode implements AutoCloseable {
           Executors.newSingleThreadScheduledExecutor(
               Thread.ofPlatform().daemon().name("log-timer").factory());
       closers.push(timer::shutdownNow);
-      disks = new MemberDisks(peers.values(), directory.toFile()::getUsableSpace);
       member =
           new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer), disks);
       Future<?> _ =

@@ -29,6 +29,9 @@ final class SpaceReclaimer implements Runnable {
   /** About the size of RocksDB's levels 0 and 1, which a compaction may rewrite whole. */
   private static final long MAX_COMPACTION_BYTES = 512 << 20;
 
+  /** Each pass flushes one more file, which stays while compactions are suspended. */
+  private static final int MAX_LEVEL_ZERO_FILE_COUNT = 128;
+
   private final NodeImpl node;
   private final RocksKeyValueStore store;
   private final RaftStateMachine stateMachine;
@@ -37,6 +40,9 @@ final class SpaceReclaimer implements Runnable {
 
   /** The chunks that are no longer in the archive's files. */
   private Set<DeletedChunks> compactedChunks = Set.of();
+
+  /** The chunks whose compaction was aborted. It is tried again after the next deletion. */
+  private Set<DeletedChunks> abortedChunks = Set.of();
 
   /** The chunks that are no longer in the Raft log. */
   private Set<DeletedChunks> truncatedChunks = Set.of();
@@ -77,31 +83,42 @@ final class SpaceReclaimer implements Runnable {
     if ((deleted.equals(compactedChunks) && deleted.equals(truncatedChunks)) || !waitForMembers()) {
       return;
     }
-    if (!deleted.equals(truncatedChunks)) {
+    if (!deleted.equals(truncatedChunks) && hasRoomInLevelZero()) {
       store.flush();
     }
     if (!deleted.equals(compactedChunks)
-        && tryCompactArchive(Sets.difference(deleted, compactedChunks))) {
+        && !deleted.equals(abortedChunks)
+        && tryCompactArchive(deleted)) {
       compactedChunks = deleted;
       // The current snapshot links the files that the compaction has replaced.
       truncatedChunks = Set.of();
     }
     // JRaft deletes the entries that a snapshot covers only at the next request for one.
-    if (!deleted.equals(truncatedChunks) && trySaveSnapshot() && trySaveSnapshot()) {
+    if (!deleted.equals(truncatedChunks)
+        && hasRoomInLevelZero()
+        && trySaveSnapshot()
+        && trySaveSnapshot()) {
       truncatedChunks = deleted;
     }
   }
 
+  private boolean hasRoomInLevelZero() {
+    return store.countLevelZeroFiles() < MAX_LEVEL_ZERO_FILE_COUNT;
+  }
+
   /** Returns false if the disk lacks room to rewrite the data that shares files with the chunks. */
-  private boolean tryCompactArchive(Set<DeletedChunks> ranges) {
+  private boolean tryCompactArchive(Set<DeletedChunks> deleted) {
+    Set<DeletedChunks> ranges = Sets.difference(deleted, compactedChunks);
     long deadBytes = ranges.stream().filter(this::isEmpty).mapToLong(this::estimateFileBytes).sum();
     long liveBytes = store.estimateFileBytes(new byte[] {0}, new byte[] {-1}) - deadBytes;
     if (disks.readOwnFreeBytes() < Math.min(2 * liveBytes, MAX_COMPACTION_BYTES)) {
       return false;
     }
     for (DeletedChunks range : ranges) {
-      if (estimateFileBytes(range) > 0) {
-        store.compactRange(range.getStartKey(), range.getEndKey());
+      if (estimateFileBytes(range) > 0
+          && !store.tryCompactRange(range.getStartKey(), range.getEndKey())) {
+        abortedChunks = deleted;
+        return false;
       }
     }
     return true;

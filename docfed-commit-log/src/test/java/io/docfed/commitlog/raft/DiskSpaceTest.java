@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import static io.docfed.commitlog.raft.TestLogCluster.MEMBER_COUNT;
 import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,40 @@ class DiskSpaceTest {
   }
 
   @Test
+  void archiveIsNotCompactedWhileTheDiskIsNearlyFull() {
+    ImportChunkId keptId = new ImportChunkId("kept", "east", 0);
+    log.uploadImportChunk(keptId, chunk, NO_DEADLINE);
+    var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
+    File archive = new File(cluster.getDirectory(0).toFile(), "archive");
+    AtomicInteger throttleReadCount = new AtomicInteger();
+    cluster
+        .getNode(0)
+        .getMemberDisks()
+        .setFreeBytesSupplier(
+            () -> {
+              if (Thread.currentThread().getName().equals("compaction-throttle")) {
+                throttleReadCount.incrementAndGet();
+              }
+              return MEBIBYTE;
+            });
+    // The throttle has acted on its first reading when it takes the second.
+    waitUntil(() -> throttleReadCount.get() >= 2);
+
+    // Each deletion flushes one file. RocksDB would compact at 4 files.
+    int initialFileCount = countTableFiles(archive);
+    for (int count = 1; count <= 6; count++) {
+      assertThat(log.abandonImport("refused-" + count, NO_DEADLINE)).isZero();
+      int expectedFileCount = initialFileCount + count;
+      waitUntil(() -> countTableFiles(archive) >= expectedFileCount);
+    }
+
+    // Above the reclaimer's limit, so only an automatic compaction can merge the files.
+    setFreeMebibytes(0, 4096);
+    waitUntil(() -> countTableFiles(archive) < 4);
+    assertThat(log.readImportChunk(keptId, NO_DEADLINE)).isEqualTo(chunk);
+  }
+
+  @Test
   void uploadIsRefusedIfAFollowerIsFull() {
     setFreeMebibytes((cluster.waitForLeader() + 1) % MEMBER_COUNT, 10);
     ImportChunkId id = new ImportChunkId("import", "east", 0);
@@ -146,6 +182,10 @@ class DiskSpaceTest {
 
   private void setFreeMebibytes(int index, long count) {
     cluster.getNode(index).getMemberDisks().setFreeBytesSupplier(() -> count * MEBIBYTE);
+  }
+
+  private static int countTableFiles(File directory) {
+    return requireNonNull(directory.list((_, name) -> name.endsWith(".sst"))).length;
   }
 
   /** Tolerates files that are deleted concurrently. */
