@@ -90,6 +90,45 @@ class AmendmentResourcesTest extends ClusterTestBase {
   }
 
   @Test
+  void amendmentOfStoredItemsBeyondTheMemoryLimitGetsAFinalRefusal() throws IOException {
+    admin.post("/v1/amendments", formatInsert(9, 12, 1_000_000)).getOk();
+    ApiClient small =
+        new ApiClient(cluster.startServer("{memory_budget_mib: 16}"), TestCluster.ADMIN_TOKEN);
+    String delete =
+        """
+        {"amendment_id": "delete-9", "type": "orders", "id": 9,
+         "delete": {"lines": [10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21]}}""";
+
+    small.post("/v1/amendments", delete).assertError(ErrorCode.LIMIT_EXCEEDED, "memory limit");
+    admin.post("/v1/amendments", delete).getOk();
+  }
+
+  @Test
+  void resendOfACommittedAmendmentSucceedsBeyondTheMemoryLimit() throws IOException {
+    admin.post("/v1/amendments", formatInsert(11, 12, 1_000_000)).getOk();
+    String upsert =
+        formatInsert(11, 12, 1)
+            .replace("insert", "upsert")
+            .replace(",\"product\":\"p\",\"price\":1", ",\"price\":2");
+    var first = admin.post("/v1/amendments", upsert).getOk();
+    ApiClient small =
+        new ApiClient(cluster.startServer("{memory_budget_mib: 16}"), TestCluster.ADMIN_TOKEN);
+
+    assertThat(small.post("/v1/amendments", upsert).getOk()).isEqualTo(first);
+  }
+
+  @Test
+  void bodyBeyondTheMemoryLimitGetsAFinalRefusal() throws IOException {
+    ApiClient small =
+        new ApiClient(cluster.startServer("{memory_budget_mib: 16}"), TestCluster.ADMIN_TOKEN);
+
+    small
+        .post("/v1/amendments", formatInsert(10, 12, 1_000_000))
+        .assertError(ErrorCode.LIMIT_EXCEEDED, "memory limit");
+    admin.post("/v1/amendments", formatInsert(10, 12, 1_000_000)).getOk();
+  }
+
+  @Test
   void historyAndPreviewMayBeLargerThanTheBudget() throws IOException {
     admin.post("/v1/amendments", formatInsert(7, 300, 50_000)).getOk();
     ApiClient small =

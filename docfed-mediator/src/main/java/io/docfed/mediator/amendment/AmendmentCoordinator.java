@@ -82,6 +82,15 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
+  /** A body, which may be valid, exceeds this mediator's memory limit while it is parsed. */
+  private static final class BodyMemoryLimitException extends DocfedException {
+    private static final long serialVersionUID = 1;
+
+    BodyMemoryLimitException(DocfedException cause) {
+      super(cause.getCode(), cause.getMessage(), cause);
+    }
+  }
+
   private interface RequestHandler<T> {
     /** The bytes are the whole body if it is small, and else null. */
     T handle(AmendmentRequest request, byte @Nullable [] bytes) throws IOException;
@@ -146,10 +155,7 @@ public final class AmendmentCoordinator implements AmendmentService {
           Principal principal = forwarded.principal();
           try (Ticket ticket = admission.createAmendmentTicket(principal.name());
               AmendmentRequest request =
-                  new RequestParser(
-                          schema,
-                          documents,
-                          byteCount -> changeAmendmentMemory(ticket::changeMemory, byteCount))
+                  new RequestParser(schema, documents, ticket::changeMemory)
                       .parse(new ByteArrayInputStream(forwarded.body()), principal.name())) {
             PolicyGuard guard = getGuard(principal);
             SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
@@ -170,16 +176,17 @@ public final class AmendmentCoordinator implements AmendmentService {
   public AmendmentOutcome amend(
       InputStream body, Principal principal, StartListener listener, LongConsumer memoryBudget)
       throws IOException {
-    LongConsumer memory = byteCount -> changeAmendmentMemory(memoryBudget, byteCount);
-    RequestParser parser = new RequestParser(schema, documents, memory);
+    RequestParser parser = new RequestParser(schema, documents, memoryBudget);
     try {
       return handleBody(
           body,
           parser,
           principal,
-          memory,
+          byteCount -> changeBodyMemory(memoryBudget, byteCount),
           Deadline.createUnlimited(),
           (request, bytes) -> submitRequest(request, bytes, principal, listener));
+    } catch (BodyMemoryLimitException e) {
+      return refuseOversizedBody(parser.getAmendmentId(), e);
     } catch (DocfedException e) {
       return e.getCode() == ErrorCode.OVERLOADED
           ? new AmendmentOutcome.Aborted(e)
@@ -187,15 +194,34 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
   }
 
-  /**
-   * Throws only OVERLOADED, because a mediator with more memory may have committed the same body.
-   */
-  private static void changeAmendmentMemory(LongConsumer memoryBudget, long byteCount) {
+  private static void changeBodyMemory(LongConsumer memoryBudget, long byteCount) {
     try {
       memoryBudget.accept(byteCount);
     } catch (DocfedException e) {
-      throw new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e);
+      throw e.getCode() == ErrorCode.LIMIT_EXCEEDED ? new BodyMemoryLimitException(e) : e;
     }
+  }
+
+  /**
+   * A mediator with more memory may have committed the same body, so the refusal is final only once
+   * the log has aborted the id. Otherwise it is OVERLOADED, which says nothing about other
+   * attempts.
+   */
+  private AmendmentOutcome refuseOversizedBody(
+      @Nullable String amendmentId, DocfedException error) {
+    String reason = "amendment_id was not read before the limit: send it as the first field";
+    if (amendmentId != null) {
+      AmendmentOutcome status = getStatus(amendmentId);
+      if (status instanceof AmendmentOutcome.Aborted) {
+        return new AmendmentOutcome.Aborted(error);
+      }
+      reason =
+          status instanceof AmendmentOutcome.Committed
+              ? "its amendment_id has committed, but the bodies cannot be compared"
+              : "the outcome of its amendment_id is unknown: retry later";
+    }
+    return new AmendmentOutcome.Aborted(
+        new DocfedException(ErrorCode.OVERLOADED, error.getMessage() + "; " + reason, error));
   }
 
   /**

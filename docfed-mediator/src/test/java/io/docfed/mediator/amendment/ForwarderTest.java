@@ -96,7 +96,7 @@ class ForwarderTest extends AmendmentFixture {
       stepListener = _ -> reservedBytes.add(admission.getReservedBytes());
 
       assertThat(describeRefusal(forwardDelete(owner, 12_000)))
-          .startsWith("OVERLOADED")
+          .startsWith("LIMIT_EXCEEDED")
           .contains("memory limit");
       assertThat(forwardDelete(owner, 5000)).isInstanceOf(AmendmentOutcome.Committed.class);
 
