@@ -4,7 +4,7 @@
 
 **Found by** a model tester of the fixes to reads.
 
-**How it shows.** Two read-only partitions hold order 7, which the row filter `status <> 'SECRET'` hides in both. Its lookup gets 502, and that of an absent id no rows, so the user learns the id. The user's listings fail too, unless the sources evaluate the whole row filter. The previous release does the same.
+**How it shows.** Two read-only partitions hold order 7, which the row filter `status <> 'SECRET'` hides in both. Its lookup gets 502, and that of an absent id no rows, so the user learns the id. The user's listings fail too, unless the sources evaluate the whole row filter. The previous release does the same. Amendments, previews and histories of the id get 502 instead of 404 with any row filter, also if the other partition is managed, because they ask every partition about a hidden id.
 
 **Cause.** The [earlier fix](hidden-shared-id-fails-lookup.md) changed only the mediator's comparison. Each read-only node also compares its ids with the other partitions, at least ten seconds apart. `IdConflicts.checkResult` then fails every subquery that returns such an id, before the mediator has applied the row filter.
 

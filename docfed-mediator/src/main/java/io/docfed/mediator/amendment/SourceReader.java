@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.docfed.mediator.amendment.PageFetcher.Page;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
@@ -134,20 +136,23 @@ final class SourceReader {
 
   private @Nullable StoredHeader fetchHeader() {
     prefetchItems(source -> source.getHeaderSelection().isEmpty());
-    List<Row> headers = findRootRows();
+    List<Row> headers = findPartRows(federation.getRootGroup());
     if (headers.isEmpty()) {
       return null;
     }
     Set<Source> sourcesWithoutRow = new HashSet<>();
     for (ViewGroup group : Iterables.skip(router.getHeaderGroups(), 1)) {
-      Row part = findHeaderPart(group);
-      if (part != null) {
-        headers =
-            headers.stream()
-                .map(new AmendmentRequest.Patch(group.fields(), part)::applyTo)
-                .toList();
-      } else {
+      List<Row> parts = findPartRows(group);
+      if (parts.isEmpty()) {
         sourcesWithoutRow.addAll(group.sources());
+      } else {
+        headers =
+            Lists.cartesianProduct(headers, parts).stream()
+                .map(
+                    pair ->
+                        new AmendmentRequest.Patch(group.fields(), pair.getLast())
+                            .applyTo(pair.getFirst()))
+                .toList();
       }
     }
     sourcesWithoutRow.removeAll(federation.getRootGroup().sources());
@@ -156,25 +161,24 @@ final class SourceReader {
   }
 
   /**
-   * Returns the root part of the header, or several if read-only partitions share the id. An owner
-   * can reuse the id of any other partition's document, so a read-only row counts only once all
-   * partitions have answered. The id's other rows belong to a managed partition's document.
+   * Returns the group's part of the header, or several if read-only partitions share the id. An
+   * owner can reuse the id of any other partition's document, so a read-only row counts only once
+   * all partitions have answered. The id's other rows belong to a managed partition's document.
    */
-  private List<Row> findRootRows() {
-    ViewGroup root = federation.getRootGroup();
-    Row row = findHeaderPart(root);
+  private List<Row> findPartRows(ViewGroup group) {
+    Row row = findHeaderPart(group);
     if (row == null) {
       return List.of();
     }
-    Source holder = HeaderLocator.findHolder(root, row);
+    Source holder = HeaderLocator.findHolder(group, row);
     if (holder == null || !holder.readOnly()) {
       return List.of(row);
     }
     SourceCalls<Page> readOnlyCalls =
-        fetchFirstRows(List.of(root), source -> source.readOnly() && !source.equals(holder));
+        fetchFirstRows(List.of(group), source -> source.readOnly() && !source.equals(holder));
     List<Source> managedSources =
-        root.sources().stream().filter(source -> !source.readOnly()).toList();
-    Row managedRow = managedSources.isEmpty() ? null : querySources(root, managedSources);
+        group.sources().stream().filter(source -> !source.readOnly()).toList();
+    Row managedRow = managedSources.isEmpty() ? null : querySources(group, managedSources);
     if (managedRow != null) {
       return List.of(managedRow);
     }
@@ -224,10 +228,17 @@ final class SourceReader {
       ViewGroup group = federation.getGroup(field);
       if (!router.getHeaderGroups().contains(group) && !omittedFields.contains(field)) {
         omittedFields.addAll(group.fields());
-        for (Page page : fetchFirstRows(List.of(group), _ -> true).awaitAll()) {
-          for (Row row : page.decodeRows()) {
-            values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
-          }
+        List<Row> rows =
+            fetchFirstRows(List.of(group), _ -> true).awaitAll().stream()
+                .flatMap(page -> page.decodeRows().stream())
+                .toList();
+        if (rows.size() > 1) {
+          throw new DocfedException(
+              ErrorCode.SOURCE_ERROR,
+              "two read-only sources hold the field %s of one document".formatted(field.name()));
+        }
+        for (Row row : rows) {
+          values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
         }
       }
     }

@@ -1,26 +1,15 @@
 package io.docfed.mediator.amendment;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
-import io.docfed.mediator.access.Role;
-import io.docfed.model.DocfedException;
-import io.docfed.model.config.FederationLoader;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The owner of a read-only partition reuses the id of another partition's document. */
-class SharedHeaderTest extends AmendmentFixture {
-  private static final DocumentId ID = DocumentId.of(1);
-  private static final ChangeFormat FORMAT = new ChangeFormat(0, 10, false);
-  private static final String SET_NOTE = "'set': {'note': 'overwritten'}";
+class SharedHeaderTest extends SharedIdFixture {
   private static final String CREATE = "'create': {'region': 'N', 'note': 'secret'}";
 
   /**
@@ -28,8 +17,7 @@ class SharedHeaderTest extends AmendmentFixture {
    */
   SharedHeaderTest() {
     super(
-        FederationLoader.parse(
-            """
+        """
             document: orders
             identity: {order_id: BIGINT}
             fields: {region: VARCHAR, note: "VARCHAR?"}
@@ -38,7 +26,7 @@ class SharedHeaderTest extends AmendmentFixture {
               far: {view: "SELECT order_id, region FROM orders WHERE region = 'F'", read_only: true}
               north: {view: "SELECT order_id, region FROM orders WHERE region = 'N'"}
               notes: {view: "SELECT order_id, note FROM orders"}
-            """));
+            """);
   }
 
   @Test
@@ -84,37 +72,6 @@ class SharedHeaderTest extends AmendmentFixture {
   }
 
   private void publishHeader(String sourceName, String region) {
-    sources.publishRow(
-        federation.getShard(federation.findSource(sourceName), ID),
-        ID,
-        federation.getSchema().getHeader(),
-        Row.of(0L, region));
-  }
-
-  /** Returns the responses to a history, a preview and an amendment of the region's officer. */
-  private List<String> sendRequestsAs(String region) throws IOException {
-    Principal user =
-        new Principal("ann", Role.OFFICER, new AccessPolicy("region = '" + region + "'", Set.of()));
-    String body = createBody("by-" + region, SET_NOTE);
-    return List.of(
-        describeResponse(
-            output -> coordinator.writeHistory(ID, Long.MAX_VALUE, 10, FORMAT, user, output)),
-        describeResponse(
-            output -> coordinator.writePreview(toStream(body), FORMAT, user, (_, _) -> {}, output)),
-        describeRefusal(send(coordinator, body, user)));
-  }
-
-  private interface ResponseWriter {
-    void writeResponse(ByteArrayOutputStream output) throws IOException;
-  }
-
-  private static String describeResponse(ResponseWriter writer) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try {
-      writer.writeResponse(output);
-      return output.toString(UTF_8);
-    } catch (DocfedException e) {
-      return e.getCode() + ": " + e.getMessage();
-    }
+    publishRow(sourceName, Row.of(0L, region));
   }
 }
