@@ -1,7 +1,10 @@
 package io.docfed.store.mongodb;
 
 import com.mongodb.MongoBulkWriteException;
+import com.mongodb.MongoServerException;
 import com.mongodb.client.ClientSession;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.source.store.ConstraintValue;
 import java.util.ArrayList;
@@ -12,6 +15,8 @@ import java.util.List;
  * decide.
  */
 final class ChangeTrial {
+  private static final int LOCK_TIMEOUT_CODE = 24;
+
   private ChangeTrial() {}
 
   /**
@@ -45,7 +50,26 @@ final class ChangeTrial {
           values.addAll(indexes.listEnteredValues(change));
         }
       }
+    } catch (MongoServerException e) {
+      if (!isCollectionBusy(e)) {
+        throw e;
+      }
+      // The server has aborted the transaction, so the store need not be opened again.
+      throw new DocfedException(
+          ErrorCode.OVERLOADED,
+          "source %s: another session of its database locks or alters a collection"
+              .formatted(database.getSource()));
     }
     return values;
+  }
+
+  /**
+   * Returns whether DDL, such as an index build, has failed a transaction. Only the message tells a
+   * changed catalog from a conflict with an abandoned transaction.
+   */
+  static boolean isCollectionBusy(MongoServerException error) {
+    return error.getCode() == LOCK_TIMEOUT_CODE
+        || (Database.isTransient(error)
+            && String.valueOf(error.getMessage()).contains("catalog changes"));
   }
 }

@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.mongodb.MongoServerException;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
+import com.mongodb.client.model.Indexes;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -162,6 +165,35 @@ class ManagedWriteTest extends PaymentsFixture {
     try (Store store = openStore(false)) {
       store.checkChanges(changes);
       store.checkConnection();
+    }
+  }
+
+  @Test
+  void staysOpenAfterATrialThatMeetsALockedCollection() {
+    List<DocumentChange> changes = List.of(createChange(1, 0L));
+    try (Store store = openStore(false)) {
+      // 24 is LockTimeout.
+      setFailPoint("failCommand", "{times: 1}", "failCommands: ['insert'], errorCode: 24");
+      assertFails(() -> store.checkChanges(changes), ErrorCode.OVERLOADED, "locks or alters");
+      store.checkConnection();
+      store.checkChanges(changes);
+    }
+  }
+
+  @Test
+  void recognizesTheErrorOfATransactionThatAnIndexBuildOvertakes() {
+    insert("{id: 1, number: 1, status: 'U', amount: 1}");
+    try (Database other =
+            new Database(server.createShard(createSource(false), database, Map.of()).source());
+        ClientSession session = other.getClient().startSession()) {
+      session.startTransaction();
+      other.getCollection("unrelated").find(session).first();
+      payments.createIndex(Indexes.ascending("amount"));
+      assertThatThrownBy(
+              () -> other.getCollection("payments").insertOne(session, new BsonDocument()))
+          .isInstanceOfSatisfying(
+              MongoServerException.class,
+              e -> assertThat(ChangeTrial.isCollectionBusy(e)).isTrue());
     }
   }
 
