@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.entity.RaftOutter;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -77,6 +78,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   private final DiskMonitor monitor;
   private final NodeCallbacks owner;
   private long bytesSinceSnapshot;
+  private boolean hasFollowedLeader;
   private volatile @Nullable Leadership leadership;
   private volatile RecoveryGate.LogEnd snapshotEnd = RecoveryGate.LogEnd.EMPTY;
 
@@ -172,12 +174,23 @@ final class RaftStateMachine extends StateMachineAdapter {
         stateMachine.reload();
         LOG.info("Loaded a snapshot up to commit {}", getArchive().getLastCommit(null));
       }
+      // JRaft closes the reader of the snapshot that it loads at the start, but not that of a
+      // leader's snapshot, whose files would stay. A second close would delete a snapshot in use.
+      if (hasFollowedLeader) {
+        reader.close();
+      }
     } catch (IOException | UncheckedIOException e) {
       owner.stopOnFailure(e);
       return false;
     }
     snapshotEnd = new RecoveryGate.LogEnd(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     return true;
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext context) {
+    super.onStartFollowing(context);
+    hasFollowedLeader = true;
   }
 
   @Override

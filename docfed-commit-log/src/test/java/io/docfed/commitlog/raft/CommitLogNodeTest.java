@@ -3,6 +3,7 @@ package io.docfed.commitlog.raft;
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.TestAmendments.createDeadline;
 import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +34,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Transport;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -206,6 +208,36 @@ class CommitLogNodeTest {
     assertThat(commit.changes())
         .map(change -> change.change().rows().getFirst().after().get(1))
         .containsExactlyElementsOf(texts);
+  }
+
+  @Test
+  void installedSnapshotIsKeptOnlyUntilTheNextOne() throws IOException {
+    int leaderIndex = cluster.waitForLeader();
+    int emptiedIndex = (leaderIndex + 1) % 3;
+    cluster.stopNode(emptiedIndex);
+    cluster.eraseNode(emptiedIndex);
+    appendLargeEntries(50);
+    waitUntilCompacted(cluster.getNode(leaderIndex));
+    waitUntilCompacted(cluster.getNode((leaderIndex + 2) % 3));
+    cluster.startNode(emptiedIndex);
+    waitUntil(cluster.getNode(emptiedIndex)::isReady);
+    List<String> installedNames = listSnapshotNames(emptiedIndex);
+    assertThat(installedNames).isNotEmpty();
+
+    appendLargeEntries(50);
+    waitUntil(() -> Collections.disjoint(listSnapshotNames(emptiedIndex), installedNames));
+
+    cluster.stopNode(emptiedIndex);
+    cluster.startNode(emptiedIndex);
+    waitUntil(cluster.getNode(emptiedIndex)::isReady);
+    assertThat(listSnapshotNames(emptiedIndex)).isNotEmpty();
+  }
+
+  private List<String> listSnapshotNames(int memberIndex) {
+    File directory = new File(MemberOptions.getSnapshotUri(cluster.getDirectory(memberIndex)));
+    return List.of(
+        requireNonNull(
+            directory.list((_, name) -> name.startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))));
   }
 
   @Test
