@@ -113,7 +113,12 @@ public final class CommitLogNode implements AutoCloseable {
 
       RecoveryGate gate = new RecoveryGate();
       RaftNetwork network =
-          new RaftNetwork(peers, gate, storage.getDiskMonitor(), this::verifySnapshot);
+          new RaftNetwork(
+              peers,
+              gate,
+              storage.getDiskMonitor(),
+              storage.getElectionHold(),
+              this::verifySnapshot);
       RaftStateMachine stateMachine =
           new RaftStateMachine(
               store, snapshotIntervalBytes, storage.getDiskMonitor(), createOwner(network));
@@ -121,7 +126,7 @@ public final class CommitLogNode implements AutoCloseable {
       options.setServiceFactory(storage);
       options.setFsm(stateMachine);
       closers.push(this::stopRaft);
-      if (!node.init(options)) {
+      if (!TicklessTimerFactory.initializeNode(node, options, storage.getElectionHold())) {
         IOException cause = failure.getNow(null);
         throw new IOException(
             cause == null

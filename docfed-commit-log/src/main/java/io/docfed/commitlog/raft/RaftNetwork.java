@@ -31,6 +31,7 @@ import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -51,6 +52,7 @@ final class RaftNetwork {
   private final Map<String, Peer> peers;
   private final RecoveryGate gate;
   private final DiskMonitor monitor;
+  private final ElectionHold electionHold;
   private final LongPredicate snapshotVerifier;
   private final AtomicInteger pendingInstallCount = new AtomicInteger();
 
@@ -62,7 +64,12 @@ final class RaftNetwork {
 
   @VisibleForTesting
   RaftNetwork(Map<String, Peer> peers, RecoveryGate gate) {
-    this(peers, gate, new DiskMonitor(System::nanoTime), _ -> true);
+    this(
+        peers,
+        gate,
+        new DiskMonitor(System::nanoTime),
+        new ElectionHold(System::nanoTime),
+        _ -> true);
   }
 
   /** The verifier returns whether the snapshot that ends at a Raft index is intact. */
@@ -70,7 +77,9 @@ final class RaftNetwork {
       Map<String, Peer> peers,
       RecoveryGate gate,
       DiskMonitor monitor,
+      ElectionHold electionHold,
       LongPredicate snapshotVerifier) {
+    this.electionHold = electionHold;
     this.monitor = monitor;
     this.snapshotVerifier = snapshotVerifier;
     this.peers = peers;
@@ -95,9 +104,31 @@ final class RaftNetwork {
           .daemon()
           .name("snapshot-verifier")
           .start(() -> sendSnapshot(memberName, install, callback, timeoutMillis));
+    } else if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      sendVoteRequest(memberName, vote, callback);
     } else {
       sendMessage(memberName, request, callback, timeoutMillis);
     }
+  }
+
+  /** The candidate waits for a majority's answers, each of which may follow slow saves. */
+  private void sendVoteRequest(
+      String memberName, RequestVoteRequest request, InvokeCallback callback) {
+    electionHold.beginVoteRequest(request.getTerm(), (peers.size() + 1) / 2);
+    InvokeCallback recordingCallback =
+        new InvokeCallback() {
+          @Override
+          public void complete(@Nullable Object response, @Nullable Throwable failure) {
+            electionHold.endVoteRequest(request.getTerm(), failure == null);
+            callback.complete(response, failure);
+          }
+
+          @Override
+          public Executor executor() {
+            return callback.executor();
+          }
+        };
+    sendMessage(memberName, request, recordingCallback, ElectionHold.MAX_WAIT.toMillis());
   }
 
   /** Verifies the snapshot first, so that damage stops its holder and not its receiver. */
@@ -207,7 +238,9 @@ final class RaftNetwork {
                   .build();
           case AppendEntriesRequest request -> {
             checkLeader(request.getTerm());
-            yield node.handleAppendEntriesRequest(request, done);
+            Message answer = node.handleAppendEntriesRequest(request, done);
+            electionHold.recordLeader(request.getTerm());
+            yield answer;
           }
           case InstallSnapshotRequest request -> {
             checkLeader(request.getTerm());

@@ -33,6 +33,7 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
 
   private final Consumer<Throwable> failureListener;
   private final DiskMonitor monitor = new DiskMonitor(System::nanoTime);
+  private final ElectionHold electionHold = new ElectionHold(System::nanoTime);
   private volatile long term;
   private volatile boolean isLogOpen;
   private @Nullable LogStorage log;
@@ -44,6 +45,10 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
 
   DiskMonitor getDiskMonitor() {
     return monitor;
+  }
+
+  ElectionHold getElectionHold() {
+    return electionHold;
   }
 
   /** Returns the current term. It rises before the member votes or accepts entries in a new one. */
@@ -160,13 +165,18 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
       @Override
       public boolean setTerm(long newTerm) {
         term = newTerm;
-        return super.setTerm(newTerm);
+        return electionHold.runSave(newTerm, () -> super.setTerm(newTerm));
+      }
+
+      @Override
+      public boolean setVotedFor(PeerId candidate) {
+        return electionHold.runSave(term, () -> super.setVotedFor(candidate));
       }
 
       @Override
       public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
         term = newTerm;
-        return super.setTermAndVotedFor(newTerm, candidate);
+        return electionHold.runSave(newTerm, () -> super.setTermAndVotedFor(newTerm, candidate));
       }
     };
   }

@@ -1,5 +1,7 @@
 package io.docfed.commitlog.raft;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.DefaultTimer;
@@ -13,6 +15,24 @@ import java.util.concurrent.TimeUnit;
 @SPI(priority = 1)
 public final class TicklessTimerFactory extends DefaultRaftTimerFactory {
   private static final Timer SHARED_TIMER = new DefaultTimer(4, "raft-timer-");
+
+  /** JRaft has one factory for all nodes of a process, and passes it no options. */
+  private static final ScopedValue<ElectionHold> ELECTION_HOLD = ScopedValue.newInstance();
+
+  /** Initializes the node with election and vote timers that respect the hold. */
+  static boolean initializeNode(NodeImpl node, NodeOptions options, ElectionHold hold) {
+    return ScopedValue.where(ELECTION_HOLD, hold).call(() -> node.init(options));
+  }
+
+  @Override
+  public Timer getElectionTimer(boolean shared, String name) {
+    return new HeldTimer(createTimer(name), ELECTION_HOLD.get());
+  }
+
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    return getElectionTimer(shared, name);
+  }
 
   @Override
   public Timer createTimer(String name) {

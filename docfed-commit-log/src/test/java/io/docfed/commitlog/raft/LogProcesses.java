@@ -15,12 +15,14 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -128,6 +130,33 @@ final class LogProcesses implements AutoCloseable {
     } catch (IOException _) {
       // A thread ended during the scan.
       return false;
+    }
+  }
+
+  /** Delays each fsync of the node until it exits. Returns false if strace cannot attach to it. */
+  boolean delayFsyncs(int index, Duration delay) {
+    Process tracer;
+    try {
+      tracer =
+          new ProcessBuilder(
+                  "strace",
+                  "--follow-forks",
+                  "--output=/dev/null",
+                  "--trace=fsync,fdatasync",
+                  "--inject=fsync,fdatasync:delay_exit=" + TimeUnit.MICROSECONDS.convert(delay),
+                  "--attach=" + processes[index].pid())
+              .redirectError(root.resolve(index + ".strace").toFile())
+              .start();
+    } catch (IOException _) {
+      return false;
+    }
+    // strace prints its first line once it has attached to all threads, or has failed.
+    TestLogCluster.waitUntil(() -> root.resolve(index + ".strace").toFile().length() > 0);
+    try {
+      return tracer.isAlive()
+          && Files.readString(root.resolve(index + ".strace")).contains(" attached");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -3,11 +3,13 @@ package io.docfed.commitlog.raft;
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.TestAmendments.createDeadline;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.change.Snapshot;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -19,6 +21,24 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class ProcessFaultTest {
   @TempDir Path root;
+
+  /** An election's six fsyncs take longer than the longest vote timeout, which is 4.4 s. */
+  @Test
+  void electsALeaderAlthoughEveryFsyncIsSlow() throws Exception {
+    try (LogProcesses cluster = new LogProcesses(root)) {
+      cluster.startAll();
+      CommitLog log = cluster.connect();
+      long firstNumber = commitUpdate(log, "before", 1, "east");
+      for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
+        assumeTrue(cluster.delayFsyncs(i, Duration.ofSeconds(1)), "strace cannot attach");
+      }
+      int oldLeader = cluster.waitForLeader();
+      cluster.killNode(oldLeader);
+
+      assertThat(cluster.waitForLeader()).isNotEqualTo(oldLeader);
+      assertThat(commitUpdate(log, "after", 1, "east")).isEqualTo(firstNumber + 1);
+    }
+  }
 
   @Test
   void pausedAndDeposedLeaderServesNoStaleReadAndKilledNodesLoseNothing() throws Exception {
