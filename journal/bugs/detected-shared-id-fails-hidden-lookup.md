@@ -12,6 +12,9 @@
 
 - Skip the node's check for users with a row filter. The mediator compares only headers, and only those of reachable partitions, so another document's items could join a visible one. That is worse than the disclosure.
 - Skip it only for the row filter's own subqueries. The listing that supplies their candidates would still fail.
+- Skip it for such users, except in the mediator's comparison of the visible ids. That comparison asks only for headers, and only if a header group has several sources. The node also finds items without a header, and rows in the wrong shard. These can decide an `EXISTS` and never be fetched, so the answer would be silently wrong.
+- Fail every subquery of such a user while the node knows a conflict, so that an absent id fails too. One row of an owner would then stop all restricted users. The node would also have to learn who asks.
+- Let the mediator catch the error, and repeat the query without the id if it is hidden. The error omits the id, and the node refuses the fetch that the row filter needs, so this is a protocol change too.
 - Return the conflicting ids with each result, and let the mediator fail if one is visible. This is the right fix. It changes the protocol, and every operator that consumes a result.
 
 **Test.** The script `detected-shared-id-fails-hidden-lookup`, which showed the bug in three of three runs.

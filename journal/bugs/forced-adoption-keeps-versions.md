@@ -12,4 +12,4 @@
 
 **Test.** `LaterAdoptionTest.forcedAdoptionRaisesEveryVersion`, which failed before the fix.
 
-**Cost.** One version write for each document of the shard, which updates none of the owner's PostgreSQL rows. With 200,000 documents on a busy machine, a node that was killed after 32,768 of them was ready 42 s after its restart. Clients must read their documents again. A forced adoption of a source without the header's first field changes no version, because another source stores it.
+**Cost.** One version write for each document of the shard, which updates none of the owner's PostgreSQL rows. With 200,000 documents on a busy machine, a node that was killed after 32,768 of them was ready 42 s after its restart. Clients must read their documents again. A source without the header's first field stores no versions, and has [its own fix](forced-adoption-of-other-source-keeps-versions.md).

@@ -18,6 +18,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Routes;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.VersionFloor;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.client.ViewRegistry;
 import java.io.IOException;
@@ -63,7 +64,12 @@ public final class Mediator implements AutoCloseable {
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
-    readers = new FederatedReaderFactory(federation, reader, sources.views());
+    readers =
+        new FederatedReaderFactory(
+            federation,
+            reader,
+            sources.views(),
+            snapshot -> VersionFloor.find(commitLog, snapshot));
     SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
     engine =
         new QueryEngine(

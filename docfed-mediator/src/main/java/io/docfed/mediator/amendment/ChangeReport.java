@@ -97,13 +97,14 @@ final class ChangeReport {
     Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
     DocumentDraft draft = context.readDraft(context.createReader(request.id(), snapshot), guard);
     draft.checkPreconditions(request, guard);
-    Row header = request.operation() instanceof AmendmentRequest.Create ? null : draft.getHeader();
+    Long version =
+        request.operation() instanceof AmendmentRequest.Create ? null : draft.getVersion();
     draft.readItems(List.of(request));
 
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
     json.writeNumberField("snapshot", snapshot.number());
-    json.writeObjectField("version", header == null ? null : header.get(Schema.VERSION_FIELD));
+    json.writeObjectField("version", version);
     PreviewSink sink = new PreviewSink(new ChangeArray(json));
     try {
       draft.previewChanges(request, guard, sink);

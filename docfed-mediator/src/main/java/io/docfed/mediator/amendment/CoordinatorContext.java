@@ -5,6 +5,7 @@ import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.source.client.VersionFloor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,12 @@ record CoordinatorContext(
   }
 
   DocumentDraft createDraft(SourceReader reader, @Nullable StoredHeader header) {
-    return new DocumentDraft(federation.getSchema(), router, reader, header);
+    return new DocumentDraft(
+        federation.getSchema(),
+        router,
+        reader,
+        header,
+        VersionFloor.find(log, log.getKnownPosition().number()));
   }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */

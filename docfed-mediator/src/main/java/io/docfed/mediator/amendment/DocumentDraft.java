@@ -36,13 +36,19 @@ final class DocumentDraft {
   private final ChangeRouter router;
   private final SourceReader reader;
   private final DocumentId id;
+  private final long versionFloor;
   private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
   private @Nullable StoredHeader stored;
   private Map<Fragment, ListMultimap<Object, Row>> items = Map.of();
 
   /** The header is null if the document does not exist. */
   DocumentDraft(
-      Schema schema, ChangeRouter router, SourceReader reader, @Nullable StoredHeader stored) {
+      Schema schema,
+      ChangeRouter router,
+      SourceReader reader,
+      @Nullable StoredHeader stored,
+      long versionFloor) {
+    this.versionFloor = versionFloor;
     this.schema = schema;
     this.router = router;
     this.reader = reader;
@@ -52,6 +58,12 @@ final class DocumentDraft {
 
   @Nullable Row getHeader() {
     return stored == null ? null : stored.row();
+  }
+
+  /** Returns the version that queries report. The header keeps the stored one, for its changes. */
+  long getVersion() {
+    return Math.max(
+        versionFloor, (Long) requireNonNull(requireNonNull(getHeader()).get(Schema.VERSION_FIELD)));
   }
 
   /**
@@ -163,12 +175,11 @@ final class DocumentDraft {
       return;
     }
     checkExists(guard);
-    Object version = requireNonNull(getHeader()).get(Schema.VERSION_FIELD);
-    if (request.expectedVersion() != null && !request.expectedVersion().equals(version)) {
+    if (request.expectedVersion() != null && request.expectedVersion() != getVersion()) {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
           "expected_version is %d, but the document's version is %s"
-              .formatted(request.expectedVersion(), version));
+              .formatted(request.expectedVersion(), getVersion()));
     }
   }
 

@@ -1,35 +1,26 @@
 package io.docfed.mediator.amendment;
 
 import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.fetch.ResultVersions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
-import io.docfed.model.subquery.Output;
-import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.Row;
-import io.docfed.model.value.RowCodec;
 import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Fills in {@code _version} for the headers of read-only sources. Those cannot store it, but the
  * other fragments of their documents can be amended, so it comes from the commit log.
  */
 public final class VersionOverlay implements SourceClient {
-  private static final Output VERSION_OUTPUT = new Output.HeaderValue(Schema.VERSION_FIELD);
-
   private final SourceClient sources;
   private final CommitLog log;
   private final List<Shard> writableShards;
@@ -87,54 +78,12 @@ public final class VersionOverlay implements SourceClient {
     return patched;
   }
 
-  private static boolean hasVersion(RowProjection projection) {
-    return projection.fields().contains(Schema.VERSION_FIELD);
-  }
-
-  @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
   private <R> R patchResult(Subquery<R> subquery, R result, CallOptions options) {
-    return (R)
-        (subquery instanceof Subquery.Find find
-            ? patchFind(find, (FindResult) result, options)
-            : patchFetch((Subquery.Fetch) subquery, (FetchResult) result, options));
-  }
-
-  private FindResult patchFind(Subquery.Find find, FindResult stored, CallOptions options) {
-    Column versions = new Column(readVersions(stored.ids(), options));
-    return new FindResult(
-        stored.ids(),
-        IntStream.range(0, stored.columns().size())
-            .mapToObj(
-                i ->
-                    find.outputs().get(i).equals(VERSION_OUTPUT)
-                        ? versions
-                        : stored.columns().get(i))
-            .toList());
-  }
-
-  private FetchResult patchFetch(Subquery.Fetch fetch, FetchResult stored, CallOptions options) {
-    long[] versions = readVersions(stored.getIds(), options);
-    FetchResult.Builder result = new FetchResult.Builder(fetch, stored.getByteCount() + 1024);
-    for (int documentIndex = 0; documentIndex < versions.length; documentIndex++) {
-      result.addDocument(stored.getIds().get(documentIndex));
-      for (int i = 0; i < fetch.projections().size(); i++) {
-        RowProjection projection = fetch.projections().get(i);
-        if (hasVersion(projection)) {
-          for (Row header : stored.readRows(documentIndex, i, projection)) {
-            RowCodec.write(
-                result.getData(),
-                projection.fields(),
-                header.with(Schema.VERSION_FIELD, versions[documentIndex]));
-          }
-        } else {
-          ByteReader block = stored.openBlock(documentIndex, i);
-          result.getData().writeBytes(block.getArray(), block.getPosition(), block.getRemaining());
-        }
-        result.endBlock(
-            stored.getRowCount(documentIndex, i), stored.getTotalCount(documentIndex, i));
-      }
-    }
-    return result.build();
+    long[] versions =
+        readVersions(
+            result instanceof FindResult found ? found.ids() : ((FetchResult) result).getIds(),
+            options);
+    return ResultVersions.replaceVersions(subquery, result, (index, _) -> versions[index]);
   }
 
   private long[] readVersions(IdList ids, CallOptions options) {

@@ -98,7 +98,8 @@ public final class ReadOnlyFetches {
         ByteBuffer encoded = ByteBuffer.allocate(first.totalLength());
         for (FetchChunkResult chunk = first; chunk.hash() == first.hash(); ) {
           if (!encoded.put(chunk.bytes()).hasRemaining()) {
-            return FetchResult.read(new ByteReader(encoded.array()));
+            return ResultVersions.applyFloor(
+                fetch, FetchResult.read(new ByteReader(encoded.array())), runner.getVersionFloor());
           }
           chunk =
               runner.runRequired(

@@ -43,6 +43,7 @@ public final class SubqueryRunner {
   private final Snapshot snapshot;
   private final ReaderOptions options;
   private final Supplier<Condition> rowFilter;
+  private final long versionFloor;
 
   private final TraceRecorder trace = new TraceRecorder();
 
@@ -78,6 +79,18 @@ public final class SubqueryRunner {
       QueryContext context,
       Snapshot snapshot,
       ReaderOptions options) {
+    this(federation, client, context, snapshot, options, 0);
+  }
+
+  /** Creates a runner whose results have no {@code _version} below {@code versionFloor}. */
+  public SubqueryRunner(
+      Federation federation,
+      SourceClient client,
+      QueryContext context,
+      Snapshot snapshot,
+      ReaderOptions options,
+      long versionFloor) {
+    this.versionFloor = versionFloor;
     this.federation = federation;
     this.client = client;
     this.context = context;
@@ -97,6 +110,10 @@ public final class SubqueryRunner {
 
   public Federation getFederation() {
     return federation;
+  }
+
+  public long getVersionFloor() {
+    return versionFloor;
   }
 
   public Snapshot getSnapshot() {
@@ -195,6 +212,12 @@ public final class SubqueryRunner {
     }
     @SuppressWarnings("unchecked") // Each call's subquery fixes the type of its result.
     List<@Nullable R> results = (List<@Nullable R>) runRound(calls);
+    for (int i = 0; i < calls.size(); i++) {
+      R result = results.get(i);
+      if (result != null) {
+        results.set(i, ResultVersions.applyFloor(calls.get(i).subquery(), result, versionFloor));
+      }
+    }
     return results;
   }
 

@@ -9,6 +9,7 @@ import io.docfed.mediator.fetch.DocumentCodec;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.fetch.SubqueryRunner;
+import io.docfed.mediator.fetch.VersionFloorCopy;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.DocumentRetainer;
@@ -24,6 +25,8 @@ import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
@@ -32,6 +35,7 @@ import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ReadOnlyReads;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -43,13 +47,11 @@ final class FederatedReader implements DocumentReader {
   private final BindJoin bindJoin;
   private final FederatedSearch sources;
   private final ViewAccess.@Nullable Session views;
-  private final DocumentSearch search;
 
   FederatedReader(BindJoin bindJoin, FederatedSearch sources, ViewAccess.@Nullable Session views) {
     this.bindJoin = bindJoin;
     this.sources = sources;
     this.views = views;
-    search = views == null ? sources : views;
     runner = bindJoin.getRunner();
   }
 
@@ -59,7 +61,7 @@ final class FederatedReader implements DocumentReader {
     RecheckedFetch fetch = createFetch(scan, condition);
     Iterator<FetchedDocument> documents =
         new DocumentIterator(
-            search.findMatches(createRequest(scan, condition, fetch.getAssembler())),
+            selectSearch(scan).findMatches(createRequest(scan, condition, fetch.getAssembler())),
             fetch,
             scan.expectedCount());
     DocumentRetainer retainer = scan.retainer();
@@ -86,7 +88,7 @@ final class FederatedReader implements DocumentReader {
   @Override
   public Iterator<AssembledDocument> fetch(
       List<DocumentId> ids, Projection projection, Expression matchedFilter) {
-    RowCopies copies = views == null ? RowCopies.NONE : views.getCopies(normalize(matchedFilter));
+    RowCopies copies = views == null ? RowCopies.NONE : getCopies(normalize(matchedFilter));
     // A read-only source may have moved a document to a partition that the filter excludes.
     RecheckedFetch fetch =
         new RecheckedFetch(matchedFilter, List.of(projection), List.of(), bindJoin, copies);
@@ -129,12 +131,13 @@ final class FederatedReader implements DocumentReader {
 
   @Override
   public long count(Expression filter) {
-    return search.count(normalize(filter));
+    return selectSearch(List.of(filter)).count(normalize(filter));
   }
 
   @Override
   public void aggregateHeaders(HeaderAggregation aggregation, ItemAggregation.Sink sink) {
-    search.aggregateHeaders(aggregation, normalize(aggregation.filter()), sink);
+    selectSearch(listReads(aggregation.filter(), aggregation.listFields()))
+        .aggregateHeaders(aggregation, normalize(aggregation.filter()), sink);
   }
 
   @Override
@@ -145,7 +148,9 @@ final class FederatedReader implements DocumentReader {
   @Override
   public void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink) {
     Condition condition = normalize(aggregation.filter());
-    if (views == null) {
+    List<Expression> reads = listReads(aggregation.filter(), aggregation.headerFields());
+    reads.addAll(aggregation.aggregates());
+    if (views == null || dependsOnVersionFloor(reads)) {
       sources.aggregateItems(aggregation, condition, sink);
     } else {
       views.aggregateItems(aggregation, condition, sink);
@@ -182,7 +187,7 @@ final class FederatedReader implements DocumentReader {
   public PlanStep explain(Scan scan) {
     Condition condition = normalize(scan.filter());
     DocumentAssembler assembler = createFetch(scan, condition).getAssembler();
-    PlanStep matches = search.explain(createRequest(scan, condition, assembler));
+    PlanStep matches = selectSearch(scan).explain(createRequest(scan, condition, assembler));
     return new PlanStep(
         "fetch",
         "order by " + scan.order(),
@@ -236,10 +241,39 @@ final class FederatedReader implements DocumentReader {
   private RecheckedFetch createFetch(
       Expression filter, List<Projection> projections, Condition condition) {
     return new RecheckedFetch(
-        filter,
-        projections,
-        condition.getHeaderFilters(),
-        bindJoin,
-        views == null ? RowCopies.NONE : views.getCopies(condition));
+        filter, projections, condition.getHeaderFilters(), bindJoin, getCopies(condition));
+  }
+
+  private RowCopies getCopies(Condition condition) {
+    return views == null
+        ? RowCopies.NONE
+        : VersionFloorCopy.wrap(views.getCopies(condition), runner.getVersionFloor());
+  }
+
+  private DocumentSearch selectSearch(Scan scan) {
+    Field orderField = scan.order().field();
+    return selectSearch(
+        listReads(scan.filter(), orderField == null ? List.of() : List.of(orderField)));
+  }
+
+  private DocumentSearch selectSearch(List<Expression> reads) {
+    return views == null || dependsOnVersionFloor(reads) ? sources : views;
+  }
+
+  /** A view would evaluate stored versions. No source has a capability for {@code _version}. */
+  private boolean dependsOnVersionFloor(List<Expression> reads) {
+    if (runner.getVersionFloor() == 0) {
+      return false;
+    }
+    Set<Field> fields = new HashSet<>();
+    reads.forEach(expression -> Projection.collectFields(expression, fields));
+    Projection.collectFields(runner.getOptions().rowFilter(), fields);
+    return fields.contains(Schema.VERSION_FIELD);
+  }
+
+  private static List<Expression> listReads(Expression filter, List<Field> headerFields) {
+    List<Expression> reads = new ArrayList<>(List.of(filter));
+    headerFields.forEach(field -> reads.add(new Expression.HeaderField(field)));
+    return reads;
   }
 }

@@ -11,7 +11,9 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.schema.Field;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.client.VersionFloor;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** Opens readers over a federation's sources, and holds what queries share. Thread-safe. */
 public final class FederatedReaderFactory implements DocumentReaderFactory {
@@ -20,6 +22,7 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   private final StatisticsCache statistics;
   private final RangeNarrower narrower = new RangeNarrower();
   private final ViewAccess views;
+  private final LongUnaryOperator versionFloors;
 
   /** Creates a factory whose readers use no materialized view. */
   public FederatedReaderFactory(Federation federation, SourceClient client) {
@@ -27,6 +30,16 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   }
 
   public FederatedReaderFactory(Federation federation, SourceClient client, ViewAccess views) {
+    this(federation, client, views, _ -> 0);
+  }
+
+  /** {@code versionFloors} maps a snapshot's number to its {@link VersionFloor}. */
+  public FederatedReaderFactory(
+      Federation federation,
+      SourceClient client,
+      ViewAccess views,
+      LongUnaryOperator versionFloors) {
+    this.versionFloors = versionFloors;
     this.views = views;
     this.federation = federation;
     this.client = client;
@@ -36,7 +49,14 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   @Override
   public DocumentReader open(QueryContext context, Snapshot snapshot, ReaderOptions options) {
     BindJoin bindJoin =
-        new BindJoin(new SubqueryRunner(federation, client, context, snapshot, options));
+        new BindJoin(
+            new SubqueryRunner(
+                federation,
+                client,
+                context,
+                snapshot,
+                options,
+                versionFloors.applyAsLong(snapshot.number())));
     FederatedSearch sources =
         new FederatedSearch(bindJoin, statistics.get(snapshot, context.getDeadline()), narrower);
     return new FederatedReader(

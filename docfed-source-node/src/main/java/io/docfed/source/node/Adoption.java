@@ -10,8 +10,10 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Selection;
+import io.docfed.source.client.VersionFloor;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
@@ -39,6 +41,9 @@ final class Adoption {
 
   /** Precedes a shard's name in the key of the log's head at its last forced adoption. */
   private static final String FORCED_PREFIX = "forced-adoption/";
+
+  /** Precedes a shard's name and the snapshot of a forced adoption that has raised the floor. */
+  private static final String FLOOR_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "raised-version-floor/";
 
   enum Result {
     ACCEPTED,
@@ -220,8 +225,23 @@ final class Adoption {
             data.versions.applyWithoutCommit(List.of(), changedSnapshot);
           }
         });
+    if (changedSnapshot >= 0 && !isForcedAdoptionPending) {
+      raiseVersionFloorOnce();
+    }
     Files.deleteIfExists(overrideFile);
     return true;
+  }
+
+  /** A source that stores versions raises those instead, in {@link AdoptedVersions}. */
+  private void raiseVersionFloorOnce() {
+    String key = FLOOR_PREFIX + shard.getName() + "/" + changedSnapshot;
+    if (!shard.source().readOnly()
+        && shard.source().views().stream()
+            .noneMatch(view -> view.fields().contains(Schema.VERSION_FIELD))
+        && !log.readMetadata(lifetime).containsKey(key)) {
+      VersionFloor.raise(log, lifetime);
+      log.putMetadata(key, new byte[1], lifetime);
+    }
   }
 
   String describeMissingValues(long commitNumber) {
