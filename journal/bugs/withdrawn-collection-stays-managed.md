@@ -18,4 +18,4 @@
 
 **Cost.** Three statements at each start, and one more property in MongoDB's state. A MongoDB collection that was withdrawn under an earlier release is not listed there, so its owner restores its validator.
 
-**Not run.** In a source with several shards, an edit can be withdrawn after only some have recorded its checksum. By the code, those keep that checksum if the collection is appended again with other rows, so it would not refuse a dump that has the earlier ones.
+**Later finds.** With several shards, a withdrawn edit [kept its checksum](withdrawn-edit-keeps-checksum.md), and a node that was still scanning [could record it](edit-recorded-after-withdrawal.md).

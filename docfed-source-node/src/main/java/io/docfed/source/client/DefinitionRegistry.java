@@ -12,6 +12,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.wire.SourceDefinition;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,7 @@ public final class DefinitionRegistry {
   /**
    * One source's entry. Its encoding is a stored format.
    *
-   * @param revision counts the source's earlier definitions
+   * @param revision counts the source's earlier definitions and withdrawn edits
    * @param generation counts those edits that changed values or versions without a commit
    * @param isFencePending whether a write that read the previous definition may still commit
    */
@@ -82,6 +83,16 @@ public final class DefinitionRegistry {
    */
   public static void replaceEntry(
       CommitLog log, Map<String, byte[]> readMetadata, Entry next, Deadline deadline) {
+    replaceEntry(log, readMetadata, next, Map.of(), deadline);
+  }
+
+  /** Makes {@code otherChanges} to the metadata if, and only if, it writes {@code next}. */
+  public static void replaceEntry(
+      CommitLog log,
+      Map<String, byte[]> readMetadata,
+      Entry next,
+      Map<String, Optional<byte[]>> otherChanges,
+      Deadline deadline) {
     String key = formatKey(next.definition().source());
     log.updateMetadata(
         metadata -> {
@@ -90,7 +101,9 @@ public final class DefinitionRegistry {
           }
           listDefinitions(metadata)
               .forEach(other -> other.checkSharedFields(next.definition().schema()));
-          return Map.of(key, Optional.of(next.encode()));
+          Map<String, Optional<byte[]>> changes = new HashMap<>(otherChanges);
+          changes.put(key, Optional.of(next.encode()));
+          return changes;
         },
         deadline);
   }

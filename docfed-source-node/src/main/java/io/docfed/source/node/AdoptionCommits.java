@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class AdoptionCommits {
   private static final String IMPORT_ID_PREFIX = "adopt-";
   private static final String FORCED_PREFIX = "forced-";
+
+  /** Ends the id of an edit's import, with the number of its {@linkplain EditAttempts attempt}. */
+  private static final Pattern ATTEMPT_SUFFIX = Pattern.compile("-attempt(\\d+)$");
 
   /** Precedes the id of each import that has committed. */
   private static final String RECORDED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adoption-commits/";
@@ -74,7 +79,9 @@ final class AdoptionCommits {
   private final NodeState state;
   private final ShardStorage storage;
   private volatile @Nullable Scan lastScan;
-  private volatile boolean isFenced;
+
+  /** The name suffix of the last attempt for which this node has committed a fence. */
+  private volatile @Nullable String fencedSuffix;
 
   AdoptionCommits(
       Schema schema, Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
@@ -112,28 +119,38 @@ final class AdoptionCommits {
    * Records this shard's values of the appended fields, the replaced constants and the newly
    * selected rows, and returns whether all shards of the source have. Every replica must refuse the
    * changes that {@link Visibility} does.
+   *
+   * @param attemptNumber see {@link EditAttempts}; null if the source has no recorded definition
    */
-  boolean tryRecordEdit(SourceDefinition inEffect, List<Shard> sourceShards, Deadline deadline) {
+  boolean tryRecordEdit(
+      SourceDefinition inEffect,
+      @Nullable Integer attemptNumber,
+      List<Shard> sourceShards,
+      Deadline deadline) {
     Source source = shard.source();
     if (source.readOnly() || !source.store().getProperties().hasExternalDatabase()) {
       return true;
     }
     SourceViews registered = SourceViews.of(inEffect.source());
     Widening widening = new Widening(registered, SourceViews.of(source));
-    return tryRecordValues("", listAppendedFields(source, registered), null, sourceShards, deadline)
+    String suffix = attemptNumber == null ? "" : "-attempt" + attemptNumber;
+    return tryRecordValues(
+            "", suffix, listAppendedFields(source, registered), null, sourceShards, deadline)
         && tryRecordValues(
             "constant-",
+            suffix,
             MappingChange.listReplacedConstants(inEffect, SourceDefinition.of(schema, source)),
             null,
             sourceShards,
             deadline)
         && (storage.call(data -> data.store.refusesUnselectedRows())
             || tryRecordValues(
-                "", widening.listAffectedFields(), widening, sourceShards, deadline));
+                "", suffix, widening.listAffectedFields(), widening, sourceShards, deadline));
   }
 
   private boolean tryRecordValues(
       String namePrefix,
+      String nameSuffix,
       List<Field> fields,
       @Nullable Widening widening,
       List<Shard> sourceShards,
@@ -147,15 +164,16 @@ final class AdoptionCommits {
     }
     String name =
         namePrefix
-            + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray()).toString();
+            + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray())
+            + nameSuffix;
     if (!isRecorded(shard, name, log.readMetadata(deadline))) {
       if (!state.isReady()) {
         return false;
       }
-      if (!isFenced) {
+      if (!nameSuffix.equals(fencedSuffix)) {
         // A change that was prepared before the edit must not commit during the scan.
         var _ = log.commitFence(deadline);
-        isFenced = true;
+        fencedSuffix = nameSuffix;
       }
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       commitChecksum(name, fields, widening, deadline);
@@ -225,14 +243,21 @@ final class AdoptionCommits {
     return output;
   }
 
-  /** Returns whether the commit's checksum covers any value but NULL. */
-  boolean recordsValues(Commit.Import commit) {
+  private boolean isWithdrawn(Commit.Import commit, Deadline deadline) {
+    Matcher suffix = ATTEMPT_SUFFIX.matcher(commit.importId());
+    return suffix.find()
+        && EditAttempts.isWithdrawn(
+            shard.source(), Integer.parseInt(suffix.group(1)), log.readMetadata(deadline));
+  }
+
+  /** Returns whether the commit's checksum still applies, and covers any value but NULL. */
+  boolean recordsValues(Commit.Import commit, Deadline deadline) {
     ByteReader manifest =
         new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
     for (int indexCount = 2 * manifest.readVarInt(); indexCount > 0; indexCount--) {
       var _ = manifest.readVarInt();
     }
-    return manifest.readSignedVarLong() != 0;
+    return manifest.readSignedVarLong() != 0 && !isWithdrawn(commit, deadline);
   }
 
   /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
@@ -262,7 +287,8 @@ final class AdoptionCommits {
       }
       widening = new Widening(before, after);
     }
-    return scanStore(data, commit.importId(), fields, widening, deadline) == checksum;
+    return scanStore(data, commit.importId(), fields, widening, deadline) == checksum
+        || isWithdrawn(commit, deadline);
   }
 
   @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.

@@ -17,6 +17,7 @@ import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionCheck {
   private final Federation federation;
   private final Shard shard;
+  private final String nodeName;
   private final CommitLog log;
   private final DefinitionFile file;
   private final ViewPoll.Client polls;
@@ -41,12 +43,14 @@ final class DefinitionCheck {
   DefinitionCheck(
       Federation federation,
       Shard shard,
+      String nodeName,
       CommitLog log,
       DefinitionFile file,
       ViewPoll.Client polls) {
     this.polls = polls;
     this.federation = federation;
     this.shard = shard;
+    this.nodeName = nodeName;
     this.log = log;
     this.file = file;
     own = polls.definition();
@@ -76,12 +80,31 @@ final class DefinitionCheck {
     }
     SourceDefinition recorded = entry.definition();
     recorded.checkFits(federation);
-    if (MappingChange.exists(recorded, own) && Files.exists(file.getForceAdoptionFile())) {
-      forceMapping(entry, metadata, deadline);
-      return false;
+    String pendingKey = formatPendingKey(entry);
+    byte[] stored = metadata.get(pendingKey);
+    SourceDefinition pending = stored == null ? null : SourceDefinition.decode(stored);
+    boolean isEdited = MappingChange.exists(recorded, own);
+    if (isEdited || (pending != null && MappingChange.exists(pending, own))) {
+      if (Files.exists(file.getForceAdoptionFile())) {
+        forceMapping(entry, metadata, deadline);
+        return false;
+      }
+      checkMapping(recorded, pending, deadline);
     }
-    checkMapping(recorded, deadline);
+    byte[] next = isEdited ? own.encode() : null;
+    if (!Arrays.equals(stored, next)) {
+      log.putMetadata(pendingKey, next, deadline);
+    }
+    file.writePending(next);
     return true;
+  }
+
+  /**
+   * A node applies commits with its own mapping before the edit is recorded. This key holds its
+   * definition until then, so that a later start compares with the columns that have those commits.
+   */
+  private String formatPendingKey(DefinitionRegistry.Entry entry) {
+    return "pending-definition/" + nodeName + "/" + entry.generation();
   }
 
   /** Uses an earlier release's copy of the federation file, as far as the log confirms it. */
@@ -101,20 +124,18 @@ final class DefinitionCheck {
         earlier.withViews(registered.views(), earlier.source().readOnly() || isUnadopted);
     FederationChange.checkSource(
         confirmed.schema(), confirmed.source(), federation, FederationChange.Nullability.WIDENED);
-    if (!Files.exists(file.getForceAdoptionFile())) {
-      checkMapping(confirmed, deadline);
+    if (MappingChange.exists(confirmed, own) && !Files.exists(file.getForceAdoptionFile())) {
+      checkMapping(confirmed, null, deadline);
     }
   }
 
-  private void checkMapping(SourceDefinition recorded, Deadline deadline) {
-    if (!MappingChange.exists(recorded, own)) {
-      return;
-    }
+  private void checkMapping(
+      SourceDefinition recorded, @Nullable SourceDefinition pending, Deadline deadline) {
     if (!recorded.getMappingOptions().equals(comparedMapping)) {
       mappingError = null;
       try {
         new MappingChange(recorded, federation.getSchema(), shard, deadline)
-            .checkKeepsValues(file.getForceAdoptionFile());
+            .checkKeepsValues(pending, file.getForceAdoptionFile());
       } catch (ConfigException e) {
         mappingError = e;
       }

@@ -268,7 +268,7 @@ final class LogFollower implements Runnable, AutoCloseable {
    */
   private boolean needsCopy(Commit.Import commit) {
     return AdoptionCommits.isAdoption(commit)
-        ? adoptionCommits.recordsValues(commit) && copier.mayCopyRows(commit.getNumber())
+        ? adoptionCommits.recordsValues(commit, lifetime) && copier.mayCopyRows(commit.getNumber())
         : commit.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
             && storage.call(data -> data.imports.findFinished(commit.importId()) == null);
   }

@@ -70,19 +70,31 @@ public final class MappingChange {
    * Throws a ConfigException if the edit changes values, and SOURCE_UNREACHABLE if the database
    * cannot tell.
    *
+   * @param pending the definition of an unrecorded edit with whose mapping the node has run, or
+   *     null. Only that mapping's columns have the amendments since then
    * @param overrideFile the {@code force-adoption} file that the error names
    */
-  public void checkKeepsValues(Path overrideFile) {
-    String difference = findDifference();
+  public void checkKeepsValues(@Nullable SourceDefinition pending, Path overrideFile) {
+    String difference = findDifference(pending);
     if (difference != null) {
       throw FederationChange.createError(
-          "the mapping of the managed source %s changes %s. To adopt the database with this mapping, stop the mediators and the source's nodes, and create the file %s"
-              .formatted(shard.source(), difference, overrideFile));
+          "the mapping of the managed source %s changes %s.%s To adopt the database with this mapping, stop the mediators and the source's nodes, and create the file %s"
+              .formatted(
+                  shard.source(),
+                  difference,
+                  pending == null
+                      ? ""
+                      : " It has applied amendments with the mapping of an unfinished edit, so keep that mapping of the existing fields.",
+                  overrideFile));
     }
   }
 
   /** Returns what the edit changes, or null if it keeps all values. */
   public @Nullable String findDifference() {
+    return findDifference(null);
+  }
+
+  private @Nullable String findDifference(@Nullable SourceDefinition pending) {
     List<FragmentMapping> before;
     List<FragmentMapping> after;
     try {
@@ -90,7 +102,7 @@ public final class MappingChange {
       after = FragmentMapping.readAll(schema, shard.source());
     } catch (DocfedException _) {
       // A store may have its own syntax.
-      return compareDatabases();
+      return compareDatabases(pending);
     }
     boolean needsScan = !hasSameOption("types") || (hasTimeZone() && !hasSameOption("time_zone"));
     for (FragmentMapping fragment : before) {
@@ -114,7 +126,7 @@ public final class MappingChange {
         needsScan |= replacesConstant || !editedField.getName().equals(field.getName());
       }
     }
-    return needsScan ? compareDatabases() : null;
+    return needsScan || pending != null ? compareDatabases(pending) : null;
   }
 
   /** Returns the fields of a managed source whose constant the edit replaces by a column. */
@@ -168,18 +180,26 @@ public final class MappingChange {
 
   /** Returns the recorded definition's shard, with the edited options for the connection. */
   public Shard createRecordedShard() {
-    Map<String, Object> options = new HashMap<>(shard.source().store().options());
-    options.keySet().removeAll(SourceDefinition.MAPPING_OPTIONS);
-    options.putAll(recorded.getMappingOptions());
-    return new Shard(shard.index(), recorded.withOptions(options).source(), shard.number());
+    return createShard(recorded);
   }
 
-  /** Reads the rows under both mappings. */
-  private @Nullable String compareDatabases() {
+  private Shard createShard(SourceDefinition definition) {
+    Map<String, Object> options = new HashMap<>(shard.source().store().options());
+    options.keySet().removeAll(SourceDefinition.MAPPING_OPTIONS);
+    options.putAll(definition.getMappingOptions());
+    return new Shard(shard.index(), definition.withOptions(options).source(), shard.number());
+  }
+
+  /** Reads the recorded views' rows under the mapping that has written them, and the edited one. */
+  private @Nullable String compareDatabases(@Nullable SourceDefinition pending) {
+    if (pending != null && !exists(pending, SourceDefinition.of(schema, shard.source()))) {
+      return null;
+    }
+    SourceDefinition writer = pending == null ? recorded : pending;
     StoreProvider provider = StoreProvider.forSource(shard.source());
     Store before;
     try {
-      before = provider.openReadOnly(recorded.schema(), createRecordedShard());
+      before = provider.openReadOnly(writer.schema(), createShard(writer));
     } catch (DocfedException e) {
       throwIfUnreachable(e);
       // The owner has renamed a table or a column, and the store verifies its rows after such DDL.

@@ -82,7 +82,12 @@ public final class SourceNode implements AutoCloseable {
             state,
             new ViewActivation.Steps(
                 new DefinitionCheck(
-                    federation, shard, log, new DefinitionFile(storage.getDirectory()), polls),
+                    federation,
+                    shard,
+                    node.name(),
+                    log,
+                    new DefinitionFile(storage.getDirectory()),
+                    polls),
                 new RangeActivation(
                     federation,
                     shard,
@@ -176,10 +181,16 @@ public final class SourceNode implements AutoCloseable {
 
   private void open(Shard shard, Topology.Node node) throws IOException {
     storage.deleteTransfers();
+    DefinitionFile file = new DefinitionFile(storage.getDirectory());
+    SourceDefinition pending = file.readPending();
     // A store that is created under a refused definition would not open under the corrected one.
+    // Neither would one that has recorded the checksum of a refused mapping's columns.
     isOpenDeferred =
-        !shard.source().store().getProperties().hasExternalDatabase()
-            && !new DefinitionFile(storage.getDirectory()).isDirectoryUsed();
+        shard.source().store().getProperties().hasExternalDatabase()
+            ? pending != null
+                && MappingChange.exists(
+                    pending, SourceDefinition.of(storage.getSchema(), shard.source()))
+            : !file.isDirectoryUsed();
     if (!isOpenDeferred) {
       follower.openStore();
     }

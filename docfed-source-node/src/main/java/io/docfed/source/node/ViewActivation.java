@@ -182,6 +182,9 @@ final class ViewActivation implements Runnable, AutoCloseable {
     if (inEffect != null && isEdited && !(state.isReady() && isEditAccepted(inEffect))) {
       return false;
     }
+    if (entry != null && !tryUpdateAttempt(entry, metadata)) {
+      return false;
+    }
     if (isPending) {
       return tryAttachRows(snapshot, initialNames) && tryActivateViews();
     }
@@ -189,7 +192,10 @@ final class ViewActivation implements Runnable, AutoCloseable {
         && !steps
             .adoptionCommits()
             .tryRecordEdit(
-                Objects.requireNonNull(inEffect), federation.getShards(source), lifetime)) {
+                Objects.requireNonNull(inEffect),
+                entry == null ? null : entry.revision(),
+                federation.getShards(source),
+                lifetime)) {
       return false;
     }
     if (entry == null || isEdited) {
@@ -202,6 +208,16 @@ final class ViewActivation implements Runnable, AutoCloseable {
     steps.definition().getFile().write(entry);
     state.reportActivation(State.READY, "");
     return true;
+  }
+
+  /** Returns false if it has changed the metadata, by beginning or withdrawing an attempt. */
+  private boolean tryUpdateAttempt(DefinitionRegistry.Entry entry, Map<String, byte[]> metadata) {
+    if (own.source().readOnly() || !shard.source().store().getProperties().hasExternalDatabase()) {
+      return true;
+    }
+    return (!entry.definition().covers(own) || MappingChange.exists(entry.definition(), own))
+        ? EditAttempts.tryBegin(log, metadata, entry, own, lifetime)
+        : !EditAttempts.tryWithdrawOther(log, metadata, entry, own, lifetime);
   }
 
   /** Any node performs the steps that follow a change of the entry, because its writer may fail. */

@@ -67,9 +67,24 @@ final class ManagedSetup {
     }
     List<BsonString> names =
         fragments.stream().map(fragment -> new BsonString(fragment.collectionName())).toList();
+    BsonDocument guardTimes = new BsonDocument();
+    if (state != null
+        && state.get(SideCollections.GUARDED_COLLECTIONS) instanceof BsonArray guarded) {
+      for (BsonString name : names) {
+        if (!guarded.contains(name)) {
+          guardTimes.put(
+              SideCollections.getGuardTimeProperty(name.getValue()),
+              WriteMonitor.readClusterTime(database, side));
+        }
+      }
+      state.putAll(guardTimes);
+    }
     // Before the guard, which must be removed even if a later step refuses the edit.
     states.updateOne(
-        Filters.empty(), Updates.addEachToSet(SideCollections.GUARDED_COLLECTIONS, names));
+        Filters.empty(),
+        Updates.combine(
+            Updates.addEachToSet(SideCollections.GUARDED_COLLECTIONS, names),
+            new BsonDocument("$set", guardTimes)));
     fragments.forEach(fragment -> installGuard(database, fragment.collectionName()));
     BsonDocument values =
         new BsonDocument(SideCollections.CHECKED_PATHS, PropertyCheck.listPaths(fragments));

@@ -4,6 +4,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -95,6 +96,12 @@ record SideCollections(Source source) {
    */
   static String getAdoptionTimeProperty(MappedFragment fragment) {
     return "adoption_time_" + fragment.getFragment().index();
+  }
+
+  /** The cluster time at which the source began to guard a collection that replaces another. */
+  static String getGuardTimeProperty(String collectionName) {
+    return "guard_time_"
+        + HexFormat.of().formatHex(collectionName.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns whether the state's property describes a fragment that is not among fragments. */

@@ -45,7 +45,11 @@ final class UnmappedCollections {
               "Source {} releases the collection {}, which it no longer maps", side.source(), name);
           ManagedSetup.removeGuard(database, name);
         }
-        states.updateOne(Filters.empty(), Updates.pull(SideCollections.GUARDED_COLLECTIONS, name));
+        states.updateOne(
+            Filters.empty(),
+            Updates.combine(
+                Updates.pull(SideCollections.GUARDED_COLLECTIONS, name),
+                Updates.unset(SideCollections.getGuardTimeProperty(name))));
       }
     }
   }

@@ -49,9 +49,14 @@ final class WriteClassifier {
     this.side = side;
     fragmentsByCollection = Maps.uniqueIndex(fragments, MappedFragment::collectionName);
     for (MappedFragment fragment : fragments) {
-      if (state.get(SideCollections.getAdoptionTimeProperty(fragment))
-          instanceof BsonTimestamp time) {
-        adoptionTimesByCollection.put(fragment.collectionName(), time);
+      String name = fragment.collectionName();
+      for (String property :
+          List.of(
+              SideCollections.getAdoptionTimeProperty(fragment),
+              SideCollections.getGuardTimeProperty(name))) {
+        if (state.get(property) instanceof BsonTimestamp time) {
+          adoptionTimesByCollection.merge(name, time, Comparators::max);
+        }
       }
     }
   }

@@ -17,10 +17,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
+import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class WriteMonitor implements AutoCloseable {
   private static final String CHECKPOINT_ID = "checkpoint";
   private static final String TIME = "time";
   private static final String COLLECTION_IDS = "collection_ids";
+  private static final String COLLECTION_NAMES = "collection_names";
   private static final int CHANGE_STREAM_HISTORY_LOST = 286;
   private static final long POLL_INTERVAL_MILLIS = 500;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -51,6 +54,7 @@ final class WriteMonitor implements AutoCloseable {
   private final WriteClassifier classifier;
   private final ChangeFeed feed;
   private final BsonArray collectionIds = new BsonArray();
+  private final BsonArray collectionNames = new BsonArray();
   private final ReentrantLock feedLock = new ReentrantLock(true);
   private final ScheduledExecutorService poller;
   private volatile Checkpoint verified;
@@ -69,6 +73,7 @@ final class WriteMonitor implements AutoCloseable {
         throw database.createUnreachableException("its database lacks the collection " + name);
       }
       collectionIds.add(info.getDocument("info").getBinary("uuid"));
+      collectionNames.add(new BsonString(name));
     }
     try (ClientSession session = database.getClient().startSession()) {
       BsonDocument stored = checkpoints.find(session).first();
@@ -86,11 +91,13 @@ final class WriteMonitor implements AutoCloseable {
             new Checkpoint(
                 stored.getTimestamp(TIME),
                 SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
-        BsonArray storedIds = stored.getArray(COLLECTION_IDS);
-        if (collectionIds.containsAll(storedIds) || storedIds.containsAll(collectionIds)) {
-          // A collection may have been appended or withdrawn.
+        if (!hasRecreatedCollection(stored)) {
+          // An edit may have appended, withdrawn or replaced a collection.
           checkpoints.updateOne(
-              Filters.eq(CHECKPOINT_ID), Updates.set(COLLECTION_IDS, collectionIds));
+              Filters.eq(CHECKPOINT_ID),
+              Updates.combine(
+                  Updates.set(COLLECTION_IDS, collectionIds),
+                  Updates.set(COLLECTION_NAMES, collectionNames)));
         }
       }
     }
@@ -98,6 +105,21 @@ final class WriteMonitor implements AutoCloseable {
     var _ =
         poller.scheduleWithFixedDelay(
             this::pollFeed, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether a name has another UUID than in the checkpoint, as during a restore. */
+  private boolean hasRecreatedCollection(BsonDocument stored) {
+    BsonArray storedIds = stored.getArray(COLLECTION_IDS);
+    BsonArray storedNames = stored.getArray(COLLECTION_NAMES, new BsonArray());
+    if (storedNames.isEmpty()) {
+      // An earlier release stored no names.
+      return !collectionIds.containsAll(storedIds) && !storedIds.containsAll(collectionIds);
+    }
+    return IntStream.range(0, collectionNames.size())
+        .anyMatch(
+            index ->
+                storedNames.contains(collectionNames.get(index))
+                    && !storedIds.contains(collectionIds.get(index)));
   }
 
   /**
@@ -148,6 +170,7 @@ final class WriteMonitor implements AutoCloseable {
     return new BsonDocument(TIME, checkpoint.time())
         .append(SideCollections.IMPORT_POSITION, new BsonInt64(checkpoint.pendingImport()))
         .append(COLLECTION_IDS, collectionIds)
+        .append(COLLECTION_NAMES, collectionNames)
         .append("nonce", new BsonObjectId());
   }
 

@@ -37,12 +37,16 @@ class OwnerDocumentTest extends PaymentsFixture {
       "payments: {number: 'DECIMAL(5,1)', amount: 'DECIMAL(9,2)', note: 'VARCHAR?'}";
 
   private Store open(String collections) {
+    return open(collections, Map.of());
+  }
+
+  private Store open(String collections, Map<String, Object> options) {
     Federation federation =
         FederationLoader.parse(
             "{document: invoices, identity: {id: BIGINT}, fields: {status: VARCHAR}, collections: {%s}, sources: {tested: {view: 'SELECT id, status, payments%s FROM invoices'}}}"
                 .formatted(collections, collections.contains("refunds") ? ", refunds" : ""));
     Source source = federation.getSources().getFirst();
-    return server.openStore(federation.getSchema(), source, database, Map.of());
+    return server.openStore(federation.getSchema(), source, database, options);
   }
 
   private static DocumentChange changeItems(long id, RowChange... rows) {
@@ -225,6 +229,21 @@ class OwnerDocumentTest extends PaymentsFixture {
       store.write(createWrite(3, insertItem(1, null)));
     }
     assertThat(payments.countDocuments()).isEqualTo(1);
+  }
+
+  @Test
+  void savesCheckpointAfterACollectionIsReplacedByARecentCopy() {
+    insert("{id: 1, number: 1, amount: 0.5, note: 'a'}");
+    open(ITEMS).close();
+    database
+        .getCollection("copy", BsonDocument.class)
+        .insertOne(Objects.requireNonNull(payments.find().first()));
+    try (Store store = open(ITEMS, Map.of("mapping", Map.of("payments", Map.of("name", "copy"))))) {
+      store.beginLoad("empty").close();
+      store.write(new StoreWrite(2, List.of(), "empty", Map.of(), List.of(), true));
+      store.write(createWrite(3, insertItem(2, null)));
+    }
+    assertThat(database.getCollection("copy").countDocuments()).isEqualTo(2);
   }
 
   private BsonDocument readOptions(String collectionName) {
