@@ -45,4 +45,33 @@ class ReadOnlyHeaderAmendmentTest {
       client.sendAmendment("orders", 5, insert).requireError(404, "NOT_FOUND");
     }
   }
+
+  @Test
+  void documentThatIsReadInChunksShowsTheNewVersion() throws Exception {
+    ObjectNode config = RegionDatabases.createDatabases(fixture.getServer());
+    fixture
+        .getServer()
+        .execute(
+            "north",
+            """
+            ALTER TABLE lines ADD body text NOT NULL;
+            INSERT INTO lines SELECT 2, n, repeat('x', 1000000) FROM generate_series(1, 18) n
+            """);
+    config.withObject("/sources/north").put("read_only", true);
+    config.withObject("/sources").remove("south");
+    config.withObject("/collections/lines").put("body", "VARCHAR");
+    config.withObject("/collections/notes").put("number", "INTEGER");
+    config.withObject("/sources/notes").put("view", "SELECT id, notes FROM orders");
+    JsonNode insert = Json.parse("{\"insert\": {\"notes\": [{\"number\": 9}]}}");
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      JsonNode version = client.sendAmendment("orders", 2, insert).requireSuccess().get("version");
+
+      JsonNode order = client.getDocument("orders", 2).requireSuccess();
+      assertThat(order.get("lines").size()).isEqualTo(18);
+      assertThat(order.get("_version")).isEqualTo(version);
+      assertThat(client.sendQuery("SELECT * FROM orders WHERE id = 2").getColumn("_version"))
+          .containsExactly(version.asText());
+    }
+  }
 }

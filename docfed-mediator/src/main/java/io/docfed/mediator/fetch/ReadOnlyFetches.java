@@ -8,6 +8,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,7 @@ public final class ReadOnlyFetches {
       if (isUnlimited
           && result instanceof FetchResult rows
           && rows.getByteCount() >= MAX_MERGED_BYTES) {
-        result = (R) fetchInChunks(runner, sent.shard(), (Subquery.Fetch) sent.subquery());
+        result = (R) fetchInChunks(runner, sent.shard(), (Subquery.Fetch) sent.subquery(), rows);
       }
       for (int index : group) {
         results.set(
@@ -87,8 +89,13 @@ public final class ReadOnlyFetches {
         && call.shard().source().readOnly();
   }
 
+  /**
+   * Reads one whole document. The chunks hold the source's placeholder for {@code _version}, so the
+   * version comes from the truncated result, in which the mediator has filled it in.
+   */
   private static FetchResult fetchInChunks(
-      SubqueryRunner runner, Shard shard, Subquery.Fetch fetch) {
+      SubqueryRunner runner, Shard shard, Subquery.Fetch fetch, FetchResult truncated) {
+    OptionalLong version = findVersion(fetch, truncated);
     ResourceGovernor governor = runner.getContext().getGovernor();
     for (int attempt = 0; attempt < MAX_CHUNKED_ATTEMPTS; attempt++) {
       FetchChunkResult first =
@@ -98,8 +105,17 @@ public final class ReadOnlyFetches {
         ByteBuffer encoded = ByteBuffer.allocate(first.totalLength());
         for (FetchChunkResult chunk = first; chunk.hash() == first.hash(); ) {
           if (!encoded.put(chunk.bytes()).hasRemaining()) {
-            return ResultVersions.applyFloor(
-                fetch, FetchResult.read(new ByteReader(encoded.array())), runner.getVersionFloor());
+            FetchResult whole = FetchResult.read(new ByteReader(encoded.array()));
+            if (findVersion(fetch, whole).isEmpty()) {
+              return whole;
+            }
+            if (version.isPresent()) {
+              long knownVersion = version.getAsLong();
+              return ResultVersions.replaceVersions(fetch, whole, (_, _) -> knownVersion);
+            }
+            // The owner added the header after the truncated read.
+            version = findVersion(fetch, runner.runRequired(new Call<>(shard, fetch)));
+            break;
           }
           chunk =
               runner.runRequired(
@@ -113,6 +129,16 @@ public final class ReadOnlyFetches {
         ErrorCode.SOURCE_ERROR,
         "a document of more than %d bytes changed in source %s during each of %d reads; run the query again"
             .formatted(MAX_MERGED_BYTES, shard.source(), MAX_CHUNKED_ATTEMPTS));
+  }
+
+  /** Returns {@code _version} from the result of a merged fetch of one document. */
+  private static OptionalLong findVersion(Subquery.Fetch fetch, FetchResult result) {
+    if (!Subquery.readsVersion(fetch) || result.getIds().isEmpty()) {
+      return OptionalLong.empty();
+    }
+    return result.readRows(0, 0, fetch.projections().getFirst()).stream()
+        .mapToLong(header -> header.getLong(Schema.VERSION_FIELD))
+        .findFirst();
   }
 
   /** The header is read once, so that it has one state even in a source without transactions. */
