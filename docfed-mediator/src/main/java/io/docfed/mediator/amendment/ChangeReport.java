@@ -34,13 +34,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one user's view of past or proposed changes as JSON. */
@@ -270,6 +272,15 @@ final class ChangeReport {
     private final DocumentId id;
     private Row header;
 
+    /** The fields of the row filter, except those of read-only parts other than the root. */
+    private final List<Field> trackedFields;
+
+    /** The tracked fields whose values no commit has supplied since {@link #resetHeader}. */
+    private final Set<Field> unknownFields = new HashSet<>();
+
+    /** The root's {@code _version} before the commit that was undone last, or 0 if unknown. */
+    private long rootVersion;
+
     /** The commits from this number on have been undone in {@link #header}. */
     private long undoneVersion;
 
@@ -278,15 +289,20 @@ final class ChangeReport {
       Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
       DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
       draft.checkExists(guard);
-      header = draft.readFilterValues(guard).applyTo(requireNonNull(draft.getHeader()));
+      AmendmentRequest.Patch readOnlyValues = draft.readFilterValues(guard);
+      header = readOnlyValues.applyTo(requireNonNull(draft.getHeader()));
+      trackedFields =
+          guard.getFilterFields().stream()
+              .filter(field -> !readOnlyValues.fields().contains(field))
+              .toList();
+      rootVersion = getVersion(header);
       undoneVersion = snapshot.number() + 1;
     }
 
     @Override
     public List<Commit.Amendment> readPage(long beforeVersion, int limit) {
-      if (context.router().getHeaderGroups().size() == 1) {
-        // Every commit holds the whole header, unless that is read-only and no commit changes it.
-        undoneVersion = Math.min(undoneVersion, beforeVersion);
+      if (beforeVersion < undoneVersion && canSkipCommitsFrom(beforeVersion)) {
+        undoneVersion = beforeVersion;
       }
       List<Commit.Amendment> page = new ArrayList<>();
       List<Commit.Amendment> commits;
@@ -301,25 +317,80 @@ final class ChangeReport {
       return page;
     }
 
+    /** Returns whether the last commit below beforeVersion, if any, holds the whole header. */
+    private boolean canSkipCommitsFrom(long beforeVersion) {
+      return context.router().getHeaderGroups().size() == 1
+          && readCommits(id, beforeVersion, 1).stream()
+              .allMatch(commit -> hasRoot(readHeaderChange(commit)));
+    }
+
     /** Returns whether the commit is visible. */
     private boolean undoCommit(Commit.Amendment commit) {
-      ChangeList changes = new ChangeList(schema);
-      fillWindow(
-          changes,
-          Iterators.peekingIterator(readParts(commit).iterator()),
-          getWindowBytes(commit.isChunked()));
+      ChangeList.Entry change = readHeaderChange(commit);
+      AmendmentInfo.Kind kind = commit.info().kind();
       undoneVersion = commit.getNumber();
-      ChangeList.Entry change = changes.findHeader();
+      if (kind == AmendmentInfo.Kind.DROP) {
+        // A drop holds every part that had a row, so the other fields were null.
+        resetHeader();
+        unknownFields.clear();
+      } else if (!hasRoot(change) && rootVersion > commit.getNumber()) {
+        // An import or a forced adoption has replaced the read-only root of that time.
+        resetHeader();
+      }
+      rootVersion = change == null ? 0 : getVersion(change.before);
       if (change == null) {
-        return guard.permits(id, header);
+        return isHeaderVisible();
       }
       boolean isVisible = true;
-      for (Row row : Stream.of(change.after, change.before).filter(Objects::nonNull).toList()) {
-        header = new AmendmentRequest.Patch(List.copyOf(change.knownFields), row).applyTo(header);
-        isVisible &= guard.permits(id, header);
+      if (kind != AmendmentInfo.Kind.DROP) {
+        patchHeader(change.knownFields, change.after);
+        isVisible = isHeaderVisible();
       }
-      return isVisible;
+      if (kind == AmendmentInfo.Kind.CREATE) {
+        resetHeader();
+        return isVisible;
+      }
+      patchHeader(change.knownFields, change.before);
+      return isVisible && isHeaderVisible();
     }
+
+    /** Discards the header's values, because the earlier commits are another document's. */
+    private void resetHeader() {
+      patchHeader(trackedFields, null);
+      unknownFields.addAll(trackedFields);
+    }
+
+    /** The row is null if the sources of the fields had none, so that their values were null. */
+    private void patchHeader(Collection<Field> fields, @Nullable Row row) {
+      header =
+          new AmendmentRequest.Patch(List.copyOf(fields), Objects.requireNonNullElse(row, Row.of()))
+              .applyTo(header);
+      unknownFields.removeAll(fields);
+    }
+
+    private boolean isHeaderVisible() {
+      return unknownFields.isEmpty() && guard.permits(id, header);
+    }
+  }
+
+  private ChangeList.@Nullable Entry readHeaderChange(Commit.Amendment commit) {
+    ChangeList changes = new ChangeList(schema);
+    fillWindow(
+        changes,
+        Iterators.peekingIterator(readParts(commit).iterator()),
+        getWindowBytes(commit.isChunked()));
+    return changes.findHeader();
+  }
+
+  /** A commit holds the root, which stores {@code _version}, unless the root was read-only. */
+  private static boolean hasRoot(ChangeList.@Nullable Entry headerChange) {
+    return headerChange != null
+        && (getVersion(headerChange.before) > 0 || getVersion(headerChange.after) > 0);
+  }
+
+  /** Returns 0 if the header is null or has no {@code _version}. */
+  private static long getVersion(@Nullable Row header) {
+    return header != null && header.get(Schema.VERSION_FIELD) instanceof Long version ? version : 0;
   }
 
   private static JsonGenerator createGenerator(OutputStream output) throws IOException {

@@ -8,6 +8,7 @@ import io.docfed.mediator.access.Role;
 import io.docfed.model.DocfedException;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.json.JsonInput;
 import io.docfed.model.value.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +44,13 @@ abstract class SharedIdFixture extends AmendmentFixture {
         describeResponse(
             output -> coordinator.writePreview(toStream(body), FORMAT, user, (_, _) -> {}, output)),
         describeRefusal(send(coordinator, body, user)));
+  }
+
+  final List<String> readHistoryVersions(String rowFilter, long beforeVersion) throws IOException {
+    Principal user = new Principal("ann", Role.OFFICER, new AccessPolicy(rowFilter, Set.of()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    coordinator.writeHistory(ID, beforeVersion, 10, FORMAT, user, output);
+    return JsonInput.MAPPER.readTree(output.toByteArray()).findValuesAsText("version");
   }
 
   private interface ResponseWriter {
