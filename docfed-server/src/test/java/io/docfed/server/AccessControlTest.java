@@ -1,5 +1,6 @@
 package io.docfed.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -307,6 +309,14 @@ class AccessControlTest extends ClusterTestBase {
       assertThat(client.search().listOrderIds()).isEqualTo(TestCluster.SEARCH_RESULT);
       assertThat(client.get("/v1/documents/orders/1000").getOk().path("lines").size())
           .isEqualTo(TestCluster.LARGE_ORDER_LINE_COUNT);
+    }
+    try (Socket socket =
+        trust.context().getSocketFactory().createSocket("127.0.0.1", server.getHttpPort())) {
+      String request =
+          formatRequest("POST /v1/query", "Connection: close\r\n", " ".repeat(32 << 20));
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 413");
     }
     assertThatThrownBy(() -> new ApiClient(server, "").get("/health"))
         .hasCauseInstanceOf(IOException.class);

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpTransportTest extends ClusterTestBase {
   private static final String CLOSE = "Connection: close\r\n";
@@ -51,6 +53,43 @@ class HttpTransportTest extends ClusterTestBase {
         .containsSubsequence("100 Continue", "400 Bad Request");
     assertThat(readToEnd(send(cluster.server, request.replace("Length: 2", "Length: 99999999"))))
         .startsWith("HTTP/1.1 413");
+  }
+
+  private static void sendZeros(Socket socket, int mebibyteCount) throws IOException {
+    byte[] mebibyte = new byte[1 << 20];
+    for (int i = 0; i < mebibyteCount; i++) {
+      socket.getOutputStream().write(mebibyte);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, Connection: close, 32, 401",
+    "true, Connection: close, 32, 413",
+    "true, Expect: 100-continue, 32, 413",
+    "true, malformed header, 32, 400",
+    "true, Connection: keep-alive, 300, 413"
+  })
+  void refusalReachesAClientThatSendsItsWholeBodyFirst(
+      boolean hasValidToken, String header, int mebibyteCount, int expectedStatus)
+      throws IOException {
+    String head =
+        formatRequest("POST /v1/query", header + "\r\n", "")
+            .replace("Length: 0", "Length: " + (mebibyteCount << 20));
+    Socket socket =
+        send(cluster.server, hasValidToken ? head : head.replace(TestCluster.ADMIN_TOKEN, "wrong"));
+    await().until(() -> socket.getInputStream().available() > 0);
+    sendZeros(socket, mebibyteCount);
+    assertThat(readToEnd(socket)).startsWith("HTTP/1.1 " + expectedStatus).endsWith("}");
+  }
+
+  @Test
+  void fatalErrorReachesAPostgresClientThatIsStillSending() throws IOException {
+    Socket socket = connect(cluster.server.getPostgresPort());
+    socket.getOutputStream().write(new byte[Integer.BYTES]);
+    await().until(() -> socket.getInputStream().available() > 0);
+    sendZeros(socket, 32);
+    assertThat(readToEnd(socket)).contains("FATAL", "the message length 0");
   }
 
   @Test

@@ -53,6 +53,12 @@ class PostgresSessionTest extends JdbcTestBase {
   }
 
   @Test
+  void oversizedMessageFailsOnlyItsStatement() throws SQLException {
+    assertFails("SELECT '" + "x".repeat(2 << 20) + "'", "54000", "1048576");
+    assertThat(readColumn("SELECT 1")).containsExactly("1");
+  }
+
+  @Test
   void setLocalLastsUntilTheImplicitTransactionEnds() throws SQLException {
     String script = "SET LOCAL snapshot = " + renameCustomer(10) + "; " + READ_CUSTOMER + 10;
     try (Connection simple =

@@ -360,7 +360,9 @@ public final class Exchange implements JsonSink {
         channel,
         List.of(message),
         written -> {
-          if (written && output.hasStarted() && isDelimitedByClose()) {
+          if (!written) {
+            ClientOutput.closeChannel(channel);
+          } else if (output.hasStarted() && isDelimitedByClose()) {
             ClientOutput.setResetOnClose(channel, false);
           }
           request.finish();

@@ -8,6 +8,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.server.auth.Tokens;
 import io.docfed.server.net.ClientOutput;
+import io.docfed.server.net.LingeringClose;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
 import io.docfed.server.request.Operation;
@@ -47,7 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_IDLE_CHECKS = 30;
 
-  /** A refused body is read and dropped, since closing could reset the refusal away. */
+  /** A refused body of up to this size is discarded, and its connection stays usable. */
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
 
   /**
@@ -308,8 +309,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     RequestBody target = body;
     if (target == null) {
       discardedBytes += content.content().readableBytes();
-      if (discardedBytes > MAX_DISCARDED_BYTES) {
-        close();
+      if (discardedBytes > MAX_DISCARDED_BYTES && exchange == null) {
+        closeAfterResponse();
       }
       return;
     }
@@ -342,7 +343,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     exchange = null;
     body = null;
     if (!keepAlive) {
-      close();
+      closeAfterResponse();
     } else if (state == State.AWAITING_RESPONSE) {
       state = State.AWAITING_REQUEST;
     }
@@ -362,8 +363,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    close();
+  public void handlerRemoved(ChannelHandlerContext context) {
+    state = State.CLOSED;
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
     if (body != null) {
@@ -379,6 +380,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     state = State.CLOSED;
     ClientOutput.closeAfterFailure(channel, cause);
+  }
+
+  private void closeAfterResponse() {
+    state = State.CLOSED;
+    LingeringClose.closeChannel(channel);
   }
 
   private void close() {

@@ -11,6 +11,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.sql.SqlException;
 import io.docfed.server.net.BufferPool;
 import io.docfed.server.net.ClientOutput;
+import io.docfed.server.net.LingeringClose;
 import io.docfed.server.request.ActiveRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -204,7 +205,9 @@ final class BackendWriter {
         written -> {
           flushed.complete(written);
           requests.forEach(ActiveRequest::finish);
-          if (thenClose) {
+          if (thenClose && written) {
+            LingeringClose.closeChannel(channel);
+          } else if (thenClose) {
             ClientOutput.closeChannel(channel);
           }
         });

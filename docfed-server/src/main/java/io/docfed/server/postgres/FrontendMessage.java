@@ -23,7 +23,7 @@ final class FrontendMessage {
     this(type, body, null);
   }
 
-  /** A message with a refusal did not fit the memory budget, and has lost its body. */
+  /** A message with a refusal exceeded the size limit or memory budget, and has lost its body. */
   FrontendMessage(char type, byte[] body, @Nullable DocfedException refusal) {
     this.refusal = refusal;
     this.type = type;

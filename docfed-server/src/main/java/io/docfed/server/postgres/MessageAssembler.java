@@ -1,6 +1,7 @@
 package io.docfed.server.postgres;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.MemoryReservation;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageAssembler {
   private static final byte[] EMPTY_BODY = {};
+
+  /** PostgreSQL's own limit. A greater length means that the message boundaries are lost. */
+  private static final int MAX_SKIPPED_MESSAGE_BYTES = 1 << 30;
 
   private final ConnectionMemory memory;
   private final ByteBuffer header = ByteBuffer.allocate(1 + Integer.BYTES);
@@ -36,7 +40,14 @@ final class MessageAssembler {
     if (header.hasRemaining()) {
       return null;
     }
-    FrameDecoder.checkLength(header.getInt(1), FrameDecoder.MAX_MESSAGE_BYTES);
+    FrameDecoder.checkLength(header.getInt(1), MAX_SKIPPED_MESSAGE_BYTES);
+    if (refusal == null && header.getInt(1) > FrameDecoder.MAX_MESSAGE_BYTES) {
+      refusal =
+          new DocfedException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the message has %d bytes, but at most %d are allowed"
+                  .formatted(header.getInt(1), FrameDecoder.MAX_MESSAGE_BYTES));
+    }
     int bodyLength = header.getInt(1) - Integer.BYTES;
     readBody(input, bodyLength);
     if (receivedBytes < bodyLength) {

@@ -66,7 +66,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void handlerRemoved(ChannelHandlerContext context) {
     timeoutCheck.cancel(false);
     session.reportDisconnect();
     signal(Signal.CLOSED);
