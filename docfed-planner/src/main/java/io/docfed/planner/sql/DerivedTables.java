@@ -40,7 +40,8 @@ final class DerivedTables {
     for (int i = 0; i < rows.getFirst().size(); i++) {
       int index = i;
       List<Expression> values = rows.stream().map(row -> row.get(index)).toList();
-      slots.add(context.allocateSlot(TypeRules.getCommonType(values, "VALUES", node)));
+      DataType common = TypeRules.getCommonType(values, "VALUES", node);
+      slots.add(context.allocateSlot(TypeRules.constrainType(common, values)));
       columns.add(new OutputColumn.Scalar("column" + slots.size(), slots.getLast()));
     }
     List<List<Expression>> converted =
@@ -49,7 +50,12 @@ final class DerivedTables {
                 row ->
                     IntStream.range(0, slots.size())
                         .mapToObj(
-                            i -> types.convert(row.get(i), slots.get(i).type(), "VALUES", node))
+                            i ->
+                                types.convert(
+                                    row.get(i),
+                                    TypeRules.unconstrain(slots.get(i).type()),
+                                    "VALUES",
+                                    node))
                         .toList())
             .toList();
     return createBlock(converted, List.of(), slots, null, QueryBlock.Output.of(columns, false));

@@ -236,6 +236,7 @@ final class ExpressionAnalyzer {
       arguments.add(types.convert(results.get(i), type, "a result of CASE", branches.get(i)));
     }
     arguments.add(types.convert(results.getLast(), type, "a result of CASE", node));
-    return new Call(ScalarFunction.CASE, List.copyOf(arguments), type);
+    return new Call(
+        ScalarFunction.CASE, List.copyOf(arguments), TypeRules.constrainType(type, results));
   }
 }

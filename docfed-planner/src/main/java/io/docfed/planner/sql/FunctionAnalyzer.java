@@ -228,7 +228,7 @@ final class FunctionAnalyzer {
         operands.stream()
             .map(operand -> types.convert(operand, type, name, arguments.call()))
             .toList(),
-        type);
+        TypeRules.constrainType(type, operands));
   }
 
   private static Expression analyzeNullIf(CallArguments arguments) {

@@ -55,6 +55,10 @@ final class GroupingBuilder {
    * primary key is grouped counts as grouped.
    */
   Expression rewrite(Expression expression, List<ItemJoin> joins, ParserRuleContext node) {
+    // Some functions require a literal argument, even if an equal literal is a key.
+    if (expression instanceof Expression.Literal) {
+      return expression;
+    }
     Parameter slot = keys.get(expression);
     if (slot != null) {
       return slot;

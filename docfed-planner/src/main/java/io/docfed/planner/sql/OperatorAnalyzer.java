@@ -31,7 +31,7 @@ final class OperatorAnalyzer {
           SqlState.UNDEFINED_FUNCTION, node, "a sign needs a number, not " + operand.type());
     }
     if (node.operator.getText().equals("+")) {
-      return operand;
+      return types.cast(operand, TypeRules.unconstrain(operand.type()), node);
     }
     // The sign is part of a number, so that -2147483648 is an INTEGER.
     if (Syntax.unwrap(node.value()) instanceof LiteralContext literal && literal.NUMBER() != null) {

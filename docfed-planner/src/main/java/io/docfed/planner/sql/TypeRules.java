@@ -47,6 +47,15 @@ final class TypeRules {
     return type.kind() == DataType.Kind.DECIMAL ? DataType.NUMERIC : type;
   }
 
+  /** Returns the common type, with the operands' precision and scale if all have the same. */
+  static DataType constrainType(DataType common, List<Expression> operands) {
+    DataType first = operands.getFirst().type();
+    return first.kind() == DataType.Kind.DECIMAL
+            && operands.stream().allMatch(operand -> operand.type().equals(first))
+        ? first
+        : common;
+  }
+
   /** Returns the widest type of the operands, which is VARCHAR if all are untyped. */
   static DataType getCommonType(
       List<Expression> operands, String construct, ParserRuleContext node) {

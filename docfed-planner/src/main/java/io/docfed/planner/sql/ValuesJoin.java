@@ -9,6 +9,7 @@ import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.RowValue;
 import io.docfed.model.expression.ScalarFunction;
+import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Predicates;
 import io.docfed.planner.logical.QueryBlock;
@@ -29,6 +30,7 @@ final class ValuesJoin {
   private final List<List<Expression>> rows;
   private final List<Parameter> slots;
   private final ParserRuleContext node;
+  private final boolean matchesNoRow;
   private final List<Expression> equalities = new ArrayList<>();
   private final List<Expression> operands = new ArrayList<>();
   private final List<Integer> keyIndexes = new ArrayList<>();
@@ -38,6 +40,7 @@ final class ValuesJoin {
     this.rows = values.rows();
     this.slots = values.slots();
     this.node = node;
+    this.matchesNoRow = condition.equals(Expressions.FALSE);
     for (Expression conjunct : Expressions.getConjuncts(condition)) {
       if (conjunct instanceof Comparison(ComparisonOperator operator, var left, var right)
           && operator == ComparisonOperator.EQUAL) {
@@ -59,18 +62,24 @@ final class ValuesJoin {
 
   /** Returns what replaces the equalities and the slots of the list. */
   Map<Expression, Expression> getReplacements(AnalysisContext context) {
+    Map<Expression, Expression> replacements = new HashMap<>();
+    // A condition that is folded to FALSE has lost its equalities, and needs no key.
+    if (matchesNoRow) {
+      slots.forEach(slot -> replacements.put(slot, Expressions.createNull(slot.type())));
+      return replacements;
+    }
     List<List<Expression>> keys =
         rows.stream().map(row -> keyIndexes.stream().map(row::get).toList()).toList();
     checkUnique(keys);
-    Map<Expression, Expression> replacements = new HashMap<>();
     Expression membership = Predicates.createAny("=", operands, keys);
     equalities.forEach(equality -> replacements.put(equality, membership));
     for (int column = 0; column < slots.size(); column++) {
       Parameter slot = slots.get(column);
       int keyNumber = keyIndexes.indexOf(column);
-      // Equal decimals may differ in their scale, so only other keys can represent the column.
+      // Equal numbers or intervals may differ in form, so only other keys represent the column.
       if (keyNumber >= 0
           && !slot.type().isNumeric()
+          && !slot.type().equals(DataType.INTERVAL)
           && operands.get(keyNumber).type().equals(slot.type())) {
         replacements.put(slot, operands.get(keyNumber));
         continue;

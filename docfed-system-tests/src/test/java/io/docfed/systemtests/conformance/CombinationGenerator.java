@@ -53,7 +53,30 @@ final class CombinationGenerator {
                 "(VALUES (1.0), (7.0)) v (quantity)",
                 "(SELECT 7::numeric(9, 3) AS quantity) v",
                 "(SELECT 7 AS quantity) v")),
+        combine(
+            "SELECT DISTINCT n::text FROM (SELECT %s AS n FROM (SELECT quantity, quantity::numeric(20, 2) AS q FROM line_items) l) t"
+                + " JOIN (VALUES %s) v (n) USING (n) ORDER BY 1",
+            List.of(
+                "quantity",
+                "+q",
+                "CASE WHEN q > 1 THEN q ELSE 1::numeric(20, 2) END",
+                "CASE WHEN q > 1 THEN q END",
+                "coalesce(q, 0::numeric(20, 2))",
+                "coalesce(q, 0)",
+                "greatest(q, q)"),
+            List.of("(1.0), (7.0)", "(1::numeric(9, 3)), (7::numeric(9, 3))")),
+        combine(
+            WATCH + "SELECT count(*), count(reason), min(w.trader_id) FROM parties p %s watch w %s",
+            List.of("JOIN", "LEFT JOIN"),
+            List.of(
+                "USING (trader_id) WHERE false",
+                "USING (trader_id) WHERE role = ANY ('{}')",
+                "ON w.trader_id = p.trader_id AND false",
+                "ON w.trader_id = p.trader_id AND 1 = 0",
+                "ON w.trader_id = p.trader_id AND role = NULL WHERE reason IS NULL")),
         Stream.of(
+            "SELECT DISTINCT age::text FROM line_items JOIN (VALUES (interval '24 hours'), (interval '168 hours')) v (age)"
+                + " ON age = line_number * interval '1 day' ORDER BY 1",
             "SELECT * FROM (SELECT 1 AS one) c, (SELECT port, dossier_id FROM dossiers) d JOIN payments USING (dossier_id) ORDER BY 2, 4",
             "SELECT count(*) FROM dossiers d WHERE EXISTS (SELECT 1 FROM payments p, parties x JOIN inspections i"
                 + " ON i.dossier_id = x.dossier_id AND status = 'HELD' WHERE p.dossier_id = d.dossier_id AND x.dossier_id = d.dossier_id)",

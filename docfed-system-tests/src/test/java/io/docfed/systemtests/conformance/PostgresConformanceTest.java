@@ -131,6 +131,7 @@ class PostgresConformanceTest {
         "SELECT '20250131'::date, '2025-1-5 7:05'::timestamp, '2025-01-01 00:00:00.0000015'::timestamp, DATE '2025-01-01' = TIMESTAMP '2025-01-01'",
         "SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, coalesce(NULL, 1, 2.5) / 2, 3 NOT IN (4, NULL), 2 + 3 * 4 - 6 / 2 - 1",
         "SELECT count(*), min(1) WHERE false",
+        "SELECT '=', count(*) IN (SELECT line_number FROM line_items) FROM dossiers GROUP BY 1 ORDER BY 1",
         "SELECT count(*) FROM dossiers d WHERE 1 = CASE WHEN EXISTS (SELECT 1 FROM payments p"
             + " WHERE p.dossier_id = d.dossier_id AND p.status = 'PAID') THEN 1 ELSE 0 END",
         "SELECT sum(dossier_id), avg(dossier_id) || '', count(container_number) FROM dossiers",
