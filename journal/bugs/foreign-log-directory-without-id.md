@@ -21,4 +21,4 @@ Rejected without building it: barring a member without an id from elections. As 
 
 **Test.** `LogIntegrityTest`: `memberWithUnflushedFormatOneDirectory...`, `foreignFormatOneDirectoryStops...` and `memberWithoutIdIsForeign...`, all seen to fail with the comparisons disabled.
 
-**Cost.** Four more numbers at the end of a probe, which are optional. A format 1 node that died with its cluster's very first command uncommitted, and never ran again, counts as foreign; it holds no committed data. One case cannot be told from two lagging members: at the first start after an upgrade, a cluster without any commit gets a foreign directory whose Raft log has been truncated, which takes 256 MiB of history.
+**Cost.** Four more numbers at the end of a probe, which are optional. A format 1 node that died with its cluster's very first command uncommitted, and never ran again, counts as foreign; it holds no committed data. One case cannot be told from two lagging members: at the first start after an upgrade, a cluster without any commit gets a foreign directory whose Raft log has been truncated, which takes 256 MiB of history. [A later fix](foreign-log-replaces-log-without-commits.md) makes the members wait then.

@@ -30,8 +30,25 @@ record MemberHistory(
         && !other.isEmpty()
         && (identity.origin() != other.identity.origin()
             || (hasId() && other.hasId() && identity.id() != other.identity.id())
-            || (!hasId() && raftLog.contradicts(other.raftLog, other.hasId()))
-            || (!other.hasId() && other.raftLog.contradicts(raftLog, hasId())));
+            || contradictsWithoutId(other)
+            || other.contradictsWithoutId(this));
+  }
+
+  /** A member with an id has applied every commit that precedes the id. */
+  private boolean contradictsWithoutId(MemberHistory other) {
+    return !hasId()
+        && (raftLog.contradicts(other.raftLog, other.hasId())
+            || (other.hasId() && position.number() > other.position.number()));
+  }
+
+  /** Returns whether only the first command identifies the history, which may still have users. */
+  boolean isIdentifiedOnlyByFirstCommand() {
+    return !hasId() && position.number() == 0 && raftLog.startsWithoutId();
+  }
+
+  /** Returns whether the member has commits, and a snapshot has replaced its first command. */
+  boolean hasCompactedCommits() {
+    return position.number() > 0 && raftLog.firstCommandHash() == 0;
   }
 
   private boolean isEmpty() {

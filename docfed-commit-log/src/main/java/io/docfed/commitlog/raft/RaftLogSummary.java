@@ -63,6 +63,11 @@ record RaftLogSummary(long firstCommandHash, long appliedIndex, LogEnd logEnd) {
         .filter(entry -> entry.getType() == EntryType.ENTRY_TYPE_DATA);
   }
 
+  /** Returns whether the first command is known and assigns no id, as in format 1. */
+  boolean startsWithoutId() {
+    return firstCommandHash != 0 && firstCommandHash != ID_COMMAND_HASH;
+  }
+
   /** Returns whether this log, whose member has no id, cannot be of the other's history. */
   boolean contradicts(RaftLogSummary other, boolean otherHasId) {
     boolean startsDifferently =

@@ -123,7 +123,7 @@ final class Recovery implements Runnable {
                               || (other.hasId() && own.isNewlyRestored())));
                 }));
     if (conflicts.isEmpty()) {
-      return "";
+      return describeIncomparableHistories(own, histories);
     }
     Set<String> names = new TreeMap<>(conflicts).keySet();
     if (isMajority(names)) {
@@ -132,6 +132,20 @@ final class Recovery implements Runnable {
     return ("it holds another history than %s: one directory is from another cluster, or from"
             + " before a restore, and must be emptied")
         .formatted(String.join(", ", names));
+  }
+
+  /**
+   * Returns an empty string unless a majority has nothing to compare with another member's commits.
+   * Either side may then be the only copy of this cluster's data, so no member exits.
+   */
+  private String describeIncomparableHistories(MemberHistory own, List<MemberHistory> histories) {
+    return isMajority(
+                histories.stream().filter(MemberHistory::isIdentifiedOnlyByFirstCommand).toList())
+            && histories.stream().anyMatch(MemberHistory::hasCompactedCommits)
+        ? ("its last commit is %d, and only one member has any commits: empty that member's"
+                + " directory if it is from another cluster, and otherwise the others' directories")
+            .formatted(own.position().number())
+        : "";
   }
 
   private boolean isMajority(Collection<?> members) {

@@ -7,11 +7,13 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.docfed.commitlog.AmendmentBatch;
@@ -20,8 +22,10 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.state.EntryTime;
+import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.Codecs;
+import io.docfed.storage.RocksKeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -37,7 +41,16 @@ record FormatOneLog(String clusterName, long term, int commitCount) {
   private static final List<String> MEMBER_NAMES = List.of("log-0", "log-1", "log-2");
 
   void writeTo(TestLogCluster cluster, int memberIndex) throws IOException {
-    Path directory = cluster.getDirectory(memberIndex);
+    writeDirectory(cluster.getDirectory(memberIndex), memberIndex, false);
+  }
+
+  /** Writes the same history after a snapshot, with only the last entry in the Raft log. */
+  void writeCompactedTo(TestLogCluster cluster, int memberIndex) throws IOException {
+    writeDirectory(cluster.getDirectory(memberIndex), memberIndex, true);
+  }
+
+  private void writeDirectory(Path directory, int memberIndex, boolean isCompacted)
+      throws IOException {
     Path voteDirectory = Files.createDirectories(MemberOptions.getVoteDirectory(directory));
     Files.writeString(
         directory.resolve("FORMAT"),
@@ -56,7 +69,37 @@ record FormatOneLog(String clusterName, long term, int commitCount) {
     assertThat(storage.init(options)).isTrue();
     List<LogEntry> entries = createEntries();
     assertThat(storage.appendEntries(entries)).isEqualTo(entries.size());
+    if (isCompacted) {
+      writeArchive(directory, entries);
+      assertThat(storage.reset(entries.size())).isTrue();
+    }
     storage.shutdown();
+  }
+
+  /** Writes the archive and the snapshot that the node has after it has applied all entries. */
+  private static void writeArchive(Path directory, List<LogEntry> entries) throws IOException {
+    try (RocksKeyValueStore store =
+        ArchiveStores.open(LogDirectory.getArchive(directory), _ -> {})) {
+      LogStateMachine machine = new LogStateMachine(store);
+      for (LogEntry entry : entries.subList(1, entries.size())) {
+        CommandEntry decoded = CommandEntry.decode(entry.sliceData());
+        var _ = machine.apply(entry.getId().getIndex(), decoded.time(), decoded.command());
+      }
+      store.flush();
+
+      SnapshotFiles snapshots =
+          new SnapshotFiles(MemberOptions.getSnapshotUri(directory), new RaftOptions());
+      assertThat(snapshots.init(null)).isTrue();
+      try (SnapshotWriter writer = snapshots.create()) {
+        assertThat(SnapshotFiles.saveCheckpoint(store, writer).isOk()).isTrue();
+        writer.saveMeta(
+            SnapshotMeta.newBuilder()
+                .setLastIncludedIndex(entries.size())
+                .setLastIncludedTerm(entries.getLast().getId().getTerm())
+                .addAllPeers(Lists.transform(entries.getFirst().getPeers(), Object::toString))
+                .build());
+      }
+    }
   }
 
   private List<LogEntry> createEntries() {

@@ -114,6 +114,60 @@ class LogIntegrityTest {
   }
 
   @Test
+  void compactedForeignDirectoryCannotReplaceAFormatOneLogWithoutCommits() throws Exception {
+    startWithTwoLogsWithoutCommits(new FormatOneLog("foreign", 2, 3));
+
+    cluster.stopNode(2);
+    cluster.eraseNode(2);
+    cluster.startNode(2);
+    waitUntil(cluster.getNode(2)::isReady);
+    log = cluster.connect();
+    assertThat(log.readMetadata(NO_DEADLINE)).containsOnlyKeys("own");
+  }
+
+  @Test
+  void compactedDirectoryRecoversTwoOldOnesOnceOneIsEmptied() throws Exception {
+    startWithTwoLogsWithoutCommits(new FormatOneLog("own", 1, 3));
+
+    recoverFromEmptyDirectory(0);
+    waitUntilAllHave(3);
+  }
+
+  @Test
+  void compactedFormatOneDirectoryStopsBesideALongerLogWithoutCommits() throws Exception {
+    moveAllAway("original");
+    startAll();
+    for (int i = 0; i < 20; i++) {
+      log.putMetadata("own-" + i, new byte[1], NO_DEADLINE);
+    }
+    cluster.stopNode(2);
+    cluster.eraseNode(2);
+    new FormatOneLog("foreign", 1, 3).writeCompactedTo(cluster, 2);
+    cluster.startNode(2);
+
+    assertStopsAsForeign(2);
+    commitUpdate(log, "own", 1, "east");
+    recoverFromEmptyDirectory(2);
+  }
+
+  /** Returns once all members report that they cannot tell which directory is wrong. */
+  private void startWithTwoLogsWithoutCommits(FormatOneLog compacted) throws IOException {
+    moveAllAway("original");
+    new FormatOneLog("own", 1, 0).writeTo(cluster, 0);
+    new FormatOneLog("own", 1, 0).writeTo(cluster, 1);
+    compacted.writeCompactedTo(cluster, 2);
+    for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
+      cluster.startNode(i);
+    }
+    for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
+      CommitLogNode node = cluster.getNode(i);
+      waitUntil(() -> node.isReady() || node.getStatus().reason().contains("another cluster"));
+      assertThat(node.isReady()).isFalse();
+      assertThat(node.getFailure()).isNotDone();
+    }
+  }
+
+  @Test
   void memberWithoutIdIsForeignIfItHasAppliedMoreThanOneWithAnId() {
     RaftLogSummary withId = new RaftLogSummary(0, 10, new RecoveryGate.LogEnd(2, 10));
     RaftLogSummary longer = new RaftLogSummary(0, 500, new RecoveryGate.LogEnd(1, 500));
