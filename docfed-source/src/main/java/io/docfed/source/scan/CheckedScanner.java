@@ -1,6 +1,8 @@
 package io.docfed.source.scan;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
@@ -14,10 +16,13 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Values;
 import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.scan.RecordScanner.ScannedRecord;
 import io.docfed.source.store.ReadOptions;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -135,9 +140,7 @@ final class CheckedScanner {
               protected @Nullable ScannedRow computeNext() {
                 for (options.deadline().check(); input.hasNext(); options.deadline().check()) {
                   ScannedRow row = input.next();
-                  if (isVisible(row.id())
-                      && scan.matches(row.id(), row.row())
-                      && follows(scan, previous, row)) {
+                  if (isNeeded(scan, previous, row)) {
                     previous = row;
                     return row;
                   }
@@ -146,6 +149,61 @@ final class CheckedScanner {
               }
             })
         .onClose(rows::close);
+  }
+
+  /** Returns whether only {@link #scanRecords} reads all fragments of a document in one state. */
+  boolean hasNestedRecords() {
+    RecordScanner records = scanner.findRecordScanner();
+    return records != null && records.hasNestedRecords();
+  }
+
+  /**
+   * Like {@link RecordScanner#scanRecords}, with exactly the rows that each scan needs, and only
+   * the records that have one.
+   */
+  Stream<ScannedRecord> scanRecords(List<RowScan> scans) {
+    boolean isNested = hasNestedRecords();
+    Stream<ScannedRecord> records =
+        Objects.requireNonNull(scanner.findRecordScanner()).scanRecords(scans);
+    PeekingIterator<ScannedRecord> input = Iterators.peekingIterator(records.iterator());
+    return Streams.stream(
+            new AbstractIterator<ScannedRecord>() {
+              private final @Nullable ScannedRow[] previousRows = new ScannedRow[scans.size()];
+
+              @Override
+              protected @Nullable ScannedRecord computeNext() {
+                while (input.hasNext()) {
+                  DocumentId id = input.peek().id();
+                  List<List<ScannedRow>> rowsByScan = new ArrayList<>();
+                  scans.forEach(_ -> rowsByScan.add(new ArrayList<>()));
+                  // An owner may divide the items of one document between several records.
+                  do {
+                    addNeededRows(input.next(), rowsByScan);
+                  } while (isNested && input.hasNext() && input.peek().id().equals(id));
+                  if (!rowsByScan.stream().allMatch(List::isEmpty)) {
+                    return new ScannedRecord(id, rowsByScan);
+                  }
+                }
+                return endOfData();
+              }
+
+              private void addNeededRows(ScannedRecord stored, List<List<ScannedRow>> rowsByScan) {
+                options.deadline().check();
+                for (int i = 0; i < scans.size(); i++) {
+                  for (ScannedRow row : stored.rowsByScan().get(i)) {
+                    if (isNeeded(scans.get(i), previousRows[i], row)) {
+                      previousRows[i] = row;
+                      rowsByScan.get(i).add(row);
+                    }
+                  }
+                }
+              }
+            })
+        .onClose(records::close);
+  }
+
+  private boolean isNeeded(RowScan scan, @Nullable ScannedRow previous, ScannedRow row) {
+    return isVisible(row.id()) && scan.matches(row.id(), row.row()) && follows(scan, previous, row);
   }
 
   private boolean isVisible(DocumentId id) {

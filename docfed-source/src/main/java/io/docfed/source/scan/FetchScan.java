@@ -1,6 +1,7 @@
 package io.docfed.source.scan;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
@@ -10,6 +11,7 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.RowCodec;
+import io.docfed.source.scan.RecordScanner.ScannedRecord;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -46,13 +48,61 @@ final class FetchScan implements AutoCloseable {
   }
 
   static FetchResult execute(CheckedScanner scanner, Subquery.Fetch fetch) {
+    if (fetch.projections().size() <= 1 || scanner.getUncheckedScanner().readsOneState()) {
+      return readSeparately(scanner, fetch);
+    }
+    return scanner.hasNestedRecords()
+        ? readNestedRecords(scanner, fetch)
+        : new RepeatedFetch(scanner, fetch).execute();
+  }
+
+  /** The header's selection also decides which items belong to the source. */
+  private static IdList selectIds(CheckedScanner scanner, Subquery.Fetch fetch) {
     Source source = scanner.getSource();
     boolean readsItems =
         fetch.projections().stream().anyMatch(projection -> !projection.getFragment().isHeader());
-    IdList ids =
-        readsItems && !source.getHeaderSelection().isEmpty()
-            ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), fetch.ids())
-            : fetch.ids();
+    return readsItems && !source.getHeaderSelection().isEmpty()
+        ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), fetch.ids())
+        : fetch.ids();
+  }
+
+  private static FetchResult readNestedRecords(CheckedScanner scanner, Subquery.Fetch fetch) {
+    FetchResult.Builder result = new FetchResult.Builder(fetch);
+    for (IdList batch : selectIds(scanner, fetch).partition(scanner.getBatchSize())) {
+      try (Stream<ScannedRecord> records =
+          scanner.scanRecords(
+              fetch.projections().stream()
+                  .map(projection -> createScan(scanner, fetch, projection, batch))
+                  .toList())) {
+        records.forEachOrdered(
+            stored -> {
+              result.addDocument(stored.id());
+              for (int i = 0; i < fetch.projections().size(); i++) {
+                result.addBlock(
+                    fetch.projections().get(i),
+                    Lists.transform(stored.rowsByScan().get(i), ScannedRow::row));
+              }
+            });
+      }
+    }
+    return result.build();
+  }
+
+  private static RowScan createScan(
+      CheckedScanner scanner, Subquery.Fetch fetch, RowProjection projection, IdList ids) {
+    return scanner.createScan(
+        projection.atom(),
+        IdRange.ALL,
+        ids,
+        projection.fields(),
+        false,
+        fetch.afterKey(),
+        PAGE_ROW_COUNT);
+  }
+
+  /** Reads each projection once, with its own scans. */
+  static FetchResult readSeparately(CheckedScanner scanner, Subquery.Fetch fetch) {
+    IdList ids = selectIds(scanner, fetch);
     List<FetchScan> scans =
         fetch.projections().stream()
             .map(projection -> new FetchScan(scanner, fetch, projection, ids))
@@ -81,16 +131,7 @@ final class FetchScan implements AutoCloseable {
     if (index >= scanEnd) {
       stream.close();
       scanEnd = Math.min(ids.size(), index + scanner.getBatchSize());
-      stream =
-          scanner.scan(
-              scanner.createScan(
-                  projection.atom(),
-                  IdRange.ALL,
-                  ids.slice(index, scanEnd),
-                  projection.fields(),
-                  false,
-                  fetch.afterKey(),
-                  PAGE_ROW_COUNT));
+      stream = scanner.scan(createScan(scanner, fetch, projection, ids.slice(index, scanEnd)));
       rows = Iterators.peekingIterator(stream.iterator());
     }
     return rows.hasNext() && rows.peek().id().equals(ids.get(index));

@@ -10,6 +10,7 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.scan.RecordScanner.ScannedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * Answers a find with alternatives. Without a snapshot, separate scans would miss a row that its
  * owner moves from one alternative to another between them. So those on one fragment share a scan,
- * unless immutable fields separate them.
+ * unless immutable fields separate them, and so do all on nested records.
  */
 final class FindAnyScan {
   private final CheckedScanner scanner;
@@ -31,7 +32,7 @@ final class FindAnyScan {
   }
 
   FindResult execute() {
-    if (!hasSeveralMutable(any.alternatives())) {
+    if (!hasSeveralMutable(any.alternatives()) && !hasSeveralMutableFragments()) {
       return findSeparately(any.alternatives());
     }
     // The other atoms of an alternative would be tested on another state, so they are omitted.
@@ -40,10 +41,34 @@ final class FindAnyScan {
             .map(find -> new SelectionScan(scanner, find.selection()).getDriver())
             .distinct()
             .toList();
+    if (scanner.hasNestedRecords()) {
+      return findInRecords(drivers);
+    }
+    List<Collection<Atom>> groups =
+        List.copyOf(Multimaps.index(drivers, Atom::fragment).asMap().values());
+    // In this order, every fragment is read before any single update, or every one after it.
     return any.merge(
-        Multimaps.index(drivers, Atom::fragment).asMap().values().stream()
+        Stream.concat(groups.stream(), groups.stream().limit(groups.size() - 1L))
             .map(this::findInFragment)
             .toList());
+  }
+
+  /** Items can be inserted and deleted even if their fields are immutable. */
+  private boolean hasSeveralMutableFragments() {
+    RowScanner rows = scanner.getUncheckedScanner();
+    return !rows.readsOneState()
+        && any.alternatives().size() > 1
+        && any.alternatives().stream()
+                .flatMap(List::stream)
+                .filter(
+                    atom ->
+                        !atom.fragment().isHeader()
+                            || listFields(List.of(atom)).stream()
+                                .anyMatch(rows::mayChangeBetweenScans))
+                .map(Atom::fragment)
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** Returns whether an update can change the outcome of more than one of the alternatives. */
@@ -68,6 +93,9 @@ final class FindAnyScan {
   }
 
   private FindResult findInFragment(Collection<Atom> atoms) {
+    if (scanner.getUncheckedScanner().findRecordScanner() != null) {
+      return findInRecords(atoms);
+    }
     List<List<Atom>> alternatives = atoms.stream().map(List::of).toList();
     if (!hasSeveralMutable(alternatives)) {
       return findSeparately(alternatives);
@@ -109,34 +137,44 @@ final class FindAnyScan {
     return covering;
   }
 
+  private FindResult findInRecords(Collection<Atom> atoms) {
+    try (Stream<ScannedRecord> records =
+        scanner.scanRecords(atoms.stream().map(atom -> createScan(atom, List.of())).toList())) {
+      return any.merge(
+          List.of(new FindResult(collectIds(records.map(ScannedRecord::id), atoms), List.of())));
+    }
+  }
+
   private IdList findInOneScan(Atom covering, Collection<Atom> atoms) {
+    try (Stream<ScannedRow> rows = scanner.scan(createScan(covering, listFields(atoms)))) {
+      return collectIds(
+          rows.filter(row -> atoms.stream().anyMatch(atom -> atom.matches(row.row())))
+              .map(ScannedRow::id),
+          atoms);
+    }
+  }
+
+  private RowScan createScan(Atom atom, List<Field> fields) {
+    return scanner.createScan(atom, any.range(), null, fields, any.descending(), null, any.limit());
+  }
+
+  /** Reads the ids that match any of the atoms, until those of the source reach the limit. */
+  private IdList collectIds(Stream<DocumentId> matches, Collection<Atom> atoms) {
     Source source = scanner.getSource();
-    boolean testsHeader = !covering.fragment().isHeader() && !source.getHeaderSelection().isEmpty();
+    boolean testsHeader =
+        atoms.stream().anyMatch(atom -> !atom.fragment().isHeader())
+            && !source.getHeaderSelection().isEmpty();
     IdList ids = IdList.EMPTY;
-    try (Stream<ScannedRow> rows =
-        scanner.scan(
-            scanner.createScan(
-                covering,
-                any.range(),
-                null,
-                listFields(atoms),
-                any.descending(),
-                null,
-                any.limit()))) {
-      Iterator<List<DocumentId>> batches =
-          Iterators.partition(
-              rows.filter(row -> atoms.stream().anyMatch(atom -> atom.matches(row.row())))
-                  .map(ScannedRow::id)
-                  .iterator(),
-              ScanningStore.MAX_SCAN_IDS);
-      while (ids.size() < any.limit() && batches.hasNext()) {
-        IdList batch = IdList.copyOf(batches.next());
-        ids =
-            ids.union(
-                testsHeader
-                    ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), batch)
-                    : batch);
-      }
+    Iterator<List<DocumentId>> batches =
+        Iterators.partition(
+            matches.iterator(), Math.clamp(any.limit(), 1, ScanningStore.MAX_SCAN_IDS));
+    while (ids.size() < any.limit() && batches.hasNext()) {
+      IdList batch = IdList.copyOf(batches.next());
+      ids =
+          ids.union(
+              testsHeader
+                  ? scanner.filterIds(Atom.of(source.views().getFirst().fragment()), batch)
+                  : batch);
     }
     return ids;
   }

@@ -9,6 +9,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.StatisticsResult;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One subquery's access to an external system. For one thread. */
 public interface RowScanner extends AutoCloseable {
@@ -19,9 +20,19 @@ public interface RowScanner extends AutoCloseable {
    */
   Stream<ScannedRow> scanRows(RowScan scan);
 
+  /** Returns false if an owner's write can become visible between two scans of this subquery. */
+  default boolean readsOneState() {
+    return true;
+  }
+
   /** Returns whether two scans of this subquery can see different values of a row's field. */
   default boolean mayChangeBetweenScans(Field field) {
-    return false;
+    return !readsOneState();
+  }
+
+  /** Returns null if separate scans read one state, or if the system cannot combine them. */
+  default @Nullable RecordScanner findRecordScanner() {
+    return null;
   }
 
   /**

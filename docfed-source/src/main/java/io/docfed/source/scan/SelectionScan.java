@@ -4,9 +4,11 @@ import com.google.common.collect.Iterators;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
+import io.docfed.source.scan.RecordScanner.ScannedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -122,7 +124,37 @@ final class SelectionScan {
     }
   }
 
+  /** Returns the ids that match all atoms, given that they match those before the probes. */
   private IdList filter(List<Atom> probes, IdList ids) {
+    IdList matches = probeAtoms(probes, ids);
+    if (atoms.size() <= 1 || matches.isEmpty() || scanner.getUncheckedScanner().readsOneState()) {
+      return matches;
+    }
+    // Each atom may have matched another state. One that matches before and after the last atom's
+    // scan also matched during it, unless the document changed twice.
+    return scanner.hasNestedRecords()
+        ? probeNestedRecords(matches)
+        : probeAtoms(atoms.subList(0, atoms.size() - 1), matches);
+  }
+
+  private IdList probeNestedRecords(IdList ids) {
+    try (Stream<ScannedRecord> records =
+        scanner.scanRecords(
+            atoms.stream()
+                .map(
+                    atom ->
+                        scanner.createScan(
+                            atom, IdRange.ALL, ids, List.of(), false, null, ids.size()))
+                .toList())) {
+      return IdList.copyOf(
+          records
+              .filter(stored -> stored.rowsByScan().stream().noneMatch(List::isEmpty))
+              .map(ScannedRecord::id)
+              .toList());
+    }
+  }
+
+  private IdList probeAtoms(List<Atom> probes, IdList ids) {
     IdList remaining = ids;
     for (Atom atom : probes) {
       remaining = scanner.filterIds(atom, remaining);

@@ -63,6 +63,11 @@ final class HttpScanner implements RowScanner {
   }
 
   @Override
+  public boolean readsOneState() {
+    return false;
+  }
+
+  @Override
   public boolean mayChangeBetweenScans(Field field) {
     return endpoints.stream().noneMatch(endpoint -> endpoint.getPlanner().isImmutable(field));
   }

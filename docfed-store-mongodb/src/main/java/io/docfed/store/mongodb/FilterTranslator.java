@@ -18,9 +18,11 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.bson.BsonDateTime;
@@ -76,6 +78,45 @@ final class FilterTranslator {
    */
   static Bson translate(MappedFragment fragment, RowScan scan, boolean includesInvalid) {
     return combineClauses(translateIds(fragment, scan), fragment, scan, includesInvalid);
+  }
+
+  /**
+   * Matches any of the translated filters of scans that select the same ids as {@code scan}. The
+   * ids are repeated outside the disjunction, where they bound one index scan.
+   */
+  static Bson matchAny(MappedFragment fragment, RowScan scan, List<Bson> filters) {
+    if (filters.size() == 1) {
+      return filters.getFirst();
+    }
+    List<Bson> clauses = new ArrayList<>(translateIds(fragment, scan));
+    clauses.add(Filters.or(filters));
+    return Filters.and(clauses);
+  }
+
+  /** Returns the paths of which the filters accept only one stored value. */
+  static Set<String> listFixedPaths(MappedFragment fragment, List<FieldFilter> filters) {
+    Set<String> paths = new HashSet<>();
+    for (FieldFilter filter : filters) {
+      if (!filter.field().equals(Schema.VERSION_FIELD)) {
+        BsonField field = fragment.getField(filter.field());
+        if (!field.mapping().isConstant() && acceptsOneValue(field, filter)) {
+          paths.add(fragment.getPath(field));
+        }
+      }
+    }
+    return paths;
+  }
+
+  private static boolean acceptsOneValue(BsonField field, FieldFilter filter) {
+    if (field.mapping().hasCodes()) {
+      return field.listCodes(filter::matches).size() <= 1;
+    }
+    return (field.preservesOrder() || field.mapping().getDateFormat() != null)
+        && switch (filter) {
+          case FieldFilter.In in -> in.values().size() <= 1;
+          case FieldFilter.Range range -> range.min() >= range.max();
+          case FieldFilter.Prefix _ -> false;
+        };
   }
 
   /**

@@ -120,27 +120,36 @@ record MappedFragment(
     return fields.stream().filter(field -> needed.contains(field.getField())).toList();
   }
 
-  /** An array is read whole, because a projection would hide elements that are not documents. */
   Bson createProjection(List<BsonField> needed) {
+    return projectPaths(listReadPaths(needed));
+  }
+
+  /** An array is read whole, because a projection would hide elements that are not documents. */
+  List<String> listReadPaths(List<BsonField> needed) {
     Stream<String> paths =
         arrayPath != null
             ? Stream.of(arrayPath)
             : needed.stream()
                 .filter(field -> !field.mapping().isConstant())
                 .map(BsonField::getPath);
+    return Stream.concat(Stream.of(identity.getPath()), paths).toList();
+  }
+
+  static Bson projectPaths(List<String> paths) {
     List<String> included =
-        Stream.concat(Stream.of(identity.getPath()), paths)
-            .map(path -> path.replaceFirst("\\..*", ""))
-            .distinct()
-            .toList();
+        paths.stream().map(path -> path.replaceFirst("\\..*", "")).distinct().toList();
     return included.contains("_id")
         ? Projections.include(included)
         : Projections.fields(Projections.include(included), Projections.excludeId());
   }
 
+  DocumentId readId(BsonDocument document) {
+    return mapping.toDocumentId(identity.readExternalValue(document));
+  }
+
   /** Returns the rows in key order. A header's {@code _version} is 0. */
   List<ScannedRow> readRows(BsonDocument document, List<BsonField> needed) {
-    DocumentId id = mapping.toDocumentId(identity.readExternalValue(document));
+    DocumentId id = readId(document);
     if (arrayPath == null) {
       return List.of(readRow(id, document, needed));
     }

@@ -46,7 +46,7 @@ abstract class MongoScanner implements RowScanner {
   private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final Database database;
-  private final List<MappedFragment> fragments;
+  final List<MappedFragment> fragments;
   private final Deadline deadline;
   private final String comment = "docfed-" + UUID.randomUUID();
   private final Runnable canceller;
@@ -73,15 +73,7 @@ abstract class MongoScanner implements RowScanner {
     MappedFragment fragment = getFragment(scan.atom().fragment());
 
     List<BsonField> fields = fragment.selectFields(scan.fields());
-    List<String> sortPaths = fragment.listSortPaths();
-    MongoCursor<BsonDocument> cursor =
-        find(
-                fragment.collectionName(),
-                FilterTranslator.translate(fragment, scan, database.getSource().readOnly()))
-            .projection(fragment.createProjection(fields))
-            .sort(scan.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
-            .batchSize(database.scanBatches.chooseBatchSize(scan))
-            .cursor();
+    MongoCursor<BsonDocument> cursor = openCursor(List.of(scan));
     ScanBatches.LengthRecorder lengths = database.scanBatches.new LengthRecorder(scan);
     return Streams.stream(
             Iterators.concat(
@@ -94,6 +86,33 @@ abstract class MongoScanner implements RowScanner {
                     })))
         .onClose(lengths::publishLengths)
         .onClose(cursor::close);
+  }
+
+  MongoCursor<BsonDocument> openCursor(List<RowScan> scans) {
+    return createQuery(scans).cursor();
+  }
+
+  /**
+   * Returns the query for the documents that any of the scans needs. They share a collection and an
+   * order.
+   */
+  final FindIterable<BsonDocument> createQuery(List<RowScan> scans) {
+    List<Bson> filters = new ArrayList<>();
+    List<String> paths = new ArrayList<>();
+    int batchSize = Integer.MAX_VALUE;
+    for (RowScan scan : scans) {
+      MappedFragment fragment = getFragment(scan.atom().fragment());
+      filters.add(FilterTranslator.translate(fragment, scan, database.getSource().readOnly()));
+      paths.addAll(fragment.listReadPaths(fragment.selectFields(scan.fields())));
+      batchSize = Math.min(batchSize, database.scanBatches.chooseBatchSize(scan));
+    }
+    RowScan first = scans.getFirst();
+    MappedFragment fragment = getFragment(first.atom().fragment());
+    List<String> sortPaths = fragment.listSortPaths();
+    return find(fragment.collectionName(), FilterTranslator.matchAny(fragment, first, filters))
+        .projection(MappedFragment.projectPaths(paths))
+        .sort(first.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
+        .batchSize(batchSize);
   }
 
   @Override
@@ -228,9 +247,7 @@ abstract class MongoScanner implements RowScanner {
             .projection(fragment.createProjection(List.of()))
             .sort(descending ? Sorts.descending(path) : Sorts.ascending(path))
             .first();
-    return document == null
-        ? null
-        : fragment.mapping().toDocumentId(fragment.identity().readExternalValue(document));
+    return document == null ? null : fragment.readId(document);
   }
 
   final MappedFragment getFragment(Fragment fragment) {

@@ -44,7 +44,9 @@ class MongoStore extends ScanningStore {
   @Override
   protected RowScanner openScanner(ReadOptions options) {
     awaitCurrentState(options.deadline());
-    return new ReadOnlyScanner(database, fragments, properties, options.deadline(), readsSnapshots);
+    return readsSnapshots
+        ? new ReadOnlyScanner(database, fragments, properties, options.deadline(), true)
+        : new SnapshotlessScanner(database, fragments, properties, options.deadline());
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** Scans collections that their owner writes to, and then searches for what a query would skip. */
-final class ReadOnlyScanner extends MongoScanner {
+class ReadOnlyScanner extends MongoScanner {
   private final Database database;
   private final PropertyCheck properties;
   private final IdentityHashMap<MappedFragment, Set<Field>> scannedFields = new IdentityHashMap<>();
@@ -30,6 +30,15 @@ final class ReadOnlyScanner extends MongoScanner {
 
   @Override
   public Stream<ScannedRow> scanRows(RowScan scan) {
+    prepareScan(scan);
+    List<BsonField> fields = getFragment(scan.atom().fragment()).selectFields(scan.fields());
+    return super.scanRows(scan).peek(row -> fields.forEach(field -> field.checkYear(row.row())));
+  }
+
+  /**
+   * Records the scan's fields for {@link #verifyResult}, and throws if it would skip an invalid id.
+   */
+  final void prepareScan(RowScan scan) {
     MappedFragment fragment = getFragment(scan.atom().fragment());
     scannedFields.computeIfAbsent(fragment, _ -> new HashSet<>()).addAll(scan.fields());
     BsonDocument skipped =
@@ -38,8 +47,6 @@ final class ReadOnlyScanner extends MongoScanner {
       // Throws the error that names the identity.
       var _ = fragment.readRows(skipped, fragment.fields());
     }
-    List<BsonField> fields = fragment.selectFields(scan.fields());
-    return super.scanRows(scan).peek(row -> fields.forEach(field -> field.checkYear(row.row())));
   }
 
   /** A query finds nothing in a collection that was dropped, or under a misspelled name. */

@@ -33,7 +33,8 @@ final class SourceCheck {
                     .find()
                     .first());
     List<String> warnings = new ArrayList<>();
-    if (source.readOnly() && !database.supportsSnapshots(fragments)) {
+    boolean lacksSnapshots = source.readOnly() && !database.supportsSnapshots(fragments);
+    if (lacksSnapshots) {
       warnings.add(
           "a subquery may see part of its owner's writes: snapshot reads need a replica set of MongoDB 5.0 or later, and no capped collection");
     }
@@ -69,6 +70,10 @@ final class SourceCheck {
         warnings.add(
             "no index of %s with the simple collation starts with %s"
                 .formatted(fragment.collectionName(), identityPath));
+      } else if (lacksSnapshots && new StableIndexes(collection).lacksIdentityIndex(fragment)) {
+        warnings.add(
+            "without snapshot reads, a lookup scans all of %s unless an index has only the keys %s"
+                .formatted(fragment.collectionName(), fragment.listSortPaths()));
       }
       Function<FieldMapping, String> getPath =
           field -> fragment.getPath(fragment.getField(field.getField()));

@@ -21,37 +21,44 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Assumptions;
 
-/** One temporary single-member replica set on loopback, shared by the tests of a JVM. */
+/**
+ * One temporary single-member replica set or standalone server on loopback, shared by the tests of
+ * a JVM.
+ */
 final class MongoServer {
   private static MongoServer shared;
+  private static MongoServer standalone;
 
   private final Path directory = Files.createTempDirectory("docfed-mongodb");
   private final int port = findFreePort();
   private final MongoClient client;
   private final AtomicInteger databaseCount = new AtomicInteger();
-  private final boolean isSharded;
+  private final List<String> topologyArguments;
   private Process process;
   private Process router;
   private int storePort = port;
 
-  private MongoServer(boolean isSharded) throws IOException {
-    this.isSharded = isSharded;
+  private MongoServer(String... topologyArguments) throws IOException {
+    this.topologyArguments = List.of(topologyArguments);
     client = MongoClients.create(getUrl(port, "admin") + "&serverSelectionTimeoutMS=120000");
     Runtime.getRuntime().addShutdownHook(new Thread(this::delete));
     launch();
-    client
-        .getDatabase("admin")
-        .runCommand(
-            BsonDocument.parse(
-                "{replSetInitiate: {_id: 'docfed', members: [{_id: 0, host: '127.0.0.1:"
-                    + port
-                    + "'}]}}"));
+    if (topologyArguments.length > 0) {
+      client
+          .getDatabase("admin")
+          .runCommand(
+              BsonDocument.parse(
+                  "{replSetInitiate: {_id: 'docfed', members: [{_id: 0, host: '127.0.0.1:"
+                      + port
+                      + "'}]}}"));
+    }
     awaitPrimary();
   }
 
@@ -59,8 +66,19 @@ final class MongoServer {
   static synchronized MongoServer getShared() {
     assumeInstalled("mongod");
     try {
-      shared = shared == null ? new MongoServer(false) : shared;
+      shared = shared == null ? new MongoServer("--replSet=docfed") : shared;
       return shared;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Like {@link #getShared}, for a server without snapshot reads. */
+  static synchronized MongoServer getStandalone() {
+    assumeInstalled("mongod");
+    try {
+      standalone = standalone == null ? new MongoServer() : standalone;
+      return standalone;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -69,7 +87,7 @@ final class MongoServer {
   /** Starts a server that is its cluster's only shard. Stores connect to it through a router. */
   static MongoServer startShardedCluster() throws IOException {
     assumeInstalled("mongos");
-    MongoServer server = new MongoServer(true);
+    MongoServer server = new MongoServer("--replSet=docfed", "--configsvr");
     server.launchRouter();
     return server;
   }
@@ -153,8 +171,6 @@ final class MongoServer {
     ProcessBuilder builder =
         new ProcessBuilder(
                 "mongod",
-                "--replSet",
-                "docfed",
                 "--bind_ip",
                 "127.0.0.1",
                 "--port",
@@ -168,9 +184,7 @@ final class MongoServer {
                 "enableTestCommands=1")
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("server.log").toFile());
-    if (isSharded) {
-      builder.command().add("--configsvr");
-    }
+    builder.command().addAll(topologyArguments);
     process = builder.start();
   }
 

@@ -12,18 +12,25 @@ import java.util.List;
 import java.util.Map;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the suite on one MongoDB collection for each fragment, and on one with arrays. */
+/**
+ * Runs the suite on one MongoDB collection for each fragment, and on one with arrays, with and
+ * without snapshots.
+ */
 @ParameterizedClass
-@ValueSource(booleans = {false, true})
+@CsvSource({"false, false", "true, false", "false, true", "true, true"})
 class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
-  private final MongoServer server = MongoServer.getShared();
-  private final MongoDatabase database = server.createDatabase();
+  private final MongoServer server;
+  private final MongoDatabase database;
+  private final boolean nested;
 
-  @Parameter boolean nested;
+  ReadOnlyConformanceTest(boolean nested, boolean isStandalone) {
+    this.nested = nested;
+    server = isStandalone ? MongoServer.getStandalone() : MongoServer.getShared();
+    database = server.createDatabase();
+  }
 
   @Override
   protected Store openStore(Schema schema, Source source, List<Document> documents) {

@@ -1,0 +1,135 @@
+package io.docfed.store.mongodb;
+
+import com.mongodb.ExplainVerbosity;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoServerException;
+import com.mongodb.client.FindIterable;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoCursor;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the index of a read without a snapshot. An update can move a document's index entry from
+ * ahead of a cursor to behind it. That cannot happen if no key of the index changes while the
+ * document matches, nor in the collection's natural order.
+ */
+final class StableIndexes {
+  private static final int BAD_VALUE = 2;
+  private static final int NOT_SUPPORTED_ON_VIEW = 166;
+
+  /** Null for a view, whose pipeline decides what its properties are. */
+  private final @Nullable List<BsonDocument> indexes;
+
+  StableIndexes(MongoCollection<BsonDocument> collection) {
+    indexes = readIndexes(collection);
+  }
+
+  private static @Nullable List<BsonDocument> readIndexes(
+      MongoCollection<BsonDocument> collection) {
+    try {
+      return collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
+    } catch (MongoCommandException e) {
+      if (e.getCode() != NOT_SUPPORTED_ON_VIEW) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Returns whether even a lookup by id reads the whole collection. */
+  boolean lacksIdentityIndex(MappedFragment fragment) {
+    return indexes != null && listIdentityIndexes(fragment, Set.of()).isEmpty();
+  }
+
+  /**
+   * Runs the query with a stable index.
+   *
+   * @param fixedPaths the properties that have one value in all documents that the reader needs
+   */
+  MongoCursor<BsonDocument> openCursor(
+      Supplier<FindIterable<BsonDocument>> query,
+      MappedFragment fragment,
+      Set<String> fixedPaths,
+      boolean hasIds) {
+    if (indexes == null) {
+      return query.get().cursor();
+    }
+    List<String> equalityIndexes = listIndexes(fragment, fixedPaths, fixedPaths);
+    List<String> names = new ArrayList<>(listIdentityIndexes(fragment, fixedPaths));
+    names.addAll(hasIds ? names.size() : 0, equalityIndexes);
+    if (!hasIds && !equalityIndexes.isEmpty() && names.size() > 1) {
+      BsonDocument plan = query.get().explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER);
+      names.sort(Comparator.comparing(name -> !usesIndex(plan, name)));
+    }
+    for (String name : names) {
+      try {
+        return query.get().hintString(name).cursor();
+      } catch (MongoServerException e) {
+        // The index is hidden, was dropped, or is still being built.
+        if (e.getCode() != BAD_VALUE) {
+          throw e;
+        }
+      }
+    }
+    return query.get().hint(new BsonDocument("$natural", new BsonInt32(1))).cursor();
+  }
+
+  private List<String> listIdentityIndexes(MappedFragment fragment, Set<String> fixedPaths) {
+    return listIndexes(fragment, fixedPaths, Set.of(fragment.identity().getPath()));
+  }
+
+  /** Returns the names of the stable indexes whose first key is one of leadingPaths. */
+  private List<String> listIndexes(
+      MappedFragment fragment, Set<String> fixedPaths, Set<String> leadingPaths) {
+    Set<String> stablePaths = new HashSet<>(fixedPaths);
+    stablePaths.addAll(fragment.listSortPaths());
+    stablePaths.add(SideCollections.ID);
+    List<String> names = new ArrayList<>();
+    for (BsonDocument index : Objects.requireNonNull(indexes)) {
+      BsonDocument keys = index.getDocument("key");
+      if (leadingPaths.contains(keys.getFirstKey())
+          && stablePaths.containsAll(keys.keySet())
+          && hasAllRows(index, fragment)) {
+        names.add(index.getString("name").getValue());
+      }
+    }
+    return names;
+  }
+
+  /** MongoDB obeys a hint even if the index omits matching documents. */
+  private static boolean hasAllRows(BsonDocument index, MappedFragment fragment) {
+    BsonDocument keys = index.getDocument("key");
+    return !index.containsKey("partialFilterExpression")
+        && (index.get("sparse", BsonBoolean.FALSE).equals(BsonBoolean.FALSE)
+            || keys.containsKey(fragment.identity().getPath()))
+        && keys.values().stream()
+            .allMatch(type -> type.isNumber() || type.equals(new BsonString("hashed")));
+  }
+
+  private static boolean usesIndex(BsonValue plan, String name) {
+    return switch (plan) {
+      case BsonArray stages -> stages.stream().anyMatch(stage -> usesIndex(stage, name));
+      case BsonDocument stage ->
+          new BsonString(name).equals(stage.get("indexName"))
+              || stage.entrySet().stream()
+                  .anyMatch(
+                      entry ->
+                          !entry.getKey().equals("rejectedPlans")
+                              && usesIndex(entry.getValue(), name));
+      default -> false;
+    };
+  }
+}

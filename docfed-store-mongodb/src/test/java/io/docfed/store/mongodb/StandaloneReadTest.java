@@ -1,0 +1,222 @@
+package io.docfed.store.mongodb;
+
+import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.mongodb.MongoExecutionTimeoutException;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.IndexOptions;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The owner of a server without snapshots updates order 1 at each step of a subquery in turn. */
+class StandaloneReadTest {
+  private static final String FAIL_POINT = "setYieldAllLocksHang";
+  private static final List<String> STATES =
+      List.of(
+          "{risk: 90, status: 'HELD', parcels: [{number: 1, state: 'OK'}]}",
+          "{risk: 10, status: 'FREE', parcels: [{number: 1, state: 'LOST'}]}");
+
+  private final MongoServer server = MongoServer.getStandalone();
+  private final MongoDatabase database = server.createDatabase();
+  private final MongoCollection<BsonDocument> orders =
+      database.getCollection("orders", BsonDocument.class);
+  private final Federation federation =
+      FederationLoader.parse(
+          """
+          {document: orders, identity: {id: BIGINT}, fields: {risk: INTEGER, status: VARCHAR, region: VARCHAR},
+           collections: {parcels: {number: INTEGER, state: VARCHAR}},
+           sources: {tested: {view: 'SELECT id, risk, status, region, parcels FROM orders', read_only: true}}}""");
+  private final Fragment header = federation.getSchema().getHeader();
+  private final Fragment parcels = federation.getSchema().getCollection("parcels");
+  private final Atom held = createAtom(header, "status", "HELD");
+  private final Atom lost = createAtom(parcels, "state", "LOST");
+
+  @BeforeEach
+  void insertOrders() {
+    runCommand("{setParameter: 1, internalQueryExecYieldPeriodMS: 1000000}");
+    runCommand("{setParameter: 1, internalQueryExecYieldIterations: 1}");
+    for (int id = 1; id <= 2; id++) {
+      orders.insertOne(
+          BsonDocument.parse("{id: %d, risk: 50, status: 'GONE', region: 'N'}".formatted(id)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{risk: 1}", "{status: 1}", "{region: 1, risk: 1}", "{id: 1, risk: 1}"})
+  void findsADocumentWhoseIndexEntryMoves(String keys) {
+    BsonDocument index = BsonDocument.parse(keys);
+    orders.createIndex(index);
+    Selection selection =
+        switch (index.getFirstKey()) {
+          case "risk" ->
+              Selection.of(Atom.of(header, new FieldFilter.Range(header.getField("risk"), 1, 99)));
+          case "status" -> Selection.of(createAtom(header, "status", "FREE", "GONE", "HELD"));
+          case "region" -> Selection.of(createAtom(header, "region", "N"));
+          default ->
+              Selection.of(Atom.of(header)).withIds(IdList.of(DocumentId.of(1), DocumentId.of(2)));
+        };
+    assertThat(readDuringUpdates(store -> store.count(selection, LATEST))).containsOnly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsADocumentThatMovesBetweenAlternatives(boolean testsItems) {
+    Atom other = testsItems ? lost : createAtom(header, "status", "FREE");
+    Subquery.FindAny any =
+        new Subquery.FindAny(IdRange.ALL, List.of(List.of(held), List.of(other)), false, 10);
+    assertThat(readDuringUpdates(store -> store.findAny(any, LATEST).ids().size())).containsOnly(1);
+  }
+
+  @Test
+  void conjunctionMatchesOnlyOneState() {
+    assertThat(readDuringUpdates(store -> store.count(Selection.of(held, lost), LATEST)))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void fetchReturnsOneStateOfANestedDocument() {
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of(1)),
+            List.of(
+                RowProjection.of(header, List.of(header.getField("status"))),
+                new RowProjection(lost, List.of(), 1)),
+            null,
+            1000);
+    assertThat(readDuringUpdates(store -> store.fetch(fetch, LATEST)))
+        .extracting(
+            result ->
+                result
+                        .readRows(0, 0, fetch.projections().getFirst())
+                        .getFirst()
+                        .get(header.getField("status"))
+                    + " "
+                    + result.getTotalCount(0, 1))
+        .containsOnly("HELD 0", "FREE 1");
+  }
+
+  @Test
+  void ignoresHiddenAndPartialIndexes() {
+    orders.createIndex(BsonDocument.parse("{id: 1}"), new IndexOptions().hidden(true));
+    orders.createIndex(
+        BsonDocument.parse("{region: 1}"),
+        new IndexOptions().partialFilterExpression(BsonDocument.parse("{id: 1}")));
+    try (Store store = openStore("orders")) {
+      assertThat(store.count(Selection.of(createAtom(header, "region", "N")), LATEST)).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orders", "order_view"})
+  void readsWithSeveralStableIndexes(String collectionName) {
+    Stream.of("{id: 'hashed'}", "{region: 1, id: -1}", "{status: 1}")
+        .forEach(keys -> orders.createIndex(BsonDocument.parse(keys)));
+    database.createView("order_view", "orders", List.of());
+    Selection selection =
+        Selection.of(createAtom(header, "region", "N"), createAtom(header, "status", "GONE"));
+    try (Store store = openStore(collectionName)) {
+      assertThat(store.count(selection, LATEST)).isEqualTo(2);
+      assertThat(
+              store.count(
+                  Selection.of(Atom.of(header)).withRange(IdRange.above(DocumentId.of(1))), LATEST))
+          .isEqualTo(1);
+    }
+  }
+
+  private static Atom createAtom(Fragment fragment, String fieldName, Object... values) {
+    return Atom.of(fragment, FieldFilter.In.of(fragment.getField(fieldName), values));
+  }
+
+  private Store openStore(String collectionName) {
+    return server.openStore(
+        federation.getSchema(),
+        federation.getSources().getFirst(),
+        database,
+        Map.of("collection", collectionName));
+  }
+
+  /** Returns a result for each initial state, and each point at which the server yields. */
+  private <T> List<T> readDuringUpdates(Function<Store, T> subquery) {
+    List<T> results = new ArrayList<>();
+    try (Store store = openStore("orders")) {
+      for (List<String> states : List.of(STATES, STATES.reversed())) {
+        boolean hasPaused = true;
+        for (int skipCount = 0; hasPaused; skipCount++) {
+          updateOrder(states.getFirst());
+          long enteredCount =
+              runCommand(
+                      "{configureFailPoint: '%s', mode: {skip: %d}, data: {namespace: '%s'}}"
+                          .formatted(FAIL_POINT, skipCount, orders.getNamespace()))
+                  .getNumber("count")
+                  .longValue();
+          CompletableFuture<T> result =
+              CompletableFuture.supplyAsync(
+                  () -> subquery.apply(store), Thread::startVirtualThread);
+          try {
+            hasPaused = awaitPause(enteredCount + 1, result);
+            // The update itself must not yield.
+            runCommand("{setParameter: 1, internalQueryExecYieldIterations: 1000000}");
+            updateOrder(states.getLast());
+          } finally {
+            runCommand("{configureFailPoint: '%s', mode: 'off'}".formatted(FAIL_POINT));
+          }
+          results.add(result.join());
+          runCommand("{setParameter: 1, internalQueryExecYieldIterations: 1}");
+        }
+      }
+    }
+    assertThat(results).hasSizeGreaterThan(STATES.size());
+    return results;
+  }
+
+  /** Returns false if the result completes before the fail point is entered enteredCount times. */
+  private boolean awaitPause(long enteredCount, CompletableFuture<?> result) {
+    while (!result.isDone()) {
+      try {
+        runCommand(
+            "{waitForFailPoint: '%s', timesEntered: %d, maxTimeMS: 5}"
+                .formatted(FAIL_POINT, enteredCount));
+        return true;
+      } catch (MongoExecutionTimeoutException _) {
+        // The subquery has not paused yet.
+      }
+    }
+    return false;
+  }
+
+  private void updateOrder(String state) {
+    orders.updateOne(BsonDocument.parse("{id: 1}"), BsonDocument.parse("{$set: " + state + "}"));
+  }
+
+  @CanIgnoreReturnValue
+  private BsonDocument runCommand(String json) {
+    return server
+        .getClient()
+        .getDatabase("admin")
+        .runCommand(BsonDocument.parse(json), BsonDocument.class);
+  }
+}
