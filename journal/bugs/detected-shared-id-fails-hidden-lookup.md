@@ -1,20 +1,24 @@
-# A hidden shared id gets 502 once a source node has detected it
+# A hidden shared id got 502 once a source node had detected it
 
-`clients/detected-shared-id-fails-hidden-lookup`. **Open.**
+`clients/detected-shared-id-fails-hidden-lookup`
 
 **Found by** a model tester of the fixes to reads.
 
-**How it shows.** Two read-only partitions hold order 7, which the row filter `status <> 'SECRET'` hides in both. Its lookup gets 502, and that of an absent id no rows, so the user learns the id. The user's listings fail too, unless the sources evaluate the whole row filter. The previous release does the same. Amendments, previews and histories of the id get 502 instead of 404 with any row filter, also if the other partition is managed, because they ask every partition about a hidden id.
+**How it showed.** Two read-only partitions held order 7, which the row filter `status <> 'SECRET'` hid in both. Its lookup got 502, and that of an absent id no rows, so the user learned the id. The user's listings failed too, unless the sources evaluated the whole row filter. Amendments, previews and histories of the id got 502 instead of 404 with any row filter, also if the other partition was managed.
 
-**Cause.** The [earlier fix](hidden-shared-id-fails-lookup.md) changed only the mediator's comparison. Each read-only node also compares its ids with the other partitions, at least ten seconds apart. `IdConflicts.checkResult` then fails every subquery that returns such an id, before the mediator has applied the row filter.
+**Cause.** The [earlier fix](hidden-shared-id-fails-lookup.md) changed only the mediator's comparison. Each read-only node also compares its ids with the other partitions, at least ten seconds apart. It then failed every subquery that returned such an id, before the mediator had applied the row filter.
 
-**Options.** None was built.
+**Options that were rejected.**
 
 - Skip the node's check for users with a row filter. The mediator compares only headers, and only those of reachable partitions, so another document's items could join a visible one. That is worse than the disclosure.
 - Skip it only for the row filter's own subqueries. The listing that supplies their candidates would still fail.
-- Skip it for such users, except in the mediator's comparison of the visible ids. That comparison asks only for headers, and only if a header group has several sources. The node also finds items without a header, and rows in the wrong shard. These can decide an `EXISTS` and never be fetched, so the answer would be silently wrong.
-- Fail every subquery of such a user while the node knows a conflict, so that an absent id fails too. One row of an owner would then stop all restricted users. The node would also have to learn who asks.
-- Let the mediator catch the error, and repeat the query without the id if it is hidden. The error omits the id, and the node refuses the fetch that the row filter needs, so this is a protocol change too.
-- Return the conflicting ids with each result, and let the mediator fail if one is visible. This is the right fix. It changes the protocol, and every operator that consumes a result.
+- Skip it for such users, except in the mediator's comparison of the visible ids. The node also finds items without a header, which can decide an `EXISTS` and never be fetched, so the answer would be silently wrong.
+- Fail every subquery of such a user while the node knows a conflict. One row of an owner would then stop all restricted users.
 
-**Test.** The script `detected-shared-id-fails-hidden-lookup`, which showed the bug in three of three runs.
+**Fix.** On request, the node returns the conflicting ids with the result instead of failing. This was first thought to change every operator that consumes a result. It does not, because `SubqueryRunner` can decide at once: `HiddenConflictCheck` fetches every header with these ids, and fails the query if the row filter passes one. Otherwise the query goes on, and its own row filter drops the ids. The amendments' `SourceReader` keeps the conflicts of the header rows that it used, and `checkExists` throws them after the test of visibility. So does the error for two read-only rows of a field that the row filter reads.
+
+If a partition that could hold a visible header with the id is unreachable, the id is not known to be hidden, and the query gets 503. Rows in the wrong shard of one source still fail every user's query, like other invalid rows.
+
+**Test.** `OwnerRowsTest.detectedSharedIdFailsOnlyUsersWhoSeeIt`, which failed in both cases without the fix.
+
+**Cost.** One more round trip for a row-filtered query that meets a shared id. Not measured.

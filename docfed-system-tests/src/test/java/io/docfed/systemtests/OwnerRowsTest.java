@@ -86,6 +86,36 @@ class OwnerRowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void detectedSharedIdFailsOnlyUsersWhoSeeIt(boolean isNorthReadOnly) throws Exception {
+    config.withObject("/sources/north").put("read_only", isNorthReadOnly);
+    config.withObject("/sources/south").put("read_only", true);
+    server.execute(
+        "south",
+        "INSERT INTO orders VALUES (3, 'S', '3'), (5, 'S', '5'); INSERT INTO lines VALUES (3, 1)");
+    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      waitForReason(client, "id 3, which is a document of source north");
+      List<String> rowFilters = List.of("reference <> '3'", "reference IN ('1', '2', '4', '5')");
+      for (String rowFilter : rowFilters) {
+        ApiClient user =
+            client.createUser("user" + rowFilters.indexOf(rowFilter), "officer", rowFilter);
+        assertThat(user.sendQuery("SELECT * FROM orders WHERE id = 3").getColumn("id")).isEmpty();
+        assertThat(user.sendQuery(SEARCH).getColumn("id")).containsExactly("1", "2", "4", "5");
+        assertThat(user.sendQuery("SELECT count(*) FROM orders").getColumn("count"))
+            .containsExactly("4");
+        assertThat(user.sendQuery("SELECT n FROM lines").getColumn("n")).isEmpty();
+        user.sendGet("/v1/documents/orders/3/history").requireError(404, "NOT_FOUND");
+        setReference(user, 3, "1").requireError(404, "NOT_FOUND");
+      }
+      // Only the node's report shows that this visible id is shared.
+      ApiClient user = client.createAnalyst("sam", "region = 'S'");
+      federation.stopSource("north");
+      user.sendQuery("SELECT id FROM orders WHERE id = 3").requireError(502, "SOURCE_ERROR");
+    }
+  }
+
   @Test
   void servesReadOnlyPartitionWithARowThatFailsTheIdCheck() throws Exception {
     config.withObject("/sources/south").put("read_only", true);

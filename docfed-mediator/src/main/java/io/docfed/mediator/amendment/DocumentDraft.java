@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.ShardChange;
@@ -37,7 +38,8 @@ final class DocumentDraft {
   private final SourceReader reader;
   private final DocumentId id;
   private final long versionFloor;
-  private final Map<PolicyGuard, AmendmentRequest.Patch> filterValuesByGuard = new HashMap<>();
+  private final Map<PolicyGuard, List<AmendmentRequest.Patch>> filterValuesByGuard =
+      new HashMap<>();
   private @Nullable StoredHeader stored;
   private Map<Fragment, ListMultimap<Object, Row>> items = Map.of();
 
@@ -141,10 +143,13 @@ final class DocumentDraft {
 
   boolean isVisible(PolicyGuard guard) {
     // Read for an absent document too, so that an outage does not distinguish it from a hidden one.
-    AmendmentRequest.Patch filterValues = readFilterValues(guard);
+    List<AmendmentRequest.Patch> filterValues = listFilterValues(guard);
     return stored != null
         && Stream.concat(Stream.of(stored.row()), stored.conflictingRows().stream())
-            .anyMatch(header -> guard.permits(id, filterValues.applyTo(header)));
+            .anyMatch(
+                header ->
+                    filterValues.stream()
+                        .anyMatch(values -> guard.permits(id, values.applyTo(header))));
   }
 
   /** Throws unless exactly one document has the id. A hidden one counts as absent. */
@@ -157,10 +162,23 @@ final class DocumentDraft {
           ErrorCode.SOURCE_ERROR,
           "two read-only sources hold a document with %s %s".formatted(schema.identityName(), id));
     }
+    if (listFilterValues(guard).size() > 1) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "two read-only sources hold a field of the row filter for one document");
+    }
+    reader.checkIdConflicts();
   }
 
-  /** Returns the values that the row filter needs from read-only parts of the header. */
+  /**
+   * After {@link #checkExists}, returns the values that the row filter needs from read-only parts
+   * of the header.
+   */
   AmendmentRequest.Patch readFilterValues(PolicyGuard guard) {
+    return Iterables.getOnlyElement(listFilterValues(guard));
+  }
+
+  private List<AmendmentRequest.Patch> listFilterValues(PolicyGuard guard) {
     return filterValuesByGuard.computeIfAbsent(
         guard, _ -> reader.readOmittedFields(guard.getFilterFields()));
   }

@@ -13,6 +13,7 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.wire.IdConflict;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +42,7 @@ final class PageFetcher {
   /**
    * Rows in key order. The caller decodes them, because a large page would delay the event loop.
    */
-  record Page(FetchResult result, RowProjection projection) {
+  record Page(FetchResult result, RowProjection projection, List<IdConflict> idConflicts) {
     boolean isEmpty() {
       return result.getIds().isEmpty() || result.getRowCount(0, 0) == 0;
     }
@@ -82,12 +83,19 @@ final class PageFetcher {
   }
 
   CompletableFuture<Page> fetchPage(DocumentId id, Snapshot snapshot, Request request) {
+    return fetchPage(id, snapshot, request, false);
+  }
+
+  /** With {@code allowsSharedId}, the caller must check {@link Page#idConflicts}. */
+  CompletableFuture<Page> fetchPage(
+      DocumentId id, Snapshot snapshot, Request request, boolean allowsSharedId) {
     RowProjection projection = request.projection();
     Subquery.Fetch fetch =
         new Subquery.Fetch(IdList.of(id), List.of(projection), request.afterKey(), PAGE_BYTES);
     boolean bulk = request.afterKey() != null && projection.maxRows() == MAX_PAGE_ROWS;
     SourceClient.CallOptions options =
-        new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0);
+        new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0)
+            .withIdConflicts(allowsSharedId);
     Shard shard = federation.getShard(request.source(), id);
     return client
         .send(shard, fetch, options)
@@ -99,6 +107,6 @@ final class PageFetcher {
                 failingShards.add(shard);
               }
             })
-        .thenApply(response -> new Page(response.result(), projection));
+        .thenApply(response -> new Page(response.result(), projection, response.idConflicts()));
   }
 }

@@ -22,6 +22,7 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
+import io.docfed.source.wire.IdConflict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,6 +60,11 @@ final class SourceReader {
 
   private final Map<PageFetcher.Request, CompletableFuture<Page>> prefetchedPages =
       new ConcurrentHashMap<>();
+
+  private final Map<Source, IdConflict> conflictsBySource = new ConcurrentHashMap<>();
+
+  /** The sources of the groups whose part of the header was read from a read-only source. */
+  private final Set<Source> usedSources = ConcurrentHashMap.newKeySet();
 
   /** Completes with the hint's whole header, or as empty once the header's read has ended. */
   private final CompletableFuture<Optional<Row>> prediction = new CompletableFuture<>();
@@ -146,13 +152,7 @@ final class SourceReader {
       if (parts.isEmpty()) {
         sourcesWithoutRow.addAll(group.sources());
       } else {
-        headers =
-            Lists.cartesianProduct(headers, parts).stream()
-                .map(
-                    pair ->
-                        new AmendmentRequest.Patch(group.fields(), pair.getLast())
-                            .applyTo(pair.getFirst()))
-                .toList();
+        headers = combineParts(headers, group, parts);
       }
     }
     sourcesWithoutRow.removeAll(federation.getRootGroup().sources());
@@ -182,6 +182,7 @@ final class SourceReader {
     if (managedRow != null) {
       return List.of(managedRow);
     }
+    usedSources.addAll(group.sources());
     List<Row> rows = new ArrayList<>(List.of(row));
     readOnlyCalls.awaitAll().forEach(page -> rows.addAll(page.decodeRows()));
     return rows;
@@ -220,10 +221,13 @@ final class SourceReader {
     prefetchedPages.computeIfAbsent(request, _ -> fetcher.fetchPage(id, snapshot, request));
   }
 
-  /** Returns those of the header fields that {@link #readHeader} omits, with their values. */
-  AmendmentRequest.Patch readOmittedFields(List<Field> fields) {
+  /**
+   * Returns those of the header fields that {@link #readHeader} omits, with their values. If
+   * partitions share the id, it returns every combination of their rows.
+   */
+  List<AmendmentRequest.Patch> readOmittedFields(List<Field> fields) {
     List<Field> omittedFields = new ArrayList<>();
-    Row values = Row.of();
+    List<Row> combinations = List.of(Row.of());
     for (Field field : fields) {
       ViewGroup group = federation.getGroup(field);
       if (!router.getHeaderGroups().contains(group) && !omittedFields.contains(field)) {
@@ -232,17 +236,23 @@ final class SourceReader {
             fetchFirstRows(List.of(group), _ -> true).awaitAll().stream()
                 .flatMap(page -> page.decodeRows().stream())
                 .toList();
-        if (rows.size() > 1) {
-          throw new DocfedException(
-              ErrorCode.SOURCE_ERROR,
-              "two read-only sources hold the field %s of one document".formatted(field.name()));
-        }
-        for (Row row : rows) {
-          values = new AmendmentRequest.Patch(group.fields(), row).applyTo(values);
+        if (!rows.isEmpty()) {
+          usedSources.addAll(group.sources());
+          combinations = combineParts(combinations, group, rows);
         }
       }
     }
-    return new AmendmentRequest.Patch(omittedFields, values);
+    return combinations.stream()
+        .map(values -> new AmendmentRequest.Patch(omittedFields, values))
+        .toList();
+  }
+
+  private static List<Row> combineParts(List<Row> headers, ViewGroup group, List<Row> parts) {
+    return Lists.cartesianProduct(headers, parts).stream()
+        .map(
+            pair ->
+                new AmendmentRequest.Patch(group.fields(), pair.getLast()).applyTo(pair.getFirst()))
+        .toList();
   }
 
   OrphanRowCheck createOrphanRowCheck() {
@@ -260,11 +270,35 @@ final class SourceReader {
       RowProjection projection = new RowProjection(Atom.of(group.fragment()), group.fields(), 1);
       group.sources().stream()
           .filter(isSelected)
-          .forEach(
-              source ->
-                  calls.add(source, fetchPage(new PageFetcher.Request(source, projection, null))));
+          .forEach(source -> calls.add(source, fetchHeaderPage(source, projection)));
     }
     return calls;
+  }
+
+  /**
+   * A source node's error about a shared id would precede the row filter, and disclose a hidden id.
+   */
+  private CompletableFuture<Page> fetchHeaderPage(Source source, RowProjection projection) {
+    return fetcher
+        .fetchPage(id, snapshot, new PageFetcher.Request(source, projection, null), true)
+        .thenApply(
+            page -> {
+              page.idConflicts().forEach(conflict -> conflictsBySource.put(source, conflict));
+              return page;
+            });
+  }
+
+  /**
+   * Throws SOURCE_ERROR if a read-only row of the header that was read may belong to another
+   * document.
+   */
+  void checkIdConflicts() {
+    conflictsBySource.forEach(
+        (source, conflict) -> {
+          if (usedSources.contains(source)) {
+            throw new DocfedException(ErrorCode.SOURCE_ERROR, conflict.message());
+          }
+        });
   }
 
   /** Asks the cached holder, then the hinted one, then all. A create expects that none has it. */
@@ -311,7 +345,7 @@ final class SourceReader {
     SourceCalls<Page> calls = new SourceCalls<>();
     AtomicInteger pendingCount = new AtomicInteger(sources.size());
     for (Source source : sources) {
-      CompletableFuture<Page> call = fetchPage(new PageFetcher.Request(source, projection, null));
+      CompletableFuture<Page> call = fetchHeaderPage(source, projection);
       calls.add(source, call);
       CompletableFuture<Page> _ =
           call.whenComplete(

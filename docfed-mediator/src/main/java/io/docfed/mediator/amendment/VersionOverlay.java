@@ -72,7 +72,8 @@ public final class VersionOverlay implements SourceClient {
                 new Response<>(
                     patchResult(subquery, response.result(), options),
                     response.byteCount(),
-                    response.serviceNanos()),
+                    response.serviceNanos(),
+                    response.idConflicts()),
             Thread::startVirtualThread);
     CompletableFuture<?> _ = patched.whenComplete((_, _) -> call.cancel(false));
     return patched;

@@ -47,6 +47,9 @@ public final class SubqueryRunner {
 
   private final TraceRecorder trace = new TraceRecorder();
 
+  /** Null in the runner of that check itself. */
+  private final @Nullable Supplier<HiddenConflictCheck> conflictCheck;
+
   /** A subquery and the shard that answers it. */
   public record Call<R>(Shard shard, Subquery<R> subquery) {
     /**
@@ -90,6 +93,36 @@ public final class SubqueryRunner {
       Snapshot snapshot,
       ReaderOptions options,
       long versionFloor) {
+    this(
+        federation,
+        client,
+        context,
+        snapshot,
+        options,
+        versionFloor,
+        Suppliers.memoize(
+            () ->
+                new HiddenConflictCheck(
+                    new SubqueryRunner(
+                        federation,
+                        client,
+                        context,
+                        snapshot,
+                        new ReaderOptions(
+                            options.parameters(), false, false, false, options.rowFilter()),
+                        versionFloor,
+                        null))));
+  }
+
+  private SubqueryRunner(
+      Federation federation,
+      SourceClient client,
+      QueryContext context,
+      Snapshot snapshot,
+      ReaderOptions options,
+      long versionFloor,
+      @Nullable Supplier<HiddenConflictCheck> conflictCheck) {
+    this.conflictCheck = conflictCheck;
     this.versionFloor = versionFloor;
     this.federation = federation;
     this.client = client;
@@ -226,7 +259,8 @@ public final class SubqueryRunner {
     deadline.check();
     SourceClient.CallOptions callOptions =
         new SourceClient.CallOptions(
-            snapshot, deadline, context.getGovernor().admitWork(context), context.queryId());
+                snapshot, deadline, context.getGovernor().admitWork(context), context.queryId())
+            .withIdConflicts(options.hasRowFilter());
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
     List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());
@@ -266,6 +300,9 @@ public final class SubqueryRunner {
         context.recordFailedCall(calls.get(i).shard());
       } else if (!calls.get(i).isOutsideShard()) {
         SharedIdCheck.checkShard(new Reply<>(calls.get(i).shard(), response.result()));
+        if (conflictCheck != null && !response.idConflicts().isEmpty()) {
+          response.idConflicts().forEach(conflictCheck.get()::checkHidden);
+        }
         record(calls.get(i), response, round, endNanos.length > 0 ? endNanos[i] - startNanos : 0);
       }
     }

@@ -6,6 +6,8 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.wire.IdConflict;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends subqueries to shards, choosing among their replicas. Thread-safe. */
@@ -31,10 +33,11 @@ public interface SourceClient {
    * A result and its size on the wire.
    *
    * @param serviceNanos how long the source worked on it, without the time in queues
+   * @param idConflicts empty unless the call had {@link CallOptions#reportsIdConflicts}
    */
-  record Response<R>(R result, int byteCount, long serviceNanos) {
+  record Response<R>(R result, int byteCount, long serviceNanos, List<IdConflict> idConflicts) {
     public Response(R result, int byteCount) {
-      this(result, byteCount, 0);
+      this(result, byteCount, 0, List.of());
     }
   }
 
@@ -44,19 +47,26 @@ public interface SourceClient {
    * @param bulk whether the query has dropped to the bulk lane
    * @param includesHiddenRows whether a managed source answers from all its stored rows, whatever
    *     its views and capabilities
+   * @param reportsIdConflicts whether a read-only source returns rows whose id another partition
+   *     holds, instead of failing
    */
   record CallOptions(
       Snapshot snapshot,
       Deadline deadline,
       boolean bulk,
       long queryId,
-      boolean includesHiddenRows) {
+      boolean includesHiddenRows,
+      boolean reportsIdConflicts) {
     public CallOptions(Snapshot snapshot, Deadline deadline, boolean bulk, long queryId) {
-      this(snapshot, deadline, bulk, queryId, false);
+      this(snapshot, deadline, bulk, queryId, false, false);
     }
 
     public CallOptions withHiddenRows() {
-      return new CallOptions(snapshot, deadline, bulk, queryId, true);
+      return new CallOptions(snapshot, deadline, bulk, queryId, true, reportsIdConflicts);
+    }
+
+    public CallOptions withIdConflicts(boolean isReported) {
+      return new CallOptions(snapshot, deadline, bulk, queryId, includesHiddenRows, isReported);
     }
   }
 }

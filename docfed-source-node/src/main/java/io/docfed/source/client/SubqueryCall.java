@@ -1,9 +1,11 @@
 package io.docfed.source.client;
 
+import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.wire.IdConflict;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
 
@@ -16,9 +18,7 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
     super(
         replicaSet,
         new Request(
-            options.includesHiddenRows() && !replicaSet.shard.source().readOnly()
-                ? SourceMethods.STORED_ROWS_SUBQUERY
-                : SourceMethods.SUBQUERY,
+            selectMethod(replicaSet.shard.source(), options),
             SubqueryCodec.encodeRequest(
                 options.snapshot(), replicaSet.shard, options.bulk(), subquery),
             options.bulk(),
@@ -26,6 +26,17 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
             options.queryId()));
     this.replicaSet = replicaSet;
     this.subquery = subquery;
+  }
+
+  private static int selectMethod(Source source, SourceClient.CallOptions options) {
+    if (source.readOnly()) {
+      return options.reportsIdConflicts()
+          ? SourceMethods.CONFLICT_REPORTING_SUBQUERY
+          : SourceMethods.SUBQUERY;
+    }
+    return options.includesHiddenRows()
+        ? SourceMethods.STORED_ROWS_SUBQUERY
+        : SourceMethods.SUBQUERY;
   }
 
   @Override
@@ -38,6 +49,7 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
       replicaSet.costEstimator.addSample(
           boundIds == null ? 0 : boundIds.size(), found.ids().size(), serviceNanos, latencyNanos);
     }
-    return new SourceClient.Response<>(result, payload.length, serviceNanos);
+    return new SourceClient.Response<>(
+        result, payload.length, serviceNanos, IdConflict.readAll(input));
   }
 }

@@ -8,7 +8,8 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceNodeStatus;
-import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.wire.IdConflict;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +65,13 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
             otherCount == 0 ? "" : ", and " + otherCount + " more such ids");
   }
 
-  /** Throws SOURCE_ERROR if the subquery's result has, or counts, one of the ids. */
-  void checkResult(
+  /** Returns the ids that the subquery's result has, or some of those that it counts. */
+  List<IdConflict> findInResult(
       Source source,
       Subquery<?> subquery,
       Object result,
       Function<Subquery.Find, FindResult> store) {
+    List<IdConflict> found = new ArrayList<>();
     idsByHolder.forEach(
         (holder, ids) -> {
           IdList usedIds =
@@ -81,11 +83,12 @@ record IdConflicts(Map<String, IdList> idsByHolder) {
                 default -> IdList.EMPTY;
               };
           if (!usedIds.isEmpty()) {
-            throw StoredValueException.createForDocument(
-                "source %s has rows with an id that %s".formatted(source, holder),
-                usedIds.getFirst());
+            found.add(
+                new IdConflict(
+                    "source %s has rows with an id that %s".formatted(source, holder), usedIds));
           }
         });
+    return found;
   }
 
   private static IdList findSelectedId(

@@ -199,6 +199,8 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
             .addInline(SourceMethods.SUBQUERY, subqueries::submit)
             .addInline(SourceMethods.STORED_ROWS_SUBQUERY, subqueries::submitWithHiddenRows)
+            .addInline(
+                SourceMethods.CONFLICT_REPORTING_SUBQUERY, subqueries::submitReportingConflicts)
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
             .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)

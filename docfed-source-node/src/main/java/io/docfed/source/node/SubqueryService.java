@@ -21,6 +21,7 @@ import io.docfed.source.node.PendingCommits.RetainedChanges;
 import io.docfed.source.store.BatchingStore;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.PendingChanges;
+import io.docfed.source.wire.IdConflict;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -52,14 +53,23 @@ final class SubqueryService implements AutoCloseable {
 
   /** What precedes the subquery in a call's payload. */
   private record RequestHeader(
-      long snapshot, long lastCommit, boolean bulk, boolean includesHiddenRows) {
+      long snapshot,
+      long lastCommit,
+      boolean bulk,
+      boolean includesHiddenRows,
+      boolean reportsConflicts) {
     RequestHeader withLastCommit(long number) {
-      return new RequestHeader(snapshot, number, bulk, includesHiddenRows);
+      return new RequestHeader(snapshot, number, bulk, includesHiddenRows, reportsConflicts);
     }
 
-    static RequestHeader read(ByteReader input, boolean includesHiddenRows) {
+    static RequestHeader read(
+        ByteReader input, boolean includesHiddenRows, boolean reportsConflicts) {
       return new RequestHeader(
-          input.readVarLong(), input.readVarLong(), input.readBoolean(), includesHiddenRows);
+          input.readVarLong(),
+          input.readVarLong(),
+          input.readBoolean(),
+          includesHiddenRows,
+          reportsConflicts);
     }
   }
 
@@ -110,17 +120,23 @@ final class SubqueryService implements AutoCloseable {
 
   /** Runs on the event loop. */
   void submit(ServerCall call) {
-    submitIfReady(call, false);
+    submitIfReady(call, false, false);
+  }
+
+  /** Runs on the event loop. */
+  void submitReportingConflicts(ServerCall call) {
+    submitIfReady(call, false, true);
   }
 
   /** Runs on the event loop. */
   void submitWithHiddenRows(ServerCall call) {
-    submitIfReady(call, !source.readOnly());
+    submitIfReady(call, !source.readOnly(), false);
   }
 
-  private void submitIfReady(ServerCall call, boolean includesHiddenRows) {
+  private void submitIfReady(
+      ServerCall call, boolean includesHiddenRows, boolean reportsConflicts) {
     ByteReader input = new ByteReader(call.getPayload());
-    RequestHeader header = RequestHeader.read(input, includesHiddenRows);
+    RequestHeader header = RequestHeader.read(input, includesHiddenRows, reportsConflicts);
     Visibility visibility = state.getVisibility();
     Subquery<?> subquery = SubqueryCodec.readRequest(schema, source, input);
     if (visibility.hidesRows(header.lastCommit())) {
@@ -154,7 +170,7 @@ final class SubqueryService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     scheduleSubquery(
         call,
-        RequestHeader.read(input, false),
+        RequestHeader.read(input, false, false),
         SubqueryCodec.readRequest(schema, source, input),
         IdConflicts.NONE);
   }
@@ -170,7 +186,8 @@ final class SubqueryService implements AutoCloseable {
             header.snapshot(),
             source.readOnly() ? 0 : header.lastCommit(),
             header.includesHiddenRows(),
-            conflicts);
+            conflicts,
+            header.reportsConflicts() && !(subquery instanceof Subquery.Count));
     state.readAfterCommit(
         request.lastCommit,
         call.getDeadline(),
@@ -224,8 +241,10 @@ final class SubqueryService implements AutoCloseable {
     private final long lastCommit;
     private final boolean includesHiddenRows;
     private final IdConflicts conflicts;
+    private final boolean reportsConflicts;
     private final long startNanos = System.nanoTime();
     private volatile RetainedChanges pending = RetainedChanges.NONE;
+    private volatile List<IdConflict> resultConflicts = List.of();
 
     Request(
         ServerCall call,
@@ -233,7 +252,9 @@ final class SubqueryService implements AutoCloseable {
         long snapshot,
         long lastCommit,
         boolean includesHiddenRows,
-        IdConflicts conflicts) {
+        IdConflicts conflicts,
+        boolean reportsConflicts) {
+      this.reportsConflicts = reportsConflicts;
       this.includesHiddenRows = includesHiddenRows;
       this.call = call;
       this.conflicts = conflicts;
@@ -280,7 +301,8 @@ final class SubqueryService implements AutoCloseable {
     @Override
     public void respond(Object result, long serviceNanos) {
       pending.close();
-      byte[] response = SubqueryCodec.encodeResponse(result, serviceNanos);
+      byte[] response =
+          IdConflict.appendAll(SubqueryCodec.encodeResponse(result, serviceNanos), resultConflicts);
       responseExecutor.execute(() -> call.respond(response));
       activeCount.decrementAndGet();
       servedCount.increment();
@@ -308,8 +330,13 @@ final class SubqueryService implements AutoCloseable {
               new ReadOptions(deadline, snapshot, IdList.EMPTY, includesHiddenRows),
               position < lastCommit ? pending.changes : PendingChanges.NONE);
       if (!conflicts.isEmpty()) {
-        conflicts.checkResult(
-            source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
+        resultConflicts =
+            conflicts.findInResult(
+                source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
+        if (!reportsConflicts && !resultConflicts.isEmpty()) {
+          IdConflict first = resultConflicts.getFirst();
+          throw StoredValueException.createForDocument(first.message(), first.ids().getFirst());
+        }
       }
       return result;
     }

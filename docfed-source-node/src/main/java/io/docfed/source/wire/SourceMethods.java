@@ -58,6 +58,12 @@ public final class SourceMethods {
   /** A {@link #SUBQUERY} to a managed source that also reads the rows that its views hide. */
   public static final int STORED_ROWS_SUBQUERY = 135;
 
+  /**
+   * A {@link #SUBQUERY} to a read-only source that returns each {@link IdConflict} instead of
+   * failing. A count still fails.
+   */
+  public static final int CONFLICT_REPORTING_SUBQUERY = 149;
+
   /** Has the node read all files of its store, and stop if one is damaged. */
   public static final int VERIFY_FILES = 129;
 
