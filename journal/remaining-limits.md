@@ -18,7 +18,6 @@ At 77807e3b, a model listed 56 sentences of the manual that weakened a promise o
 | Limit | Reason |
 |---|---|
 | A read-only source has no versions, and its pages are separate reads. | Its owner does not tell docfed about writes, and holding a transaction open between pages would burden the owner's database. A page that could miss or repeat a row is refused. |
-| A read-only document can be torn if its system has no transactions. | Such a system offers no read of one state. |
 | `drop` leaves the rows of read-only sources, and later rows join whichever document has their id. | docfed may not write there, and the id is the only link. |
 | External databases need their own checksums. | docfed sees only what the database returns. |
 | HTTP sources rely on `validated`, `monotonic`, `immutable` and `not_found_is_empty`, and mappings on `may_be_absent`. | Each states a fact that no finite set of requests can verify. All are off by default. |

@@ -15,9 +15,9 @@
 
 **Fix.** Several values are sent only for a field with `immutable: true`. If more than one operand of an `OR` tests a mutable field, `FindAnyScan` evaluates them on one scan of each fragment, with the filters that they share.
 
-**What remains.** A service with a `required_binding` has no such list. Its requests are sent in two rounds, whose rows are united, so one update loses nothing. A record that changes in each round can still be missed. No number of rounds detects that, because the responses equal those of a service without the record. The only alternative is to refuse every `IN` list on such a binding.
+**What remains.** A service with a `required_binding` has no such list. Its requests are sent in two rounds, whose rows are united, so one update loses nothing. A record that changes in each round [can still be missed](http-binding-misses-document.md).
 
-A filter on two endpoints is two reads in any case. MongoDB without snapshots keeps one scan for each operand: a shared scan would send the whole collection for every `OR`, and even one index scan can miss an updated document there.
+Filters on [two endpoints](http-or-across-endpoints-misses-document.md) and [MongoDB without snapshots](standalone-mongodb-misses-document.md) have their own entries.
 
 **Test.** `ChangingRecordTest`, in which six of eight cases failed without the fix. The script `http-binding-misses-document` shows what remains.
 
