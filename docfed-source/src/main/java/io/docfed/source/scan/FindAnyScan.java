@@ -140,8 +140,12 @@ final class FindAnyScan {
   private FindResult findInRecords(Collection<Atom> atoms) {
     try (Stream<ScannedRecord> records =
         scanner.scanRecords(atoms.stream().map(atom -> createScan(atom, List.of())).toList())) {
-      return any.merge(
-          List.of(new FindResult(collectIds(records.map(ScannedRecord::id), atoms), List.of())));
+      IdList ids =
+          collectIds(
+              records.map(ScannedRecord::id).distinct(),
+              atoms,
+              Math.clamp(any.limit(), 1, ScanningStore.MAX_SCAN_IDS));
+      return any.merge(List.of(new FindResult(ids, List.of())));
     }
   }
 
@@ -150,7 +154,8 @@ final class FindAnyScan {
       return collectIds(
           rows.filter(row -> atoms.stream().anyMatch(atom -> atom.matches(row.row())))
               .map(ScannedRow::id),
-          atoms);
+          atoms,
+          ScanningStore.MAX_SCAN_IDS);
     }
   }
 
@@ -159,15 +164,13 @@ final class FindAnyScan {
   }
 
   /** Reads the ids that match any of the atoms, until those of the source reach the limit. */
-  private IdList collectIds(Stream<DocumentId> matches, Collection<Atom> atoms) {
+  private IdList collectIds(Stream<DocumentId> matches, Collection<Atom> atoms, int batchSize) {
     Source source = scanner.getSource();
     boolean testsHeader =
         atoms.stream().anyMatch(atom -> !atom.fragment().isHeader())
             && !source.getHeaderSelection().isEmpty();
     IdList ids = IdList.EMPTY;
-    Iterator<List<DocumentId>> batches =
-        Iterators.partition(
-            matches.iterator(), Math.clamp(any.limit(), 1, ScanningStore.MAX_SCAN_IDS));
+    Iterator<List<DocumentId>> batches = Iterators.partition(matches.iterator(), batchSize);
     while (ids.size() < any.limit() && batches.hasNext()) {
       IdList batch = IdList.copyOf(batches.next());
       ids =

@@ -40,7 +40,13 @@ final class StableIndexes {
   private static @Nullable List<BsonDocument> readIndexes(
       MongoCollection<BsonDocument> collection) {
     try {
-      return collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
+      List<BsonDocument> indexes =
+          collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
+      // An index with a collation bounds no text, and one with more keys may spare a sort.
+      indexes.sort(
+          Comparator.comparing((BsonDocument index) -> index.containsKey("collation"))
+              .thenComparing(index -> -index.getDocument("key").size()));
+      return indexes;
     } catch (MongoCommandException e) {
       if (e.getCode() != NOT_SUPPORTED_ON_VIEW) {
         throw e;
