@@ -40,6 +40,7 @@ final class Endpoint {
   private final Paging paging;
   private final JsonPointer records;
   private final @Nullable JsonPointer items;
+  private final String pathTemplate;
   private final boolean hasIdInPath;
 
   /** Whether the property with the identity's name is an item's own key or field. */
@@ -58,7 +59,8 @@ final class Endpoint {
     planner = new RequestPlanner(source, mapping, paging, options);
     records = options.findString("records").map(Endpoint::toPointer).orElse(JsonPointer.empty());
     items = options.findString("items").map(Endpoint::toPointer).orElse(null);
-    hasIdInPath = options.getString("path").contains(ID_PLACEHOLDER);
+    pathTemplate = options.getString("path");
+    hasIdInPath = pathTemplate.contains(ID_PLACEHOLDER);
     String identityName = mapping.identity().getName();
     ignoresRecordId =
         items == null
@@ -87,6 +89,10 @@ final class Endpoint {
 
   RequestPlanner getPlanner() {
     return planner;
+  }
+
+  String getPathTemplate() {
+    return pathTemplate;
   }
 
   Paging getPaging() {

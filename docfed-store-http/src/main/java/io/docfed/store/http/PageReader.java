@@ -84,7 +84,8 @@ final class PageReader {
   /** Returns null if the pages may lack a row. */
   @Nullable Map<RowKey, ScannedRow> readRows() {
     URI url = paging.createUrl(client, planned.request(), 0);
-    ServiceClient.Page response = client.fetchPage(url, endpoint.isNotFoundEmpty(), deadline);
+    ServiceClient.Page response =
+        client.fetchPage(url, endpoint.getPathTemplate(), endpoint.isNotFoundEmpty(), deadline);
     if (response == null) {
       return rows;
     }
@@ -233,7 +234,8 @@ final class PageReader {
   }
 
   private Page fetchPage(URI url) {
-    return parsePage(Objects.requireNonNull(client.fetchPage(url, false, deadline)));
+    return parsePage(
+        Objects.requireNonNull(client.fetchPage(url, endpoint.getPathTemplate(), false, deadline)));
   }
 
   private Page parsePage(ServiceClient.Page response) {
@@ -289,9 +291,8 @@ final class PageReader {
   private void addRow(ScannedRow row) {
     ScannedRow previous = rows.put(getKey(row), row);
     if (previous != null && !previous.equals(row)) {
-      throw client.createError(
-          "the service sent two different rows of %s with one key for document %s"
-              .formatted(fragment, row.id()));
+      throw client.createDocumentError(
+          "the service sent two different rows of %s with one key".formatted(fragment), row.id());
     }
   }
 }

@@ -11,6 +11,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.json.JsonInput;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.Hosts;
 import java.io.IOException;
 import java.net.URI;
@@ -30,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -151,15 +153,23 @@ final class ServiceClient implements AutoCloseable {
             .replaceAll(match -> UrlEscapers.urlPathSegmentEscaper().escape(match.group()));
   }
 
-  /** Returns null for the status 404 if that is allowed. */
-  @Nullable Page fetchPage(URI url, boolean allowsNotFound, Deadline deadline) {
+  /**
+   * Returns null for the status 404 if that is allowed.
+   *
+   * @param pathTemplate replaces the URL's path, which may hold an id, in the errors that clients
+   *     get
+   */
+  @Nullable Page fetchPage(
+      URI url, String pathTemplate, boolean allowsNotFound, Deadline deadline) {
     for (int attempt = 1; ; attempt++) {
       Outcome outcome = send(url, deadline);
       HttpResponse<byte[]> response = outcome.response();
       int status = response == null ? 0 : response.statusCode();
       if (response != null) {
         if (!RETRIED_STATUSES.contains(status)) {
-          return status == NOT_FOUND && allowsNotFound ? null : parsePage(url, response);
+          return status == NOT_FOUND && allowsNotFound
+              ? null
+              : parsePage(url, pathTemplate, response);
         }
         response
             .headers()
@@ -188,7 +198,22 @@ final class ServiceClient implements AutoCloseable {
   }
 
   DocfedException createError(String problem) {
-    return new DocfedException(ErrorCode.SOURCE_ERROR, "source " + source + ": " + problem);
+    return new DocfedException(ErrorCode.SOURCE_ERROR, describeProblem(problem));
+  }
+
+  StoredValueException createDocumentError(String problem, Object id) {
+    return StoredValueException.createForDocument(describeProblem(problem), id);
+  }
+
+  private StoredValueException createResponseError(
+      URI url, String pathTemplate, UnaryOperator<String> problemByPath) {
+    return new StoredValueException(
+        describeProblem(problemByPath.apply(url.getRawPath())),
+        describeProblem(problemByPath.apply(baseUrl.getRawPath() + pathTemplate)));
+  }
+
+  private String describeProblem(String problem) {
+    return "source " + source + ": " + problem;
   }
 
   @Override
@@ -248,17 +273,21 @@ final class ServiceClient implements AutoCloseable {
     }
   }
 
-  private Page parsePage(URI url, HttpResponse<byte[]> response) {
+  private Page parsePage(URI url, String pathTemplate, HttpResponse<byte[]> response) {
     if (response.statusCode() != 200) {
-      throw createError(
-          "its service answered " + response.statusCode() + " to GET " + url.getRawPath());
+      throw createResponseError(
+          url,
+          pathTemplate,
+          path -> "its service answered " + response.statusCode() + " to GET " + path);
     }
     try {
       return new Page(url, JSON.readTree(response.body()), response.headers());
     } catch (JacksonException e) {
-      throw createError("the response to GET " + url.getRawPath() + " is not valid JSON");
+      throw createResponseError(
+          url, pathTemplate, path -> "the response to GET " + path + " is not valid JSON");
     } catch (IOException e) {
-      throw createError("the response to GET " + url.getRawPath() + " is not valid text");
+      throw createResponseError(
+          url, pathTemplate, path -> "the response to GET " + path + " is not valid text");
     }
   }
 

@@ -19,6 +19,7 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.store.http.FakeService.Reply;
@@ -187,6 +188,37 @@ class HttpStoreTest extends LicencesFixture {
     // A count without a filter reads neither status nor fee.
     if (!message.endsWith("licences.status") && !message.endsWith("licences.fee")) {
       assertCountFails(code, message);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      403 | []                                                           | answered 403 to GET /traders/{id}
+      200 | <html>                                                       | GET /traders/{id} is not valid JSON
+      200 | [{"number": 1, "status": "V"}, {"number": 1, "status": "R"}] | two different rows
+      """)
+  void redactsTheIdOfAnInvalidResponse(int httpStatus, String body, String message) {
+    bindingFields = Set.of();
+    endpoint.put("path", "/traders/{id}");
+    service.setHandler(_ -> new Reply(httpStatus, body, Map.of()));
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of("hidden-id")),
+            List.of(RowProjection.of(licences, licences.fields())),
+            null,
+            1000);
+    try (Store store = openStore()) {
+      assertThatThrownBy(() -> store.fetch(fetch, LATEST))
+          .hasMessageContaining("hidden-id")
+          .isInstanceOfSatisfying(
+              StoredValueException.class,
+              e ->
+                  assertThat(e.redact("the log").getMessage())
+                      .contains(message)
+                      .doesNotContain("hidden-id"));
     }
   }
 

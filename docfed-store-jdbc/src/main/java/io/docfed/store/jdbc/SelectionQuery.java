@@ -293,9 +293,7 @@ final class SelectionQuery {
           .getTable(sum.atom().fragment())
           .getMapping()
           .getField(sum.field())
-          .createError(
-              "a value in document %s is missing or does not fit %s"
-                  .formatted(id, sum.field().type()));
+          .createDocumentError("a value is missing or does not fit " + sum.field().type(), id);
     }
     BigInteger total = number.toBigInteger();
     return total.bitLength() < Long.SIZE ? (Object) total.longValue() : total;

@@ -4,6 +4,7 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite
 import static io.docfed.store.jdbc.TestSource.LATEST;
 import static io.docfed.store.jdbc.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -20,6 +21,7 @@ import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.Store;
 import java.nio.file.Path;
 import java.util.List;
@@ -170,6 +172,37 @@ class ColumnTypeTest extends ReadOnlyFixture {
           createHeaderChange(Row.of(2L, value, "new"), Row.of(3L, 123_456_789L, "new"));
       TestSource.assertFails(
           () -> store.checkChanges(List.of(inexact)), ErrorCode.INVALID_REQUEST, "1234567.89");
+    }
+  }
+
+  @Test
+  void redactsTheIdOfASumThatDoesNotFit() {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id integer PRIMARY KEY, memo text);
+            CREATE TABLE lines (id integer, n integer, price numeric, PRIMARY KEY (id, n))""",
+            "identity: {id: BIGINT}, fields: {memo: VARCHAR}, collections: {lines: {n: INTEGER, price: INTEGER}}",
+            "SELECT id, memo, lines FROM orders");
+    Fragment lines = source.schema.getCollection("lines");
+    Subquery.Find sum =
+        new Subquery.Find(
+            Selection.of(),
+            Order.IDENTITY_ASCENDING,
+            1,
+            List.of(new Output.ItemSum(Atom.of(lines), lines.getField("price"))));
+    try (Store store = source.openReadOnly("")) {
+      source.execute(
+          "INSERT INTO orders VALUES (987654, ''); INSERT INTO lines VALUES (987654, 1, 5.5)");
+      assertThatThrownBy(() -> store.find(sum, LATEST))
+          .hasMessageContaining("987654")
+          .isInstanceOfSatisfying(
+              StoredValueException.class,
+              e ->
+                  assertThat(e.redact("the log").getMessage())
+                      .contains("lines.price", "does not fit")
+                      .doesNotContain("987654"));
     }
   }
 
