@@ -161,7 +161,7 @@ record MappedFragment(
       throw fields
           .getFirst()
           .mapping()
-          .createError(arrayPath + " of document " + id + " is not an array of documents");
+          .createDocumentError(arrayPath + " is not an array of documents", id);
     }
     return array.asArray().stream()
         .map(item -> readRow(id, item.asDocument(), needed))
