@@ -171,6 +171,9 @@ public final class SqlValues {
             DECIMAL.matcher(text).matches()
                 ? new BigDecimal(text)
                 : FloatingPoint.parseNonFinite(text);
+        if (number instanceof BigDecimal exact && exact.signum() == 0 && text.startsWith("-")) {
+          number = -0.0;
+        }
         yield number == null ? null : FloatingPoint.convert(number, type);
       }
       case INTEGER, BIGINT, DECIMAL ->

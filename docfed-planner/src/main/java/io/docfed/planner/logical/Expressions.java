@@ -156,7 +156,7 @@ public final class Expressions {
    * Returns the expression with each outermost subexpression that is a key replaced by its value.
    */
   public static Expression replace(
-      Expression expression, Map<? extends Expression, Expression> replacements) {
+      Expression expression, Map<? extends Expression, ? extends Expression> replacements) {
     Expression replacement = replacements.get(expression);
     return replacement != null
         ? replacement
@@ -180,7 +180,7 @@ public final class Expressions {
    * Returns whether ordinary values can make the expression fail, as zero does a division. Such an
    * expression must not move to where it sees rows that the query excludes first.
    */
-  static boolean hasUndefinedInputs(Expression expression) {
+  public static boolean hasUndefinedInputs(Expression expression) {
     return contains(
         expression,
         node ->

@@ -76,7 +76,9 @@ public final class JoinNormalizer {
     List<Expression> conjuncts =
         new ArrayList<>(Expressions.getConjuncts(bind(condition, variable)));
     Expression own = removeReaders(conjuncts, variable);
-    List<Expression> disjuncts = new ArrayList<>(own instanceof Or ? own.children() : List.of(own));
+    // A disjunct that can fail must stay after those that guard it.
+    List<Expression> disjuncts =
+        own instanceof Or && !Expressions.hasUndefinedInputs(own) ? own.children() : List.of(own);
     Map<Boolean, List<Expression>> byUse =
         disjuncts.stream()
             .collect(

@@ -30,6 +30,7 @@ public final class FilterNormalizer {
   private final Federation federation;
   private final FilterExtractor extractor;
   private final EnclosingFilters enclosingFilters;
+  private final ResidualGuards guards = new ResidualGuards();
 
   /** Represents the identity, so that it is compared as a field is. */
   private final Field identityField;
@@ -63,13 +64,13 @@ public final class FilterNormalizer {
     }
     return switch (expression) {
       case Expression.Not not -> normalize(not.operand(), !negated);
-      case Expression.And _, Expression.Or _ -> {
-        List<Condition> operands =
-            expression.children().stream().map(child -> normalize(child, negated)).toList();
-        yield (expression instanceof Expression.And) != negated
-            ? Condition.allOf(operands)
-            : Condition.anyOf(operands);
-      }
+      case Expression.And _, Expression.Or _ ->
+          guards.combineOperands(
+              expression.children().stream()
+                  .map(child -> negated ? new Expression.Not(child) : child)
+                  .toList(),
+              (expression instanceof Expression.And) != negated,
+              this::normalize);
       case Expression.Exists exists ->
           negated ? normalizeNotExists(exists) : normalizeExists(exists);
       default -> normalizePredicate(expression, negated);

@@ -151,7 +151,9 @@ final class AnalysisContext {
   }
 
   boolean isRowSlot(Expression node) {
-    return node instanceof Parameter slot && slots.get(slot.index()).origin() == Origin.ROW;
+    return node instanceof Parameter slot
+        && !TypeRules.isUntyped(slot)
+        && slots.get(slot.index()).origin() == Origin.ROW;
   }
 
   /** Plans a block under the user's policy. */

@@ -11,6 +11,7 @@ import io.docfed.planner.logical.QueryBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -155,7 +156,11 @@ final class DerivedTables {
     DataType common = TypeRules.getCommonType(values, "UNION", node);
     boolean isUniform =
         values.stream().allMatch(value -> value.type().equals(values.getFirst().type()));
-    return values.stream()
+    // PostgreSQL unifies the terms from left to right, so those before a DOUBLE may become REAL.
+    List<Expression> leading =
+        values.stream().takeWhile(value -> !value.type().equals(DataType.DOUBLE)).toList();
+    return Stream.concat(
+            types.roundIfReal(leading, node).stream(), values.stream().skip(leading.size()))
         .<OutputColumn>map(
             value ->
                 new OutputColumn.Scalar(

@@ -194,7 +194,8 @@ final class FromClause {
     List<ItemJoin> tableJoins = List.of();
     if (table.kind() == FromTable.Kind.PER_DOCUMENT) {
       tableJoins = block.source().joins();
-      joinConditions.add(block.source().condition());
+      // The table's own filter guards the columns that the join's condition reads.
+      joinConditions.addFirst(block.source().condition());
     }
     if (isOuter) {
       addOuterJoin(table, tableJoins, Expressions.and(joinConditions));

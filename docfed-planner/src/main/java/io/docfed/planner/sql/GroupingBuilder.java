@@ -2,15 +2,20 @@ package io.docfed.planner.sql;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Expression.And;
 import io.docfed.model.expression.Expression.Identity;
+import io.docfed.model.expression.Expression.Not;
+import io.docfed.model.expression.Expression.Or;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -66,19 +71,49 @@ final class GroupingBuilder {
     if (context.isRowSlot(expression) && !isAggregateSlot(expression)) {
       throw SelectAnalyzer.createUngroupedError(node);
     }
-    if (!Expressions.readsDocument(expression)) {
-      return expression.mapChildren(child -> rewrite(child, joins, node));
+    if (isInverseOfKey(expression)) {
+      return addKey(expression);
     }
+    if (!Expressions.readsDocument(expression)) {
+      return restoreFlattenedKeys(expression).mapChildren(child -> rewrite(child, joins, node));
+    }
+    Expression ungrouped = Expressions.replace(expression, keys);
     boolean isDetermined =
         keys.containsKey(new Identity(context.getSchema().identityType()))
             && joins.stream()
                 .map(ItemJoin::variable)
-                .filter(variable -> Expressions.readsVariable(expression, variable))
+                .filter(variable -> Expressions.readsVariable(ungrouped, variable))
                 .allMatch(variable -> keys.containsKey(Expressions.getKey(variable)));
     if (!isDetermined) {
       throw SelectAnalyzer.createUngroupedError(node);
     }
     return addKey(expression);
+  }
+
+  /** The analysis cancels a key's NOT against another, and its cast in UTC in a comparison. */
+  private boolean isInverseOfKey(Expression expression) {
+    return keys.containsKey(new Not(expression))
+        || (expression.type().isTimestamp()
+            && keys.keySet().stream().map(TypeRules::removeUtcCasts).anyMatch(expression::equals));
+  }
+
+  /**
+   * The analysis merges a key that is an AND or an OR into an enclosing one. This nests it again.
+   */
+  private Expression restoreFlattenedKeys(Expression expression) {
+    if (!(expression instanceof And || expression instanceof Or)) {
+      return expression;
+    }
+    Set<Expression> operands = Set.copyOf(expression.children());
+    Map<Expression, Expression> keysByOperand = new HashMap<>();
+    for (Expression key : keys.keySet()) {
+      Expression connective = key instanceof Not(Expression negated) ? negated : key;
+      if (connective.getClass() == expression.getClass()
+          && operands.containsAll(connective.children())) {
+        connective.children().forEach(operand -> keysByOperand.put(operand, connective));
+      }
+    }
+    return expression.mapChildren(operand -> keysByOperand.getOrDefault(operand, operand));
   }
 
   /** The identity is how the grouping's input provides it, if it does. */

@@ -28,6 +28,7 @@ import io.docfed.planner.sql.grammar.SqlParser.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -94,12 +95,7 @@ final class PredicateAnalyzer {
               when in.expression().size() == 1
                   && Syntax.unwrap(in.expression(0)) instanceof ScalarSubqueryContext scalar ->
               analyzeSubquery("=", operandNode, scalar.subquery(), in.getParent());
-          case InListContext in ->
-              testList(
-                  "=",
-                  analyzeRow(operandNode),
-                  in.expression().stream().map(this::analyzeRow).toList(),
-                  in);
+          case InListContext in -> analyzeInList(analyzeRow(operandNode), in);
           case BetweenContext between -> {
             Expression operand = analyzer.analyze(operandNode);
             context.countCopies(operand, 1, between);
@@ -130,6 +126,46 @@ final class PredicateAnalyzer {
     return node.ALL() == null ? any : Expressions.not(any);
   }
 
+  /** In PostgreSQL, only the constants of a list of single values take a common type. */
+  private Expression analyzeInList(List<Expression> operands, InListContext node) {
+    List<List<Expression>> rows = node.expression().stream().map(this::analyzeRow).toList();
+    if (operands.stream().anyMatch(TypeRules::isUntyped)
+        || rows.stream().anyMatch(row -> row.size() != operands.size())) {
+      return testList("=", operands, rows, node);
+    }
+    if (operands.size() > 1) {
+      return testList(
+          "=", operands, rows.stream().map(row -> resolveRow(row, operands, node)).toList(), node);
+    }
+    List<Expression> constants = new ArrayList<>();
+    List<List<Expression>> variables = new ArrayList<>();
+    for (List<Expression> row : rows) {
+      if (Expressions.isConstant(row.getFirst())
+          && !Expressions.contains(row.getFirst(), context::isRowSlot)) {
+        constants.add(row.getFirst());
+      } else {
+        variables.add(row);
+      }
+    }
+    if (!constants.isEmpty() && !variables.isEmpty()) {
+      context.countCopies(operands.getFirst(), 1, node);
+    }
+    if (constants.size() > 1) {
+      constants.addFirst(Expressions.createNull(operands.getFirst().type()));
+      constants = types.roundIfReal(constants, node).subList(1, constants.size());
+    }
+    return Expressions.or(
+        testList("=", operands, constants.stream().map(List::of).toList(), node),
+        testList("=", operands, variables, node));
+  }
+
+  private List<Expression> resolveRow(
+      List<Expression> row, List<Expression> operands, ParserRuleContext node) {
+    return IntStream.range(0, row.size())
+        .mapToObj(i -> types.resolve(row.get(i), operands.get(i).type(), node))
+        .toList();
+  }
+
   private Expression analyzeSubquery(
       String operator,
       ParserRuleContext operandNode,
@@ -139,7 +175,9 @@ final class PredicateAnalyzer {
       return testList(
           operator,
           analyzeRow(operandNode),
-          QueryAnalyzer.analyzeRows(analyzer, node.values()),
+          mapColumns(
+              QueryAnalyzer.analyzeRows(analyzer, node.values()),
+              column -> unifyElements(column, node)),
           node);
     }
     Scope scope = analyzer.getScope();
@@ -168,13 +206,25 @@ final class PredicateAnalyzer {
     if (array instanceof LiteralContext literal && literal.NULL() != null) {
       return Expressions.createNull(DataType.BOOLEAN);
     }
+    List<Expression> elements = analyzeElements(array);
     List<List<Expression>> rows =
-        analyzeElements(array).stream()
-            .map(
-                value ->
-                    List.of(elementType == null ? value : types.cast(value, elementType, node)))
-            .toList();
+        (elementType == null ? unifyElements(elements, node) : elements)
+            .stream()
+                .map(
+                    value ->
+                        List.of(elementType == null ? value : types.cast(value, elementType, node)))
+                .toList();
     return testList(operator, List.of(operand), rows, node);
+  }
+
+  /** An array or a column of VALUES takes its type from its elements, unless all are untyped. */
+  private List<Expression> unifyElements(List<Expression> elements, ParserRuleContext node) {
+    if (elements.stream().allMatch(TypeRules::isUntyped)) {
+      return elements;
+    }
+    DataType type = TypeRules.getCommonType(elements, "a list", node);
+    return types.roundIfReal(
+        elements.stream().map(element -> types.resolve(element, type, node)).toList(), node);
   }
 
   private List<Expression> analyzeElements(ParserRuleContext array) {
@@ -247,9 +297,14 @@ final class PredicateAnalyzer {
           "the compared rows must have the same length, but have lengths "
               + rows.stream().map(List::size).distinct().toList());
     }
+    return mapColumns(rows, column -> unify(operator, column, node));
+  }
+
+  private static List<List<Expression>> mapColumns(
+      List<List<Expression>> rows, UnaryOperator<List<Expression>> function) {
     List<List<Expression>> columns =
-        IntStream.range(0, length)
-            .mapToObj(i -> unify(operator, rows.stream().map(row -> row.get(i)).toList(), node))
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(i -> function.apply(rows.stream().map(row -> row.get(i)).toList()))
             .toList();
     return IntStream.range(0, rows.size())
         .mapToObj(i -> columns.stream().map(column -> column.get(i)).toList())

@@ -101,7 +101,13 @@ final class QueryAnalyzer {
     List<QueryBlock> branches = new ArrayList<>(derived.unifyColumns(terms));
     if (distinctCount > 0) {
       List<QueryBlock> leading = branches.subList(0, distinctCount);
-      QueryBlock merged = derived.mergeWithoutCounts(leading);
+      // A later term's floating-point type must not make distinct values equal.
+      boolean isRounded =
+          leading.getFirst().listValues().stream()
+              .anyMatch(value -> value.type().isFloatingPoint());
+      QueryBlock merged =
+          derived.mergeWithoutCounts(
+              isRounded ? derived.unifyColumns(terms.subList(0, distinctCount)) : leading);
       leading.clear();
       branches.addFirst(SelectAnalyzer.wrap(scope, merged, null, node).toDistinctBlock());
     }

@@ -15,6 +15,7 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** PostgreSQL's implicit conversions and casts. */
@@ -110,7 +111,7 @@ final class TypeRules {
         .map(
             operand ->
                 type.isFloatingPoint()
-                    ? prepareFloatComparison(operand, type, operands.size() > 2, node)
+                    ? prepareFloatComparison(operand, node)
                     : type.equals(DataType.TIMESTAMPTZ)
                         ? prepareZonedComparison(operand, hasVariableDate, node)
                         : operand)
@@ -118,16 +119,28 @@ final class TypeRules {
         .toList();
   }
 
-  /** Two values are compared as DOUBLE, but the values of a list first take its type. */
-  private Expression prepareFloatComparison(
-      Expression operand, DataType common, boolean isList, ParserRuleContext node) {
+  /**
+   * Rounds the values to REAL if that is their common type, and otherwise returns them unchanged.
+   */
+  List<Expression> roundIfReal(List<Expression> values, ParserRuleContext node) {
+    Set<DataType> types =
+        values.stream()
+            .filter(value -> !isUntyped(value))
+            .map(Expression::type)
+            .collect(Collectors.toSet());
+    return types.contains(DataType.REAL)
+            && !types.contains(DataType.DOUBLE)
+            && types.stream().allMatch(DataType::isNumeric)
+        ? values.stream().map(value -> cast(value, DataType.REAL, node)).toList()
+        : values;
+  }
+
+  /** A number is compared with a REAL or a DOUBLE as a DOUBLE. */
+  private Expression prepareFloatComparison(Expression operand, ParserRuleContext node) {
     DataType type = operand.type();
     boolean isExactAsDouble =
         type.equals(DataType.INTEGER)
             || (type.precision() > 0 && type.precision() <= MAX_DOUBLE_DIGITS);
-    if (isList && common.equals(DataType.REAL)) {
-      return cast(cast(operand, common, node), DataType.DOUBLE, node);
-    }
     return isExactAsDouble && !(operand instanceof Literal)
         ? operand
         : cast(operand, DataType.DOUBLE, node);
@@ -150,7 +163,7 @@ final class TypeRules {
   }
 
   /** Casts between TIMESTAMP and TIMESTAMPTZ in UTC leave the value as it is. */
-  private static Expression removeUtcCasts(Expression operand) {
+  static Expression removeUtcCasts(Expression operand) {
     return operand instanceof Call(ScalarFunction function, List<Expression> values, DataType type)
             && function == ScalarFunction.CAST
             && type.isTimestamp()

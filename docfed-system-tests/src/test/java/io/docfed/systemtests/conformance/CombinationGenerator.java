@@ -83,6 +83,71 @@ final class CombinationGenerator {
             "SELECT count(*) FROM payments p, parties x JOIN inspections i USING (dossier_id) WHERE p.dossier_id = x.dossier_id"));
   }
 
+  static Stream<String> combineGuardedDivisions() {
+    return Streams.concat(
+        combine(
+            "SELECT count(*), min(mrn) FROM %s WHERE %s",
+            List.of("dossiers", "dossiers JOIN parties USING (dossier_id)"),
+            List.of(
+                "declared_value = 0 OR 10 / declared_value > 1",
+                "declared_value <> 0 AND 10 / declared_value > 1",
+                "declared_value <> 0 AND (carrier = 'C1' OR 10 / declared_value > 1)",
+                "NOT (declared_value <> 0 AND 10 / declared_value > 1)")),
+        combine(
+            "SELECT count(q) FROM dossiers d %s (SELECT dossier_id, %s) t ON t.dossier_id = d.dossier_id AND q > 1",
+            List.of("JOIN", "LEFT JOIN"),
+            List.of(
+                "10 / quantity AS q FROM line_items WHERE quantity > 0",
+                "10 / declared_value AS q FROM dossiers WHERE declared_value > 0")),
+        Stream.of(
+            "SELECT count(*) FROM dossiers JOIN line_items USING (dossier_id) WHERE declared_value = 0 OR duty / declared_value > 1",
+            "SELECT count(*) FROM (SELECT (SELECT count(*) FROM payments p WHERE p.dossier_id = d.dossier_id) AS n FROM dossiers d) t WHERE n = 0 OR 10 / n > 3",
+            "SELECT dossier_id FROM (SELECT dossier_id, (SELECT count(*) FROM parties p WHERE p.dossier_id = d.dossier_id AND name > 'M') AS n FROM dossiers d) t WHERE n <> 0 AND 10 / n > 3 ORDER BY 1",
+            "SELECT count(*) FROM (SELECT (SELECT count(*) FROM parties p WHERE p.dossier_id = d.dossier_id AND length(name) > 4) AS n FROM dossiers d) t WHERE n = 0 OR 10 / n > 3"));
+  }
+
+  static Stream<String> combineGroupKeys() {
+    return Stream.concat(
+        combine(
+            "SELECT %s, count(*) FROM (SELECT %s AS k FROM payments) t GROUP BY k ORDER BY 1, 2",
+            List.of("NOT k", "k IS FALSE", "k AND count(*) > 1", "count(*) < 1 OR k OR NOT k"),
+            List.of(
+                "paid_at IS NOT NULL",
+                "amount BETWEEN 1 AND 100",
+                "amount NOT BETWEEN 1 AND 100",
+                "status = 'PAID' OR paid_at > '2025-06-01'")),
+        Stream.of(
+            "SELECT count(*) FROM dossiers GROUP BY lodged_at AT TIME ZONE 'UTC' HAVING lodged_at AT TIME ZONE 'UTC' > timestamptz '2025-06-01' ORDER BY 1",
+            "SELECT dossier_id, status, (SELECT count(*) FROM payments o WHERE o.dossier_id = p.dossier_id AND o.status <> p.status)"
+                + " FROM payments p GROUP BY 1, 2 ORDER BY 1, 2"));
+  }
+
+  static Stream<String> combineListTypes() {
+    return Streams.concat(
+        combine(
+            "SELECT count(*) FROM (SELECT (line_number / 10.0)::%s AS x, line_number / 10.0 AS y FROM line_items) t WHERE %s",
+            List.of("real", "numeric", "float8"),
+            List.of(
+                "x IN (0.1)",
+                "x IN (0.1, 0.2)",
+                "x IN (0.1::real, 0.2)",
+                "x IN (0.1, y)",
+                "x IN (0.1, 0.2, y)",
+                "x IN (VALUES (0.1), (0.2))",
+                "x IN (VALUES (0.1::real), (0.2))",
+                "x = ANY (ARRAY[0.1, 0.2])",
+                "x = ANY (ARRAY[0.1::real, 0.2])",
+                "x = ANY ('{0.1, 0.2}')",
+                "(x, 1) IN ((0.1, 1), (0.2, 1))")),
+        Stream.of(
+            "SELECT count(*) FROM payments WHERE due_date IN ('2026-03-01 10:00', paid_at)",
+            "SELECT count(*) FROM payments WHERE (due_date, 1) IN (('2026-03-01 10:00', 1), (timestamp '2026-01-01', 1))",
+            "SELECT count(*) FROM (SELECT 16777217 UNION SELECT 16777216 UNION ALL SELECT 1::real) t",
+            "SELECT x::text FROM (SELECT 0.1 AS x UNION ALL SELECT 1::real UNION ALL SELECT 2::float8) t ORDER BY 1",
+            "SELECT timestamp '2026-03-01 10:00' = ANY (ARRAY[date '2026-01-01', '2026-03-01 10:00']), timestamp '2026-03-01' IN (VALUES (date '2026-01-01'), ('2026-03-01 10:00'))",
+            "SELECT '-0'::float8::text, '-0.0'::real::text"));
+  }
+
   static Stream<String> combineOrders() {
     return Streams.concat(
         combine(

@@ -239,6 +239,9 @@ class PostgresConformanceTest {
         argumentSet("aggregates", "UTC", CombinationGenerator.combineAggregatesWithSubqueries()),
         argumentSet("parentheses", "UTC", CombinationGenerator.combineParenthesizedSubqueries()),
         argumentSet("joins", "UTC", CombinationGenerator.combineJoins()),
+        argumentSet("guards", "UTC", CombinationGenerator.combineGuardedDivisions()),
+        argumentSet("group keys", "UTC", CombinationGenerator.combineGroupKeys()),
+        argumentSet("list types", "UTC", CombinationGenerator.combineListTypes()),
         argumentSet("orders", "UTC", CombinationGenerator.combineOrders()),
         argumentSet("text", "UTC", CombinationGenerator.combineTextFunctions()),
         argumentSet(
