@@ -10,6 +10,6 @@
 
 **Fix.** `ResidualGuards` repeats, in a residual that can fail, the earlier operands that read only its own inputs. A disjunction that can fail is not split, and a table's filter comes first. A guard on another column, on a constant, or beyond 1,000 pairs of operands still has no guaranteed order.
 
-**Test.** `PostgresConformanceTest.combinationsGiveTheSameRows`, with the statements of `CombinationGenerator.combineGuardedDivisions`. It was seen to fail without the fix.
+**Test.** `PostgresConformanceTest.combinationsGiveTheSameRows`, with the statements of `CombinationGenerator.combineGuardedDivisions`. It was seen to fail without the fix. Its three statements with a guarded `count(*)` are the exception: that failure showed only in fuzzing on 400 documents, and its fix is unconfirmed.
 
 **Cost.** The mediator evaluates the guards a second time, and fetches the items of a guarded `count(*)` instead of only their count. Not measured.
