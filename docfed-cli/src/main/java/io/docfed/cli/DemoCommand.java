@@ -130,6 +130,7 @@ final class DemoCommand implements Callable<Integer> {
           System.err.println(
               "Using the data already in " + path + ". Delete that directory to generate it anew.");
         }
+        cluster.getDirectory().getStartMarker().delete();
         new ClusterViews(cluster).awaitOrWarn();
         runExample(client);
       }

@@ -3,6 +3,10 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.cli.cluster.ClusterImport;
+import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.cluster.LocalLayout;
+import io.docfed.mediator.load.CsvOptions;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Commands;
@@ -14,8 +18,10 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the first {@code cluster up} in a directory may replace, and may delete if it fails. */
 class FirstStartTest {
+  private static final String ORDER = "{\"id\": 1, \"state\": \"OPEN\"}";
+
   private ProcessCluster cluster;
   private Path directory;
 
@@ -79,6 +87,97 @@ class FirstStartTest {
 
     assertThat(directory.toFile().list()).containsExactlyInAnyOrder("logs", "run");
     assertThat(file).hasContent("original");
+  }
+
+  @Test
+  void killedImportCanBeRepeated() throws Exception {
+    writeOrdersFederation();
+    Path file = cluster.resolvePath("orders.jsonl");
+    Commands.runChecked("mkfifo", file.toString());
+    FutureTask<Commands.Result> up =
+        new FutureTask<>(() -> cluster.runUp("--import", file.toString()));
+    Thread.startVirtualThread(up);
+    // Opening the pipe blocks until the import reads it.
+    FutureTask<OutputStream> pipe = new FutureTask<>(() -> Files.newOutputStream(file));
+    Thread.ofPlatform().daemon().start(pipe);
+    Polling.waitUntil("the import opens its file", pipe::isDone);
+    try (OutputStream _ = pipe.get()) {
+      assertThat(cluster.runUp("--import", "-").standardError()).contains("already holds");
+      killChildWithArgument(file.toString());
+      assertThat(up.get().exitCode()).isEqualTo(137);
+    }
+    // The state after a kill between the start of a process and the write of its pid.
+    Files.writeString(directory.resolve("run/office.pid"), "");
+    Files.delete(file);
+    Files.writeString(file, ORDER);
+
+    cluster.runUp("--no-warm-up", "--import", file.toString()).requireSuccess();
+
+    assertThat(listStates()).containsExactly("OPEN");
+    assertThat(cluster.runUp("--import", file.toString()).standardError())
+        .contains("already holds");
+  }
+
+  @Test
+  void importThatCommittedBeforeAKillIsNotRepeated() throws Exception {
+    writeOrdersFederation();
+    Path file = Files.writeString(cluster.resolvePath("orders.jsonl"), ORDER);
+    Path otherFile = Files.writeString(cluster.resolvePath("other.jsonl"), ORDER.replace('1', '2'));
+    // The steps of the command up to the commit.
+    try (LocalCluster local =
+        LocalCluster.configure(
+            directory,
+            Files.readString(cluster.resolvePath("federation.yaml")),
+            new LocalLayout(cluster.getFirstPort(), null, null, null, null, null, null))) {
+      cluster.runCommand("cluster", "start").requireSuccess();
+      cluster.runCommand("cluster", "status", "--wait").requireSuccess();
+      new ClusterImport(local, local.getDirectory().getStartMarker())
+          .importFiles(List.of(file), CsvOptions.DEFAULT);
+    }
+    cluster.createClient(0).waitUntilSourcesAreReachable();
+    cluster
+        .createClient(0)
+        .sendAmendment("orders", 3, Json.parse("{\"create\": {\"state\": \"NEW\"}}"))
+        .requireSuccess();
+
+    Commands.Result refusal = cluster.runUp("--import", otherFile.toString());
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.standardError()).contains("already holds");
+    cluster.runUp("--no-warm-up", "--import", file.toString()).requireSuccess();
+
+    assertThat(listStates()).containsExactly("OPEN", "NEW");
+  }
+
+  /** ProcessHandle.Info omits the arguments after a long class path. */
+  private static void killChildWithArgument(String argument) {
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      try {
+        if (Files.readString(Path.of("/proc/" + child.pid() + "/cmdline")).contains(argument)) {
+          child.destroyForcibly();
+        }
+      } catch (IOException _) {
+        // The process has exited.
+      }
+    }
+  }
+
+  private void writeOrdersFederation() throws IOException {
+    Files.writeString(
+        cluster.resolvePath("federation.yaml"),
+        """
+        document: orders
+        identity: {id: BIGINT}
+        fields: {state: VARCHAR}
+        sources:
+          office: {view: "SELECT id, state FROM orders"}
+        """);
+  }
+
+  private List<String> listStates() throws Exception {
+    return cluster
+        .createClient(0)
+        .sendQuery("SELECT state FROM orders ORDER BY id")
+        .getColumn("state");
   }
 
   @Test

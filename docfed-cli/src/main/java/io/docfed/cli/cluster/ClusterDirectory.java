@@ -78,7 +78,10 @@ public record ClusterDirectory(Path path) {
 
   /** Throws if a new cluster of this federation would overwrite or adopt an existing file. */
   void checkUnused(String federationText) throws IOException {
-    List<Path> files = new ArrayList<>(listExclusivePaths());
+    // A command that was killed after it had marked the directory may have left the other files.
+    List<Path> files =
+        new ArrayList<>(
+            getStartMarker().exists() ? List.of(path.resolve("nodes")) : listExclusivePaths());
     if (Files.exists(getFederationFile())
         && !Files.readString(getFederationFile()).equals(federationText)) {
       files.add(getFederationFile());
@@ -107,7 +110,8 @@ public record ClusterDirectory(Path path) {
         path.resolve("format"),
         getClusterFile(),
         getSecretFile(),
-        getAdminTokenFile());
+        getAdminTokenFile(),
+        getStartMarker().file());
   }
 
   /**
@@ -155,13 +159,30 @@ public record ClusterDirectory(Path path) {
 
   /** Waits until no other command starts nodes here. Closing the channel releases the lock. */
   FileChannel lock() throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            Files.createDirectories(getRunDirectory()).resolve("lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+    FileChannel channel = openLockFile("lock");
     channel.lock();
     return channel;
+  }
+
+  /** Throws while another command runs the first import. Closing the channel releases the lock. */
+  FileChannel lockFirstImport() throws IOException {
+    FileChannel channel = openLockFile("first-import.lock");
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw getStartMarker().createRefusal("a cluster that another command is loading");
+    }
+    return channel;
+  }
+
+  private FileChannel openLockFile(String name) throws IOException {
+    return FileChannel.open(
+        Files.createDirectories(getRunDirectory()).resolve(name),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE);
+  }
+
+  public StartMarker getStartMarker() {
+    return new StartMarker(path.resolve("unfinished-start"));
   }
 
   public String readAdminToken() throws IOException {

@@ -10,6 +10,7 @@ import io.docfed.mediator.load.CsvOptions;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
@@ -22,9 +23,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** Runs imports from this process, directly to the source nodes and the commit log. */
-public record ClusterImport(LocalCluster cluster) {
+/**
+ * Runs imports from this process, directly to the source nodes and the commit log.
+ *
+ * @param marker records a new cluster's first import, so that it commits once. Null for any other
+ */
+public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) {
+  public ClusterImport(LocalCluster cluster) {
+    this(cluster, null);
+  }
+
   private interface Action {
     Importer.Result run(Importer importer) throws IOException;
   }
@@ -35,17 +46,18 @@ public record ClusterImport(LocalCluster cluster) {
   public void importFiles(List<Path> files, CsvOptions options)
       throws IOException, InterruptedException {
     Path first = files.getFirst();
+    Action action;
     if (files.stream().allMatch(file -> file.toString().matches("(?i).*\\.(csv|tsv)(\\.gz)?"))) {
-      runImport(importer -> importer.importCsv(files, options));
+      action = importer -> importer.importCsv(files, options);
     } else if (files.size() > 1) {
       throw new CommandException(
           "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);
     } else if (first.toString().equals("-")) {
-      runImport(importer -> importer.importJsonLines("standard input", System.in));
+      action = importer -> importer.importJsonLines("standard input", System.in);
     } else {
-      runImport(
-          importer -> importer.importJsonLines(first.toString(), Files.newInputStream(first)));
+      action = importer -> importer.importJsonLines(first.toString(), Files.newInputStream(first));
     }
+    runImport(describeFiles(files), null, action);
   }
 
   /**
@@ -54,19 +66,35 @@ public record ClusterImport(LocalCluster cluster) {
    */
   public void importGenerated(long seed, long dossierCount)
       throws IOException, InterruptedException {
+    String dataSetText = "seed=" + seed + "\ndossiers=" + dossierCount + "\n";
     runImport(
-        importer -> {
-          Importer.Result result =
-              importer.importGenerated(
-                  CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount));
-          DurableFiles.writeString(
-              cluster.getDirectory().getDataSetFile(),
-              "seed=" + seed + "\ndossiers=" + dossierCount + "\n");
-          return result;
-        });
+        dataSetText,
+        dataSetText,
+        importer ->
+            importer.importGenerated(
+                CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount)));
   }
 
-  private void runImport(Action action) throws IOException, InterruptedException {
+  /** Returns a text that is equal only for unchanged files, and so never for a pipe. */
+  private static String describeFiles(List<Path> files) throws IOException {
+    StringBuilder description = new StringBuilder();
+    for (Path file : files) {
+      description
+          .append(
+              Files.isRegularFile(file)
+                  ? file.toAbsolutePath().normalize()
+                      + " "
+                      + Files.size(file)
+                      + " "
+                      + Files.getLastModifiedTime(file)
+                  : UUID.randomUUID().toString())
+          .append('\n');
+    }
+    return description.toString();
+  }
+
+  private void runImport(String inputDescription, @Nullable String dataSetText, Action action)
+      throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
     Transport transport = cluster.getConnection().getTransport();
     Progress progress = new Progress("Importing");
@@ -76,37 +104,62 @@ public record ClusterImport(LocalCluster cluster) {
       ViewRegistry.installCheck(log, config.federation());
       // Refuses an outdated client directory before anything is staged.
       log.readHead(Deadline.createUnlimited());
-      Importer.Result result =
-          action.run(
-              new Importer(
-                  config.federation(),
-                  sources,
-                  sources,
-                  log,
-                  cluster.getDirectory().getRunDirectory(),
-                  Deadline.createUnlimited(),
-                  progress::update));
-      AppliedCommitWait wait =
-          new AppliedCommitWait(
-              name ->
-                  SourceNodeStatus.fetch(
-                      cluster.getConnection().getPeer(config.getNode(name)),
-                      Deadline.after(Duration.ofSeconds(10))),
-              progress::update,
-              warning -> System.err.println("docfed: " + warning));
-      for (Shard shard : result.shards()) {
-        wait.waitUntilApplied(
-            config.getTopology().getReplicas(shard.source().name(), shard.number()).stream()
-                .map(Topology.Node::name)
-                .toList(),
-            result.snapshot());
+      long earlierNumber = marker == null ? 0 : marker.resolveImport(log, inputDescription);
+      if (earlierNumber > 0) {
+        Snapshot snapshot = log.readSnapshot(Deadline.createUnlimited());
+        List<Shard> shards =
+            config.federation().getShards().stream()
+                .filter(shard -> snapshot.getLastCommit(shard) >= earlierNumber)
+                .toList();
+        completeImport(earlierNumber, shards, dataSetText, progress);
+        progress.finish("already committed at snapshot " + earlierNumber);
+        return;
       }
+      Importer importer =
+          new Importer(
+              config.federation(),
+              sources,
+              sources,
+              log,
+              cluster.getDirectory().getRunDirectory(),
+              Deadline.createUnlimited(),
+              progress::update);
+      if (marker != null) {
+        importer.setImportIdListener(importId -> marker.recordImport(importId, inputDescription));
+      }
+      Importer.Result result = action.run(importer);
+      completeImport(result.snapshot(), result.shards(), dataSetText, progress);
       progress.finish(
           String.format(
               Locale.ROOT,
               "%,d documents committed at snapshot %d",
               result.documentCount(),
               result.snapshot()));
+    }
+  }
+
+  /** Records the data set of a committed import, and waits until its shards have applied it. */
+  private void completeImport(
+      long commitNumber, List<Shard> shards, @Nullable String dataSetText, Progress progress)
+      throws IOException, InterruptedException {
+    if (dataSetText != null) {
+      DurableFiles.writeString(cluster.getDirectory().getDataSetFile(), dataSetText);
+    }
+    ClusterConfig config = cluster.getConfig();
+    AppliedCommitWait wait =
+        new AppliedCommitWait(
+            name ->
+                SourceNodeStatus.fetch(
+                    cluster.getConnection().getPeer(config.getNode(name)),
+                    Deadline.after(Duration.ofSeconds(10))),
+            progress::update,
+            warning -> System.err.println("docfed: " + warning));
+    for (Shard shard : shards) {
+      wait.waitUntilApplied(
+          config.getTopology().getReplicas(shard.source().name(), shard.number()).stream()
+              .map(Topology.Node::name)
+              .toList(),
+          commitNumber);
     }
   }
 }

@@ -92,6 +92,7 @@ public final class LocalCluster implements AutoCloseable {
     if (previous == null) {
       directory.checkUnused(federationText);
       checkPortsAreFree(nodes);
+      directory.getStartMarker().create();
       String token = Tokens.generateToken();
       DurableFiles.writeString(directory.getAdminTokenFile(), token + "\n");
       DurableFiles.writeString(directory.getSecretFile(), Tokens.generateToken() + "\n");

@@ -54,15 +54,19 @@ public final class NodeProcesses {
     }
     try {
       Path pidFile = getPidFile(nodeName);
-      Long pid = Files.exists(pidFile) ? Longs.tryParse(Files.readString(pidFile).strip()) : null;
-      if (pid == null) {
+      if (!Files.exists(pidFile)) {
         return Optional.empty();
       }
+      Long pid = Longs.tryParse(Files.readString(pidFile).strip());
+      if (pid == null) {
+        // The starting command may have been killed before it could write the pid.
+        List<String> arguments = listNodeArguments(nodeName);
+        return ProcessHandle.allProcesses()
+            .filter(process -> hasArguments(process, arguments))
+            .findFirst();
+      }
       String argument = getRealDirectory().getNodeDirectory(nodeName).toString();
-      return ProcessHandle.of(pid)
-          .filter(
-              process ->
-                  process.info().arguments().map(List::of).orElse(List.of()).contains(argument));
+      return ProcessHandle.of(pid).filter(process -> hasArguments(process, List.of(argument)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -160,16 +164,7 @@ public final class NodeProcesses {
     command.add("-Djava.library.path=" + JvmOptions.extractRocksDbLibrary(real));
     command.addAll(
         JvmOptions.listOptions(node, config.federation(), real.listLocalNodes(config).size()));
-    command.addAll(
-        List.of(
-            "io.docfed.cli.Main",
-            "node",
-            "--name",
-            node.getName(),
-            "--config",
-            real.getClusterFile().toString(),
-            "--data-dir",
-            real.getNodeDirectory(node.getName()).toString()));
+    command.addAll(listNodeArguments(node.getName()));
     if (attached) {
       command.add("--exit-on-end-of-input");
     }
@@ -182,10 +177,28 @@ public final class NodeProcesses {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     // glibc keeps freed memory in up to 8 arenas for each core, in each of the many processes.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
+    Files.writeString(getPidFile(node.getName()), "");
     Process process = builder.start();
     children.put(node.getName(), process);
     Files.writeString(getPidFile(node.getName()), process.pid() + "\n");
-    Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
+  }
+
+  private List<String> listNodeArguments(String nodeName) throws IOException {
+    ClusterDirectory real = getRealDirectory();
+    return List.of(
+        "io.docfed.cli.Main",
+        "node",
+        "--name",
+        nodeName,
+        "--config",
+        real.getClusterFile().toString(),
+        "--data-dir",
+        real.getNodeDirectory(nodeName).toString());
+  }
+
+  private static boolean hasArguments(ProcessHandle process, List<String> arguments) {
+    return process.info().arguments().map(List::of).orElse(List.of()).containsAll(arguments);
   }
 
   private ClusterDirectory getRealDirectory() throws IOException {

@@ -8,6 +8,7 @@ import io.docfed.mediator.load.CsvOptions;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,10 +91,11 @@ final class UpCommand implements Callable<Integer> {
   private boolean skipsViewWait;
 
   @Override
+  @SuppressWarnings("try") // The lock is only held.
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
     ClusterConfig previous = directory.findConfig();
-    checkOptions(previous == null);
+    checkOptions(directory, previous == null);
     Path file = Objects.requireNonNullElse(federationFile, directory.getFederationFile());
     FederationLoader.load(file);
     LocalLayout layout =
@@ -107,15 +109,17 @@ final class UpCommand implements Callable<Integer> {
             viewReplicaCount);
     try (LocalCluster cluster =
             LocalCluster.configure(directory.path(), Files.readString(file), layout);
+        FileChannel _ = loadsDocuments() ? directory.lockFirstImport() : null;
         ClusterStartup startup = new ClusterStartup(cluster)) {
       List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
       startup.startNodes(
           cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),
           false);
+      ClusterImport firstImport = new ClusterImport(cluster, directory.getStartMarker());
       if (!importFiles.isEmpty()) {
-        new ClusterImport(cluster).importFiles(importFiles, CsvOptions.DEFAULT);
+        firstImport.importFiles(importFiles, CsvOptions.DEFAULT);
       } else if (dossierCount != null) {
-        new ClusterImport(cluster).importGenerated(seed, dossierCount);
+        firstImport.importGenerated(seed, dossierCount);
       }
       startup.disableRollback();
       RollingRestart.restartNodes(cluster, outdated);
@@ -130,10 +134,11 @@ final class UpCommand implements Callable<Integer> {
       if (!skipsViewWait) {
         new ClusterViews(cluster).awaitOrWarn();
         // The mediators of a new cluster started without data to warm up on.
-        if (previous == null) {
+        if (previous == null || loadsDocuments()) {
           ClusterWarmUp.warmUpMediators(cluster);
         }
       }
+      directory.getStartMarker().delete();
       for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
         System.out.println(
             mediator.getName()
@@ -148,17 +153,23 @@ final class UpCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkOptions(boolean isNew) {
+  private boolean loadsDocuments() {
+    return !importFiles.isEmpty() || dossierCount != null;
+  }
+
+  private void checkOptions(ClusterDirectory directory, boolean isNew) throws IOException {
     if (isNew && federationFile == null) {
       throw new CommandException("a new cluster needs --config");
     }
     if (!importFiles.isEmpty() && dossierCount != null) {
       throw new CommandException("pass --import or --generate, not both");
     }
-    if (!isNew && (!importFiles.isEmpty() || dossierCount != null)) {
-      throw new CommandException(
-          dataDirectory.getPath()
-              + " already holds a cluster, so --import and --generate are refused; start it without them, and add documents with `docfed import`");
+    if (!isNew && loadsDocuments()) {
+      if (!directory.getStartMarker().exists()) {
+        throw directory.getStartMarker().createRefusal("a cluster");
+      }
+      // Refuses a concurrent command before it changes the configuration.
+      directory.lockFirstImport().close();
     }
     for (Path file : importFiles) {
       if (!Files.isReadable(file) && !file.toString().equals("-")) {

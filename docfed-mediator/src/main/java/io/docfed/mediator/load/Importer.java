@@ -64,6 +64,7 @@ public final class Importer {
   private final Deadline deadline;
   private final StoredIds storedIds;
   private final Consumer<String> progress;
+  private Consumer<String> importIdListener = _ -> {};
 
   /**
    * A committed import.
@@ -92,6 +93,11 @@ public final class Importer {
     this.deadline = deadline;
     this.progress = progress;
     storedIds = new StoredIds(federation, sources, log, deadline);
+  }
+
+  /** The listener gets each import's id before anything is staged under it. */
+  public void setImportIdListener(Consumer<String> listener) {
+    importIdListener = listener;
   }
 
   /**
@@ -137,7 +143,7 @@ public final class Importer {
     List<Shard> shards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     long number;
-    try (StagedImport staged = new StagedImport(federation, writer, log, importId, deadline)) {
+    try (StagedImport staged = beginImport(importId)) {
       generateShards(staged, shards, generatorName, parameters);
       number = staged.commit(checkedSnapshot, range, range::contains);
     }
@@ -153,6 +159,11 @@ public final class Importer {
           "the import had committed earlier, as snapshot " + number + ": run it again");
     }
     return new Result(documentCount, number, shards);
+  }
+
+  private StagedImport beginImport(String importId) {
+    importIdListener.accept(importId);
+    return new StagedImport(federation, writer, log, importId, deadline);
   }
 
   private void generateShards(
@@ -206,8 +217,7 @@ public final class Importer {
   }
 
   private Result importDocuments(DocumentInput input) throws IOException {
-    StagedImport staged =
-        new StagedImport(federation, writer, log, UUID.randomUUID().toString(), deadline);
+    StagedImport staged = beginImport(UUID.randomUUID().toString());
     try (staged;
         IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
