@@ -11,6 +11,7 @@ import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
@@ -106,6 +107,30 @@ class TutorialTest {
       assertThat(check.standardError()).contains("north", "south", "share 2 ids", "order_id 1");
     }
     assertThat(runUp().standardError()).contains("cannot become ready", "order_id 1");
+  }
+
+  @Test
+  void readOnlySourcesWithSharedIdsStayReadyAndNameThem() throws Exception {
+    config.withObject("/sources/south/store/options/mapping/orders/identity").remove("offset");
+    List.of("north", "south")
+        .forEach(name -> config.withObject("/sources/" + name).put("read_only", true));
+    runUp().requireSuccess();
+    Polling.waitUntil(
+        "a node has found the shared id",
+        () ->
+            cluster
+                .createClient(0)
+                .sendGet("/v1/cluster")
+                .body()
+                .toString()
+                .contains("order_id 1"));
+
+    Commands.Result repeated = runUp();
+
+    repeated.requireSuccess();
+    assertThat(repeated.standardError()).contains("order_id 1");
+    assertThat(cluster.runCommand("cluster", "status").requireSuccess())
+        .contains("ready (it has rows with order_id 1");
   }
 
   private Path writeConfig() throws IOException {

@@ -8,7 +8,6 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
@@ -30,12 +29,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes of a cluster that run on this machine, with their directory. */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(30);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long POLL_MILLIS = 100;
 
   /** Lets another node's forced adoption replace the mapping that a node has refused. */
@@ -259,24 +256,17 @@ public final class LocalCluster implements AutoCloseable {
     if (isLocal && pid == null) {
       return new NodeStatus(node, null, "down", "no process");
     }
-    String detail = connection.probeNode(node);
-    if (detail == null && awaitsEdits && node.getRole() == Topology.Role.SOURCE) {
-      detail = findPendingEdit(node);
-    }
-    boolean isUnreachable =
-        !isLocal && detail != null && detail.startsWith(ClusterConnection.NO_ANSWER);
+    ClusterConnection.Readiness readiness = connection.fetchReadiness(node);
+    String reason = readiness.reason();
+    boolean isReady =
+        readiness.isReady()
+            && !(awaitsEdits && reason.startsWith(SourceNodeStatus.PENDING_EDIT_PREFIX));
+    boolean isUnreachable = !isLocal && reason.startsWith(ClusterConnection.NO_ANSWER);
     return new NodeStatus(
-        node, pid, detail == null ? "ready" : isUnreachable ? "down" : "recovering", detail);
-  }
-
-  private @Nullable String findPendingEdit(NodeConfig node) {
-    try {
-      return Strings.emptyToNull(
-          SourceNodeStatus.fetch(connection.getPeer(node), Deadline.after(STATUS_TIMEOUT))
-              .reason());
-    } catch (DocfedException e) {
-      return ClusterConnection.NO_ANSWER + e.getMessage();
-    }
+        node,
+        pid,
+        isReady ? "ready" : isUnreachable ? "down" : "recovering",
+        Strings.emptyToNull(reason));
   }
 
   private static void checkUpdate(

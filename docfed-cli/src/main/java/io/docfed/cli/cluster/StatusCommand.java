@@ -67,7 +67,7 @@ final class StatusCommand implements Callable<Integer> {
                     status.node().getRoleName(),
                     Objects.requireNonNullElse(status.node().http(), status.node().getAddress()),
                     Objects.toString(status.pid(), "-"),
-                    status.state() + (status.isReady() ? "" : " (" + status.detail() + ")")))
+                    status.state() + (status.detail() == null ? "" : " (" + status.detail() + ")")))
         .collect(
             Collectors.joining(
                 "\n", format.formatted("NAME", "ROLE", "ADDRESS", "PID", "STATE") + "\n", ""));

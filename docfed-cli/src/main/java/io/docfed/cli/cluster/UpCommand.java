@@ -138,6 +138,13 @@ final class UpCommand implements Callable<Integer> {
           ClusterWarmUp.warmUpMediators(cluster);
         }
       }
+      for (NodeStatus status :
+          cluster.fetchStatuses(cluster.getConfig().getNodes(Topology.Role.SOURCE))) {
+        if (status.isReady() && status.detail() != null) {
+          System.err.println(
+              "docfed: node " + status.node().getName() + " is ready, but " + status.detail());
+        }
+      }
       directory.getStartMarker().delete();
       for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
         System.out.println(

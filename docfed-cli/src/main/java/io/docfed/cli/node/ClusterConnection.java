@@ -26,6 +26,15 @@ public final class ClusterConnection implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EVENT_LOOPS = 4;
 
+  /**
+   * Whether a node serves.
+   *
+   * @param reason why it does not, or what limits a ready source, or empty
+   */
+  public record Readiness(boolean isReady, String reason) {
+    private static final Readiness READY = new Readiness(true, "");
+  }
+
   private final ClusterConfig config;
   private final Transport transport;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
@@ -52,38 +61,48 @@ public final class ClusterConnection implements AutoCloseable {
 
   /** Returns why a node does not serve, or null if it is ready. */
   public @Nullable String probeNode(NodeConfig node) throws InterruptedException {
+    Readiness readiness = fetchReadiness(node);
+    return readiness.isReady() ? null : readiness.reason();
+  }
+
+  public Readiness fetchReadiness(NodeConfig node) throws InterruptedException {
     Deadline deadline = Deadline.after(PROBE_TIMEOUT);
     try {
       return switch (node.getRole()) {
         case SOURCE -> {
           SourceNodeStatus status = SourceNodeStatus.fetch(getPeer(node), deadline);
           yield status.state() == SourceNodeStatus.State.READY
-              ? null
-              : status.state().name().toLowerCase(Locale.ROOT) + ": " + status.reason();
+              ? new Readiness(true, status.reason())
+              : new Readiness(
+                  false, status.state().name().toLowerCase(Locale.ROOT) + ": " + status.reason());
         }
         case COMMIT_LOG -> {
           LogNodeStatus status = LogNodeStatus.fetch(getPeer(node), deadline);
           yield status.ready()
-              ? null
-              : status.reason().isEmpty()
-                  ? "catching up with the other commit-log nodes"
-                  : status.reason();
+              ? Readiness.READY
+              : new Readiness(
+                  false,
+                  status.reason().isEmpty()
+                      ? "catching up with the other commit-log nodes"
+                      : status.reason());
         }
         case VIEW ->
             ViewHostStatus.fetch(getPeer(node), deadline).isReady()
-                ? null
-                : "opening its views and catching up with the commit log";
+                ? Readiness.READY
+                : new Readiness(false, "opening its views and catching up with the commit log");
         case MEDIATOR -> {
           MediatorClient client = Objects.requireNonNull(mediators.get(node.getName()));
           MediatorClient.Response health =
               client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT));
           yield health.status() == 200
-              ? null
-              : health.body().path("status").asText("GET /health returns " + health.status());
+              ? Readiness.READY
+              : new Readiness(
+                  false,
+                  health.body().path("status").asText("GET /health returns " + health.status()));
         }
       };
     } catch (DocfedException | IOException e) {
-      return NO_ANSWER + e.getMessage();
+      return new Readiness(false, NO_ANSWER + e.getMessage());
     }
   }
 

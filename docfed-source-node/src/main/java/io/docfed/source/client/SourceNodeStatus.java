@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 /**
  * What a source node reports about itself.
  *
- * @param reason why the node is not ready, or empty
+ * @param reason why the node is not ready, or what limits a ready one, or empty
  * @param appliedCommit the last commit that touched the shard and was applied
  * @param oldestSnapshot the oldest snapshot that the node can read
  * @param activeRequestCount subqueries that wait or run
@@ -29,13 +29,16 @@ public record SourceNodeStatus(
     long inlineRequestCount,
     long intentCount,
     long revisionCount) {
-  /** A node answers subqueries only while it is READY. */
   /**
    * Begins the reason of a node whose ids conflict with another shard's. The state does not resolve
    * without an operator.
    */
   public static final String ID_CONFLICT_PREFIX = "it has rows with ";
 
+  /** Begins the reason of a node whose edit is not in effect yet. */
+  public static final String PENDING_EDIT_PREFIX = "its new view takes effect ";
+
+  /** A node answers subqueries only while it is READY. */
   public enum State {
     RECOVERING,
     READY,

@@ -10,6 +10,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.config.ConfigException;
 import io.docfed.source.client.DefinitionRegistry;
+import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.client.ViewRegistry;
@@ -331,7 +332,9 @@ final class ViewActivation implements Runnable, AutoCloseable {
   private void reportPendingRestart(List<String> nodeNames) {
     state.reportActivation(
         State.READY,
-        "its new view takes effect after the restart of " + String.join(", ", nodeNames));
+        SourceNodeStatus.PENDING_EDIT_PREFIX
+            + "after the restart of "
+            + String.join(", ", nodeNames));
   }
 
   /** An outdated mediator that does not answer will be stopped by the commit log. */
@@ -341,7 +344,7 @@ final class ViewActivation implements Runnable, AutoCloseable {
       reportPendingRestart(poll.outdatedNames());
     } else if (poll.currentNames().isEmpty()) {
       state.reportActivation(
-          stateWithoutAnswer, "its new view takes effect once it reaches a mediator");
+          stateWithoutAnswer, SourceNodeStatus.PENDING_EDIT_PREFIX + "once it reaches a mediator");
     }
     return poll.outdatedNames().isEmpty() && !poll.currentNames().isEmpty();
   }
