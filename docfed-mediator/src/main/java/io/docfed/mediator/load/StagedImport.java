@@ -15,6 +15,7 @@ import io.docfed.model.value.Row;
 import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.RangeRegistry;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.ViewRegistry;
@@ -41,6 +42,10 @@ final class StagedImport implements AutoCloseable {
   private final Map<Shard, ShardImport> parts = new ConcurrentHashMap<>();
   private final Map<Shard, Load> loads = new ConcurrentHashMap<>();
   private final Map<String, byte[]> manifests = new ConcurrentHashMap<>();
+
+  /** Each shard's {@link ReservationRegistry#getInvalidationId} before it last tried its part. */
+  private final Map<Shard, String> invalidationIds = new ConcurrentHashMap<>();
+
   private final ScheduledExecutorService renewer =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("import-lease").factory());
@@ -144,6 +149,8 @@ final class StagedImport implements AutoCloseable {
     if (load != null) {
       load.target().finish();
     }
+    invalidationIds.put(
+        shard, ReservationRegistry.getInvalidationId(shard, log.getKnownMetadata()));
     byte[] manifest = getPart(shard).finish();
     manifests.put(
         shard.getName(),
@@ -173,6 +180,7 @@ final class StagedImport implements AutoCloseable {
               // The fence has rejected this attempt, but an earlier one may have passed it.
               mayHaveCommitted = isRetry;
               checkMetadata(idBounds, metadata);
+              repeatInvalidatedTrials(metadata);
               mayHaveCommitted = true;
             },
             commitDeadline);
@@ -203,6 +211,18 @@ final class StagedImport implements AutoCloseable {
       RangeRegistry.checkWritable(shard, idBounds, metadata);
       DefinitionRegistry.checkInEffect(federation.getSchema(), shard.source(), metadata);
     }
+  }
+
+  /** Throws if a shard has lost its part, and may have given the part's values to another write. */
+  private void repeatInvalidatedTrials(Map<String, byte[]> metadata) {
+    parts.forEach(
+        (shard, part) -> {
+          String invalidationId = ReservationRegistry.getInvalidationId(shard, metadata);
+          if (!invalidationId.equals(invalidationIds.get(shard))) {
+            part.finish();
+            invalidationIds.put(shard, invalidationId);
+          }
+        });
   }
 
   /** Deletes the staged data, unless the import may have committed. */

@@ -1,16 +1,22 @@
 package io.docfed.mediator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import java.util.List;
@@ -71,6 +77,33 @@ class StagedImportTest {
       var _ = staged.restartPart(federation.getShards().getFirst());
 
       assertThat(renewals.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  @Test
+  void commitsAfterAnInvalidationOnlyIfTheShardAcceptsItsPartAgain() {
+    StagingShards shards = new StagingShards(federation);
+    Shard shard = federation.getShards().getFirst();
+    Deadline deadline = Deadline.createUnlimited();
+    IdRange ids = IdRange.closed(DocumentId.of(1), DocumentId.of(1));
+
+    try (StagedImport staged = new StagedImport(federation, shards, shards.log, "id", deadline)) {
+      staged.addDocument(
+          new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
+          new Location("orders.csv", 1));
+      staged.finishShard(shard);
+      long fenceNumber = ReservationRegistry.invalidateReservations(shards.log, shard, deadline);
+      shards.beforePartFinish =
+          () -> {
+            throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "the part is missing");
+          };
+
+      assertThatThrownBy(() -> staged.commit(0, ids, ids::contains))
+          .hasMessage("the part is missing");
+      assertThat(shards.log.readSnapshot(deadline).number()).isEqualTo(fenceNumber);
+
+      shards.beforePartFinish = () -> {};
+      assertThat(staged.commit(0, ids, ids::contains)).isEqualTo(fenceNumber + 1);
     }
   }
 }

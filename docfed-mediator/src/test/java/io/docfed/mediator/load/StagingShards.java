@@ -35,6 +35,7 @@ final class StagingShards implements ShardWriter, SourceClient {
   final CommitLog log;
   private final Map<String, Map<Shard, Queue<Document>>> imports = new ConcurrentHashMap<>();
   volatile Runnable beforeFinish = () -> {};
+  volatile Runnable beforePartFinish = () -> {};
 
   StagingShards(Federation federation) {
     log = InMemoryCommitLogs.create(federation);
@@ -111,6 +112,7 @@ final class StagingShards implements ShardWriter, SourceClient {
 
       @Override
       public byte[] finish() {
+        beforePartFinish.run();
         return new byte[0];
       }
 

@@ -12,6 +12,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Peer;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.wire.GeneratedImport;
@@ -67,6 +68,9 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   private boolean needsReopen;
 
+  /** Whether the store has been opened since the last {@link #invalidateEarlierReservations}. */
+  private boolean mayLackReservations;
+
   LogFollower(
       Shard shard,
       CommitLog log,
@@ -106,6 +110,7 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   private void reopenStore() {
     needsReopen = true;
+    mayLackReservations = true;
     storage.reopen();
     needsReopen = false;
     if (!shard.source().readOnly()) {
@@ -327,12 +332,30 @@ final class LogFollower implements Runnable, AutoCloseable {
         return;
       }
       adoption.reserveFirstCommit(head);
+      if (mayLackReservations && !invalidateEarlierReservations()) {
+        return;
+      }
       storage.deletePreviousStore();
       refusedCommits.recordReady();
       state.enter(State.READY, "");
     } else if (position.number() > 0) {
       state.enter(State.RECOVERING, "it is catching up with the commit log");
     }
+  }
+
+  /**
+   * Keeps the writes that this node has acknowledged with its previous store from committing.
+   * Returns false if one has committed meanwhile, which the node must apply before its next trial.
+   */
+  private boolean invalidateEarlierReservations() {
+    long lastCommit = 0;
+    if (ReservationRegistry.isRegistered(shard, log.readMetadata(lifetime))) {
+      fenceNumber = ReservationRegistry.invalidateReservations(log, shard, lifetime);
+      readySnapshot = log.readSnapshot(lifetime);
+      lastCommit = readySnapshot.getLastCommit(shard);
+    }
+    mayLackReservations = false;
+    return state.getAppliedCommit() >= lastCommit;
   }
 
   /**

@@ -18,6 +18,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.wire.WriteAcknowledgement;
@@ -286,6 +287,9 @@ final class PrepareService implements Runnable, AutoCloseable {
         data.intents.saveDuringLargeCommit(intents, puts);
       }
     }
+    if (accepted.containsValue(WriteAcknowledgement.NEEDS_MAJORITY)) {
+      ReservationRegistry.registerShard(log, shard, Deadline.after(RESERVATION_TIMEOUT));
+    }
     accepted.forEach((call, acknowledgement) -> call.respond(acknowledgement.encode()));
   }
 
@@ -389,6 +393,9 @@ final class PrepareService implements Runnable, AutoCloseable {
       ShardData data, long snapshot, List<DocumentChange> changes, DocumentChange savedChange) {
     Intents.Trial trial = runTrial(data, snapshot, savedChange.id(), changes, true);
     saveIntent(data, snapshot, savedChange, trial.reservedValues());
+    if (trial.needsMajority()) {
+      ReservationRegistry.registerShard(log, shard, Deadline.after(RESERVATION_TIMEOUT));
+    }
     return trial.needsMajority();
   }
 

@@ -23,6 +23,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.version.VersionedStore;
@@ -178,6 +179,10 @@ final class TransferService implements AutoCloseable {
     boolean holdsValues =
         data.imports.callWithoutAbandonedImports(log, importId, () -> checkImport(data, importId));
     data.imports.finish(importId, documentCount);
+    if (holdsValues) {
+      ReservationRegistry.registerShard(
+          log, shard, Deadline.after(PrepareService.RESERVATION_TIMEOUT));
+    }
     return WriteAcknowledgement.of(holdsValues);
   }
 

@@ -18,9 +18,11 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
+import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.io.IOException;
@@ -376,5 +378,43 @@ class ChangeTrialTest {
     ShardCluster.waitUntil(() -> cluster.readSnapshot().number() > snapshot.number());
     cluster.amend(1);
     cluster.assertServesExpectedData();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amendment", "trigger", "chunks", "import"})
+  void invalidatesLostReservationsBeforeItIsReady(String writeKind) throws Exception {
+    if (writeKind.equals("trigger")) {
+      store.changeDependence = ChangeDependence.ARBITRARY;
+    } else {
+      store.constraintValues = List.of(new ConstraintValue("unique", 1, "holder"));
+    }
+    LogHead head = cluster.log.readHead(deadline);
+    switch (writeKind) {
+      case "chunks" -> prepareChunks(head, 1);
+      case "import" -> stageImport(1).finish();
+      default -> prepare(head.snapshot(), createDocument(1));
+    }
+
+    cluster.emptyDisk(0);
+    cluster.startNode(0);
+    ShardCluster.waitUntil(cluster.nodes[0]::isReady);
+
+    assertThat(cluster.readSnapshot().number()).isGreaterThan(head.snapshot().number());
+    assertThat(
+            ReservationRegistry.getInvalidationId(
+                cluster.shard, cluster.log.readMetadata(deadline)))
+        .isNotEmpty();
+    cluster.amend(1);
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
+  void restartCommitsNoFenceIfTheShardHasReservedNothing() throws Exception {
+    cluster.amend(1);
+    long headNumber = cluster.readSnapshot().number();
+
+    restartNode();
+
+    assertThat(cluster.readSnapshot().number()).isEqualTo(headNumber);
   }
 }
