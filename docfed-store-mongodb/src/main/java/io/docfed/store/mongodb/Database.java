@@ -126,6 +126,7 @@ final class Database implements AutoCloseable {
                 server -> server.heartbeatFrequency(HEARTBEAT_SECONDS, TimeUnit.SECONDS))
             .applyToSocketSettings(
                 socket -> socket.connectTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .applyToClusterSettings(cluster -> DiscoveredMembers.configureSeeds(url, cluster))
             .applyToClusterSettings(
                 cluster ->
                     cluster
