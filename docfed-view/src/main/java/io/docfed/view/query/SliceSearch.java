@@ -161,9 +161,13 @@ final class SliceSearch {
       return List.of();
     }
     Condition bounded = Conditions.and(condition, new Condition.IdWithin(bounds));
-    return federation
-        .openSearch(slice, rowFilter, context)
-        .findMatches(new DocumentSearch.Request(bounded, order, after, limit, true))
-        .next(limit, limit);
+    return SliceVisitor.getAdmission()
+        .runSearch(
+            context,
+            admitted ->
+                federation
+                    .openSearch(slice, rowFilter, admitted)
+                    .findMatches(new DocumentSearch.Request(bounded, order, after, limit, true))
+                    .next(limit, limit));
   }
 }

@@ -44,6 +44,8 @@ final class SliceVisitor {
   private static final AdmissionController MEMORY =
       new AdmissionController(new AdmissionLimits(1, 1, 1, Runtime.getRuntime().maxMemory() / 4));
 
+  private static final ScopedValue<OperatorAdmission> ADMISSION = ScopedValue.newInstance();
+
   private final Thread caller = Thread.currentThread();
   private final long startNanos = System.nanoTime();
   private final QueryContext context;
@@ -78,6 +80,14 @@ final class SliceVisitor {
     this.descending = descending;
     this.context = context;
     this.checkpoint = checkpoint;
+  }
+
+  /**
+   * Returns the admission for the calling thread. A query's own thread has the mediator's lanes,
+   * and could deadlock if it waited for one of them while it held a permit of other lanes.
+   */
+  static OperatorAdmission getAdmission() {
+    return ADMISSION.orElse(OperatorAdmission.UNLIMITED);
   }
 
   QueryContext getContext() {
@@ -167,7 +177,8 @@ final class SliceVisitor {
       new WorkMeter(context.getDeadline(), () -> {}, ticket::changeMemory)
           .runMetered(
               () -> {
-                work.visit(slice);
+                ScopedValue.where(ADMISSION, OperatorAdmission.PROCESS)
+                    .run(() -> work.visit(slice));
                 return slice;
               });
     }
