@@ -251,8 +251,12 @@ final class Database implements AutoCloseable {
    * cluster from version 5.0 on can, except from a capped collection.
    */
   boolean supportsSnapshots(List<MappedFragment> fragments) {
-    BsonDocument server = describeServer();
-    return server.containsKey("$clusterTime")
+    return supportsSnapshots(describeServer(), fragments);
+  }
+
+  /** The server's role decides, because a server that has just started omits $clusterTime. */
+  boolean supportsSnapshots(BsonDocument server, List<MappedFragment> fragments) {
+    return (server.containsKey("setName") || new BsonString("isdbgrid").equals(server.get("msg")))
         && server.getNumber("maxWireVersion").intValue() >= SNAPSHOT_WIRE_VERSION
         && fragments.stream()
             .map(fragment -> findCollectionInfo(fragment.collectionName()))

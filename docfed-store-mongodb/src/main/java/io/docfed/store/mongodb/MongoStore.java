@@ -21,15 +21,17 @@ class MongoStore extends ScanningStore {
 
   final Database database;
   final List<MappedFragment> fragments;
-  private final boolean readsSnapshots;
   private final PropertyCheck properties = new PropertyCheck();
   private final MajorityWait majorityWait;
   private final List<ShardMajorityWait> shardWaits;
 
+  /** Only true is cached, and only until a failure, since the owner can change the database. */
+  private volatile boolean supportsSnapshots;
+
   MongoStore(
-      Shard shard, Database database, List<MappedFragment> fragments, boolean readsSnapshots) {
+      Shard shard, Database database, List<MappedFragment> fragments, boolean supportsSnapshots) {
     super(shard);
-    this.readsSnapshots = readsSnapshots;
+    this.supportsSnapshots = supportsSnapshots;
     this.database = database;
     this.fragments = fragments;
     majorityWait = new MajorityWait(database);
@@ -43,21 +45,22 @@ class MongoStore extends ScanningStore {
 
   @Override
   protected RowScanner openScanner(ReadOptions options) {
-    awaitCurrentState(options.deadline());
-    return readsSnapshots
-        ? new ReadOnlyScanner(database, fragments, properties, options.deadline(), true)
-        : new SnapshotlessScanner(database, fragments, properties, options.deadline());
+    BsonDocument server = describePrimary();
+    if (!supportsSnapshots) {
+      if (!database.supportsSnapshots(server, fragments)) {
+        return new SnapshotlessScanner(database, fragments, properties, options.deadline());
+      }
+      supportsSnapshots = true;
+    }
+    awaitCurrentState(server, options.deadline());
+    return new ReadOnlyScanner(database, fragments, properties, options.deadline(), true);
   }
 
   /**
    * Waits until a read sees every write that the primary has acknowledged. A snapshot is taken at
    * the majority commit point. A router reports no such point, so its shards are asked.
    */
-  private void awaitCurrentState(Deadline deadline) {
-    BsonDocument server = describePrimary();
-    if (!readsSnapshots) {
-      return;
-    }
+  private void awaitCurrentState(BsonDocument server, Deadline deadline) {
     if (!server.containsKey(LAST_WRITE)) {
       shardWaits.forEach(shardWait -> shardWait.awaitLatestWrite(deadline));
       return;
@@ -95,6 +98,7 @@ class MongoStore extends ScanningStore {
 
   @Override
   protected final RuntimeException translateFailure(RuntimeException failure) {
+    supportsSnapshots = false;
     return database.translateFailure(failure);
   }
 

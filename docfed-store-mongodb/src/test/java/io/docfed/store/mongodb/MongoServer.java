@@ -38,19 +38,23 @@ final class MongoServer {
 
   private final Path directory = Files.createTempDirectory("docfed-mongodb");
   private final int port = findFreePort();
-  private final MongoClient client;
+  private MongoClient client;
   private final AtomicInteger databaseCount = new AtomicInteger();
-  private final List<String> topologyArguments;
+  private List<String> topologyArguments;
   private Process process;
   private Process router;
   private int storePort = port;
 
   private MongoServer(String... topologyArguments) throws IOException {
     this.topologyArguments = List.of(topologyArguments);
-    client = MongoClients.create(getUrl(port, "admin") + "&serverSelectionTimeoutMS=120000");
     Runtime.getRuntime().addShutdownHook(new Thread(this::delete));
+    start();
+  }
+
+  private void start() throws IOException {
+    client = MongoClients.create(getUrl(port, "admin") + "&serverSelectionTimeoutMS=120000");
     launch();
-    if (topologyArguments.length > 0) {
+    if (!topologyArguments.isEmpty()) {
       client
           .getDatabase("admin")
           .runCommand(
@@ -82,6 +86,20 @@ final class MongoServer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static MongoServer startStandalone() throws IOException {
+    assumeInstalled("mongod");
+    return new MongoServer();
+  }
+
+  /** Restarts a standalone server as a single-member replica set. */
+  void convertToReplicaSet() throws IOException {
+    client.close();
+    process.destroy();
+    process.onExit().join();
+    topologyArguments = List.of("--replSet=docfed");
+    start();
   }
 
   /** Starts a server that is its cluster's only shard. Stores connect to it through a router. */
