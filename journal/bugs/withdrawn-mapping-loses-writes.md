@@ -1,19 +1,24 @@
-# Going back from a pending mapping loses amendments
+# A database is read with another mapping than the one that wrote it
 
-`databases/withdrawn-mapping-loses-writes`
+`databases/withdrawn-mapping-loses-writes`, `operator/dropped-table-skips-pending-check`, `operator/backup-during-pending-mapping`, `operator/old-copy-after-remapping`
 
-**Found by** a model tester of the managed databases.
+**Found by** a model tester of the managed databases. A model tester of the operator area found the other three while testing the first attempt.
 
-**How it showed.** An edit maps a field to another column with equal values, and appends a field. Restart the source with it, commit an amendment of the first field through the outdated mediator, and go back to the earlier file. The source is ready, and answers with the old value under the new `_version`. Seen once on PostgreSQL and once on MongoDB. With a collection mapped to an equal one, going back was refused by the table's checksum or the row count.
+**How it showed.** An edit maps a field to another column with equal values, and appends a field. The source restarts with it, and the mediator does not yet.
 
-**Cause.** A node applies commits with its own mapping as soon as it has compared it with the recorded one, which can be long before the edit is recorded. A later start compared only with the recorded mapping. PostgreSQL's table checksum would notice, but it cannot be verified once a field is withdrawn.
+1. Amend the first field, and go back to the earlier file. The source is ready, and answers with the old value under the new `_version`. Seen on PostgreSQL and MongoDB.
+2. After the first attempt, the same happened if the owner had also dropped the edit's new table or column.
+3. After the first attempt, a backup from that moment did not restore: its own file was refused, and with the edited one MongoDB returned NULL for the field.
+4. After an edit had mapped a copy of a MongoDB collection, a dump from before the copy's last refresh was served with the copy's stale rows.
+
+**Cause.** A database's position is true only for the columns that were written, and nothing recorded which those were. A node compared its mapping with the one in the commit log, which changes later than the node's writes, and stays the same when a dump is restored.
 
 **Options.** Refusing amendments while the edit is pending does not suffice: a node also applies the commits that it missed, and those that another replica has accepted.
 
-**Fix.** Before its follower starts, a node whose mapping differs from the recorded one stores its definition in the log's metadata, and a copy in its directory. The next start, and `cluster up`, compare the rows under that mapping and the new one. So going back works while no amendment has changed the remapped values, and is refused after one has. The entry is deleted once the node runs with the recorded mapping.
+**First attempt.** The node stored its pending definition in the log's metadata and in its directory. Neither follows a restored database, which gave cases 3 and 4. The comparison opened that whole definition, and took a failure to open it for a rename, which gave case 2.
 
-**First attempt.** The refused node had already opened its PostgreSQL store, which recorded the checksum of the stale column, and then refused the right mapping too. The store now opens after the comparison if the directory's copy has another mapping. With an emptied directory it still opens first: the node refuses the stale column, but the edited file then needs a restore of the database.
+**Fix.** `StoredMapping` is a record in the store's journal, so every dump has it. A node, a replica copy and a restore write it before any row. Each opening of the store first reads it, and if it is another mapping, compares the rows under both, in the recorded fields only. So going back works while no amendment has changed the remapped values, and is refused after one has. If the written column is gone and a field was withdrawn too, no checksum can replace the comparison, and the node refuses. A later forced mapping supersedes the record.
 
-**Test.** `WithdrawnEditTest.keepsAmendmentsThatAPendingMappingHasWritten`, seen to fail without the fix.
+**Tests.** In `WithdrawnEditTest`, each seen to fail without its fix: `keepsAmendmentsThatAPendingMappingHasWritten`, `refusesTheEarlierMappingAfterTheOwnerDropsNewColumns`, `servesThePendingMappingAfterAnEmptiedNodeWasRefused` and `comparesARestoredDatabaseWithTheMappingThatWroteIt`.
 
-**Cost.** One metadata entry and the file `pending-definition` while a mapping is pending. Changing a pending mapping, or going back, takes a scan. Speed was not measured.
+**Cost.** One journal record, and one more connection before each opening. Changing a pending mapping, going back, or restoring a dump from before a remapping takes a scan. Speed was not measured. A dump of an earlier release has no record, and is taken to have the log's mapping.

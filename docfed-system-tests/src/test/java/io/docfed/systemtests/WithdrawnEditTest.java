@@ -18,6 +18,8 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Going back to the earlier federation file after some nodes have acted on an edit. */
 class WithdrawnEditTest {
@@ -35,6 +37,77 @@ class WithdrawnEditTest {
 
   @Test
   void keepsAmendmentsThatAPendingMappingHasWritten() throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.restartNodes(edited, FIRST);
+      federation.restartNodes(original, FIRST);
+      assertThat(queryReferences(federation)).containsExactly("1", "2", "3", "4");
+
+      federation.restartNodes(edited, FIRST);
+      amendFirstReference(federation);
+
+      federation.startNode(FIRST, original);
+      waitForStatus(federation, 0, "the mapping of an unfinished edit");
+      federation.restartNodes(edited, FIRST);
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+
+      // The database has the pending mapping if the directory is lost.
+      federation.revertNode(FIRST);
+      waitForStatus(federation, 0, "the mapping of an unfinished edit");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP clerk", "DROP clerk, DROP code"})
+  void refusesTheEarlierMappingAfterTheOwnerDropsNewColumns(String drops) throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.restartNodes(edited, FIRST);
+      amendFirstReference(federation);
+      federation.eraseNode(FIRST);
+      server.execute("north", "ALTER TABLE orders " + drops);
+      federation.startNode(FIRST, original);
+      waitForStatus(federation, 0, "the mapping of an unfinished edit");
+    }
+  }
+
+  @Test
+  void servesThePendingMappingAfterAnEmptiedNodeWasRefused() throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.restartNodes(edited, FIRST);
+      amendFirstReference(federation);
+      federation.eraseNode(FIRST);
+      federation.startNode(FIRST, original);
+      waitForStatus(federation, 0, "the mapping of an unfinished edit");
+      federation.restartNodes(edited, FIRST);
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void comparesARestoredDatabaseWithTheMappingThatWroteIt() throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.stopNode(FIRST);
+      server.execute("postgres", "CREATE DATABASE dump0 TEMPLATE north");
+      federation.restartNodes(edited, FIRST);
+      amendFirstReference(federation);
+      // The dump replays the amendment into the earlier column, which outdates its other one.
+      federation.restartNodes(withDatabases(original, "dump"), FIRST);
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+
+      federation.restartNodes(edited, FIRST, MEDIATOR);
+      Polling.waitUntil(
+          "the edit takes effect",
+          () -> sendAmendment(federation, 2, "{\"set\": {\"clerk\": \"c\"}}").status() == 200);
+      federation.startNode(FIRST, withDatabases(edited, "dump"));
+      waitForStatus(federation, 0, "restore a later one");
+    }
+  }
+
+  /** Maps reference to an equal column. The appended field keeps the edit pending. */
+  private ObjectNode createRemappingEdit() throws Exception {
     server.execute(
         "north",
         "ALTER TABLE orders ADD clerk text, ADD code text; UPDATE orders SET code = reference");
@@ -46,26 +119,14 @@ class WithdrawnEditTest {
     edited
         .withObject("/sources/north")
         .put("view", "SELECT id, region, reference, clerk, lines FROM orders WHERE region = 'N'");
-    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.restartNodes(edited, FIRST);
-      federation.restartNodes(original, FIRST);
-      assertThat(queryReferences(federation)).containsExactly("1", "2", "3", "4");
+    return edited;
+  }
 
-      federation.restartNodes(edited, FIRST);
-      Polling.waitUntil(
-          "an outdated mediator amends",
-          () ->
-              sendAmendment(federation, 1, "{\"set\": {\"reference\": \"new\"}}").status() == 200);
-      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
-      federation.startNode(FIRST, original);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
-      federation.restartNodes(edited, FIRST);
-      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
-
-      // The commit log has the pending mapping if the directory is lost.
-      federation.revertNode(FIRST);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
-    }
+  private static void amendFirstReference(LocalFederation federation) {
+    Polling.waitUntil(
+        "an outdated mediator amends",
+        () -> sendAmendment(federation, 1, "{\"set\": {\"reference\": \"new\"}}").status() == 200);
+    assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
   }
 
   @Test
@@ -129,8 +190,9 @@ class WithdrawnEditTest {
 
   private ObjectNode withDatabases(ObjectNode config, String namePrefix) {
     ObjectNode copy = config.deepCopy();
-    copy.withObject("/sources/north/store")
-        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(namePrefix + "{shard}")));
+    copy.withObject("/sources/north/store/options")
+        .setAll(
+            Json.MAPPER.<ObjectNode>valueToTree(server.getStoreOptions(namePrefix + "{shard}")));
     return copy;
   }
 

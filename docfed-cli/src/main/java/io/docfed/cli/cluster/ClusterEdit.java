@@ -118,8 +118,7 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
     }
   }
 
-  private void checkDatabase(Schema schema, Shard shard, @Nullable Accepted accepted)
-      throws IOException {
+  private void checkDatabase(Schema schema, Shard shard, @Nullable Accepted accepted) {
     SourceDefinition edited = SourceDefinition.of(schema, shard.source());
     Source before = previous.federation().findSource(shard.source().name());
     try {
@@ -128,12 +127,13 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
           || !SourceDefinition.of(previous.federation().getSchema(), before).covers(edited)) {
         var _ = StoreProvider.forSource(shard.source()).checkSource(schema, shard, false);
       }
-      SourceDefinition pending = readPending(shard);
       if (accepted != null
-          && (pending != null || MappingChange.exists(accepted.entry().definition(), edited))
+          && !accepted.entry().definition().source().readOnly()
+          && (MappingChange.exists(accepted.entry().definition(), edited)
+              || (before != null && !before.store().equals(shard.source().store())))
           && !isAdoptionForced(shard.source())) {
         new MappingChange(accepted.entry().definition(), schema, shard, Deadline.createUnlimited())
-            .checkKeepsValues(pending, accepted.file().getForceAdoptionFile());
+            .checkKeepsValues(accepted.file().getForceAdoptionFile());
       }
     } catch (DocfedException e) {
       // The node waits for its database, and repeats these checks.
@@ -141,21 +141,6 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
         throw e;
       }
     }
-  }
-
-  /** Returns the definition of an unfinished edit with which a node of the shard has run. */
-  private @Nullable SourceDefinition readPending(Shard shard) throws IOException {
-    for (NodeConfig node : previous.getNodes(Topology.Role.SOURCE)) {
-      if (SourceNode.getShard(previous.federation(), node.node())
-          .getName()
-          .equals(shard.getName())) {
-        SourceDefinition pending = directory.getDefinitionFile(node.getName()).readPending();
-        if (pending != null) {
-          return pending;
-        }
-      }
-    }
-    return null;
   }
 
   private boolean isAdoptionForced(Source source) {

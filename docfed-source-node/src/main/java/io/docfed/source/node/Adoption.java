@@ -100,6 +100,7 @@ final class Adoption {
       return Result.ACCEPTED;
     }
     Entry entry = readLatestEntry();
+    storage.recordMapping(entry.metadata());
     // A source that was attached as read-only has a commit before its adoption.
     if (entry.checksum() == null
         && !recordsIfAbsent

@@ -17,19 +17,17 @@ import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a node's federation file with the definition in effect, before the node applies a commit
- * or answers. Used by one thread.
+ * or answers. Used by one thread, except for {@link #checkStoredMapping}.
  */
 final class DefinitionCheck {
   private final Federation federation;
   private final Shard shard;
-  private final String nodeName;
   private final CommitLog log;
   private final DefinitionFile file;
   private final ViewPoll.Client polls;
@@ -40,17 +38,20 @@ final class DefinitionCheck {
 
   private @Nullable ConfigException mappingError;
 
+  /** Whether the first opening of the store waits for the comparison of {@link #tryVerify}. */
+  private volatile boolean isOpenPending;
+
+  private volatile @Nullable Map<String, byte[]> verifiedMetadata;
+
   DefinitionCheck(
       Federation federation,
       Shard shard,
-      String nodeName,
       CommitLog log,
       DefinitionFile file,
       ViewPoll.Client polls) {
     this.polls = polls;
     this.federation = federation;
     this.shard = shard;
-    this.nodeName = nodeName;
     this.log = log;
     this.file = file;
     own = polls.definition();
@@ -75,36 +76,75 @@ final class DefinitionCheck {
     if (!ViewRegistry.areViewsKnown(federation, shard.source(), metadata)) {
       throw new ConfigException("its federation file is outdated: restart it with the current one");
     }
-    if (entry == null) {
-      return true;
-    }
-    SourceDefinition recorded = entry.definition();
-    recorded.checkFits(federation);
-    String pendingKey = formatPendingKey(entry);
-    byte[] stored = metadata.get(pendingKey);
-    SourceDefinition pending = stored == null ? null : SourceDefinition.decode(stored);
-    boolean isEdited = MappingChange.exists(recorded, own);
-    if (isEdited || (pending != null && MappingChange.exists(pending, own))) {
-      if (Files.exists(file.getForceAdoptionFile())) {
+    if (entry != null) {
+      SourceDefinition recorded = entry.definition();
+      recorded.checkFits(federation);
+      boolean isEdited = MappingChange.exists(recorded, own);
+      if (Files.exists(file.getForceAdoptionFile())
+          && (isEdited || isOtherMapping(readStoredMapping(metadata)))) {
         forceMapping(entry, metadata, deadline);
         return false;
       }
-      checkMapping(recorded, pending, deadline);
+      checkMapping(recorded, metadata, deadline);
     }
-    byte[] next = isEdited ? own.encode() : null;
-    if (!Arrays.equals(stored, next)) {
-      log.putMetadata(pendingKey, next, deadline);
-    }
-    file.writePending(next);
+    verifiedMetadata = metadata;
     return true;
   }
 
+  /** Throws SOURCE_UNREACHABLE until {@link #tryVerify} has returned true. */
+  Map<String, byte[]> getVerifiedMetadata() {
+    Map<String, byte[]> metadata = verifiedMetadata;
+    if (metadata == null) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_UNREACHABLE, "it is comparing its mapping with that of its database");
+    }
+    return metadata;
+  }
+
   /**
-   * A node applies commits with its own mapping before the edit is recorded. This key holds its
-   * definition until then, so that a later start compares with the columns that have those commits.
+   * Throws unless the node's mapping gives the rows that the database was written with. An opened
+   * store takes the node's columns for current, and the owner may restore a dump at any time.
    */
-  private String formatPendingKey(DefinitionRegistry.Entry entry) {
-    return "pending-definition/" + nodeName + "/" + entry.generation();
+  void checkStoredMapping() {
+    if (isOpenPending) {
+      isOpenPending = false;
+      return;
+    }
+    if (!isOtherMapping(StoredMapping.read(federation.getSchema(), shard))) {
+      return;
+    }
+    isOpenPending = verifiedMetadata == null;
+    Map<String, byte[]> metadata = getVerifiedMetadata();
+    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
+    try {
+      if (entry != null && !entry.definition().source().readOnly()) {
+        compareMappings(entry.definition(), metadata, Deadline.createUnlimited());
+      }
+    } catch (ConfigException e) {
+      throw new DocfedException(ErrorCode.SOURCE_ERROR, String.valueOf(e.getMessage()));
+    }
+  }
+
+  boolean isOpenPending() {
+    return isOpenPending;
+  }
+
+  private boolean isOtherMapping(@Nullable StoredMapping stored) {
+    return stored != null && MappingChange.exists(stored.definition(), own);
+  }
+
+  /** Returns null if the database has no record, or the operator has forced a mapping since. */
+  private @Nullable StoredMapping readStoredMapping(Map<String, byte[]> metadata) {
+    StoredMapping stored = StoredMapping.read(federation.getSchema(), shard);
+    return stored == null || stored.snapshot() < findForcedSnapshot(shard.source(), metadata)
+        ? null
+        : stored;
+  }
+
+  private void compareMappings(
+      SourceDefinition recorded, Map<String, byte[]> metadata, Deadline deadline) {
+    new MappingChange(recorded, federation.getSchema(), shard, deadline)
+        .checkKeepsValues(readStoredMapping(metadata), file.getForceAdoptionFile());
   }
 
   /** Uses an earlier release's copy of the federation file, as far as the log confirms it. */
@@ -124,18 +164,20 @@ final class DefinitionCheck {
         earlier.withViews(registered.views(), earlier.source().readOnly() || isUnadopted);
     FederationChange.checkSource(
         confirmed.schema(), confirmed.source(), federation, FederationChange.Nullability.WIDENED);
-    if (MappingChange.exists(confirmed, own) && !Files.exists(file.getForceAdoptionFile())) {
-      checkMapping(confirmed, null, deadline);
+    if (!Files.exists(file.getForceAdoptionFile())) {
+      checkMapping(confirmed, metadata, deadline);
     }
   }
 
   private void checkMapping(
-      SourceDefinition recorded, @Nullable SourceDefinition pending, Deadline deadline) {
+      SourceDefinition recorded, Map<String, byte[]> metadata, Deadline deadline) {
+    if (recorded.source().readOnly() || !(isOpenPending || MappingChange.exists(recorded, own))) {
+      return;
+    }
     if (!recorded.getMappingOptions().equals(comparedMapping)) {
       mappingError = null;
       try {
-        new MappingChange(recorded, federation.getSchema(), shard, deadline)
-            .checkKeepsValues(pending, file.getForceAdoptionFile());
+        compareMappings(recorded, metadata, deadline);
       } catch (ConfigException e) {
         mappingError = e;
       }

@@ -31,36 +31,16 @@ public record DefinitionFile(Path directory) {
 
   /** Returns null if the node has accepted no definition yet, or the file is damaged. */
   public DefinitionRegistry.@Nullable Entry read() throws IOException {
-    byte[] encoded = readVerified(getFile());
-    return encoded == null ? null : DefinitionRegistry.Entry.decode(encoded);
-  }
-
-  /** Returns the definition of the unrecorded edit with whose mapping the node has run, or null. */
-  public @Nullable SourceDefinition readPending() throws IOException {
-    byte[] encoded = readVerified(getPendingFile());
-    return encoded == null ? null : SourceDefinition.decode(encoded);
-  }
-
-  /** Deletes the copy if {@code encoded} is null. */
-  void writePending(byte @Nullable [] encoded) throws IOException {
-    if (encoded == null) {
-      deleteFile(getPendingFile());
-    } else if (!Arrays.equals(encoded, readVerified(getPendingFile()))) {
-      DurableFiles.writeBytes(getPendingFile(), appendChecksum(encoded));
-    }
-  }
-
-  private static byte @Nullable [] readVerified(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Files.exists(getFile())) {
       return null;
     }
-    byte[] content = Files.readAllBytes(file);
+    byte[] content = Files.readAllBytes(getFile());
     byte[] encoded = Arrays.copyOf(content, Math.max(0, content.length - Integer.BYTES));
     if (encoded.length == 0 || !Arrays.equals(content, appendChecksum(encoded))) {
-      LOG.warn("{} is damaged, and will be replaced from the commit log", file);
+      LOG.warn("{} is damaged, and will be replaced from the commit log", getFile());
       return null;
     }
-    return encoded;
+    return DefinitionRegistry.Entry.decode(encoded);
   }
 
   void write(DefinitionRegistry.Entry entry) throws IOException {
@@ -99,16 +79,12 @@ public record DefinitionFile(Path directory) {
     }
   }
 
-  /** Deletes all its files, which describe a history that a restore replaces. */
+  /** Deletes both files, which describe a history that a restore replaces. */
   public void delete() throws IOException {
-    for (Path file : List.of(getFile(), getPendingFile(), getFederationFile())) {
-      deleteFile(file);
-    }
-  }
-
-  private static void deleteFile(Path file) throws IOException {
-    if (Files.deleteIfExists(file)) {
-      DurableFiles.syncFile(file.resolveSibling(""));
+    for (Path file : List.of(getFile(), getFederationFile())) {
+      if (Files.deleteIfExists(file)) {
+        DurableFiles.syncFile(file.resolveSibling(""));
+      }
     }
   }
 
@@ -129,10 +105,6 @@ public record DefinitionFile(Path directory) {
 
   private Path getFile() {
     return directory.resolve("definition");
-  }
-
-  private Path getPendingFile() {
-    return directory.resolve("pending-definition");
   }
 
   private Path getFederationFile() {

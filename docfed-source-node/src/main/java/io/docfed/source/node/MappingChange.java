@@ -1,32 +1,17 @@
 package io.docfed.source.node;
 
 import com.google.common.collect.MoreCollectors;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationChange;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
-import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Selection;
-import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.Row;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
@@ -44,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * amendments.
  */
 public final class MappingChange {
-  private static final int PAGE_SIZE = 4096;
-  private static final int MAX_FETCH_BYTES = 4 << 20;
-
   private final SourceDefinition recorded;
   private final Schema schema;
   private final Shard shard;
@@ -70,31 +52,63 @@ public final class MappingChange {
    * Throws a ConfigException if the edit changes values, and SOURCE_UNREACHABLE if the database
    * cannot tell.
    *
-   * @param pending the definition of an unrecorded edit with whose mapping the node has run, or
-   *     null. Only that mapping's columns have the amendments since then
    * @param overrideFile the {@code force-adoption} file that the error names
    */
-  public void checkKeepsValues(@Nullable SourceDefinition pending, Path overrideFile) {
-    String difference = findDifference(pending);
+  public void checkKeepsValues(Path overrideFile) {
+    checkConversions(overrideFile);
+    checkKeepsValues(StoredMapping.read(schema, shard), overrideFile);
+  }
+
+  /**
+   * The database was written with the mapping of stored, or with the recorded one if it is null.
+   */
+  void checkKeepsValues(@Nullable StoredMapping stored, Path overrideFile) {
+    checkConversions(overrideFile);
+    if (stored == null) {
+      throwIfDifferent(findDifference(), "", overrideFile);
+      return;
+    }
+    MappingChange change = new MappingChange(stored.restrictTo(recorded), schema, shard, deadline);
+    SourceDefinition edited = SourceDefinition.of(schema, shard.source());
+    if (exists(stored.definition(), edited) && change.compareEntries().needsScan()) {
+      throwIfDifferent(
+          change.compareDatabases(edited.covers(stored.definition())),
+          !exists(recorded, stored.definition())
+              ? ""
+              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields. If the database is from an earlier dump, restore a later one.",
+          overrideFile);
+    }
+  }
+
+  private void checkConversions(Path overrideFile) {
+    throwIfDifferent(compareEntries().difference(), "", overrideFile);
+  }
+
+  private void throwIfDifferent(@Nullable String difference, String advice, Path overrideFile) {
     if (difference != null) {
       throw FederationChange.createError(
           "the mapping of the managed source %s changes %s.%s To adopt the database with this mapping, stop the mediators and the source's nodes, and create the file %s"
-              .formatted(
-                  shard.source(),
-                  difference,
-                  pending == null
-                      ? ""
-                      : " It has applied amendments with the mapping of an unfinished edit, so keep that mapping of the existing fields.",
-                  overrideFile));
+              .formatted(shard.source(), difference, advice, overrideFile));
     }
   }
 
   /** Returns what the edit changes, or null if it keeps all values. */
   public @Nullable String findDifference() {
-    return findDifference(null);
+    EntryComparison entries = compareEntries();
+    return entries.difference() == null && entries.needsScan()
+        ? compareDatabases(true)
+        : entries.difference();
   }
 
-  private @Nullable String findDifference(@Nullable SourceDefinition pending) {
+  /**
+   * What the two mappings show without the database.
+   *
+   * @param difference what the edit converts differently, or null
+   * @param needsScan whether a row could have other values
+   */
+  private record EntryComparison(@Nullable String difference, boolean needsScan) {}
+
+  private EntryComparison compareEntries() {
     List<FragmentMapping> before;
     List<FragmentMapping> after;
     try {
@@ -102,7 +116,7 @@ public final class MappingChange {
       after = FragmentMapping.readAll(schema, shard.source());
     } catch (DocfedException _) {
       // A store may have its own syntax.
-      return compareDatabases(pending);
+      return new EntryComparison(null, true);
     }
     boolean needsScan = !hasSameOption("types") || (hasTimeZone() && !hasSameOption("time_zone"));
     for (FragmentMapping fragment : before) {
@@ -111,7 +125,7 @@ public final class MappingChange {
               .filter(other -> other.getFragment().equals(fragment.getFragment()))
               .collect(MoreCollectors.onlyElement());
       if (!edited.ids().equals(fragment.ids())) {
-        return "the ids";
+        return new EntryComparison("the ids", true);
       }
       needsScan |=
           !edited.name().equals(fragment.name())
@@ -121,12 +135,12 @@ public final class MappingChange {
         // A column may replace a constant: no stored value was converted by the old entry.
         boolean replacesConstant = field.isConstant() && !editedField.isConstant();
         if (!replacesConstant && !convertsAlike(field, editedField)) {
-          return "the values of " + field.getQualifiedName();
+          return new EntryComparison("the values of " + field.getQualifiedName(), true);
         }
         needsScan |= replacesConstant || !editedField.getName().equals(field.getName());
       }
     }
-    return needsScan || pending != null ? compareDatabases(pending) : null;
+    return new EntryComparison(null, needsScan);
   }
 
   /** Returns the fields of a managed source whose constant the edit replaces by a column. */
@@ -141,12 +155,16 @@ public final class MappingChange {
   }
 
   private static List<Field> listConstantFields(SourceDefinition definition) {
+    return readFragments(definition).stream()
+        .flatMap(fragment -> fragment.fields().stream())
+        .filter(FieldMapping::isConstant)
+        .map(FieldMapping::getField)
+        .toList();
+  }
+
+  private static List<FragmentMapping> readFragments(SourceDefinition definition) {
     try {
-      return FragmentMapping.readAll(definition.schema(), definition.source()).stream()
-          .flatMap(fragment -> fragment.fields().stream())
-          .filter(FieldMapping::isConstant)
-          .map(FieldMapping::getField)
-          .toList();
+      return FragmentMapping.readAll(definition.schema(), definition.source());
     } catch (DocfedException _) {
       // A store may have its own syntax.
       return List.of();
@@ -180,35 +198,35 @@ public final class MappingChange {
 
   /** Returns the recorded definition's shard, with the edited options for the connection. */
   public Shard createRecordedShard() {
-    return createShard(recorded);
+    return createShard(recorded.getMappingOptions());
   }
 
-  private Shard createShard(SourceDefinition definition) {
+  private Shard createShard(Map<String, Object> mappingOptions) {
     Map<String, Object> options = new HashMap<>(shard.source().store().options());
     options.keySet().removeAll(SourceDefinition.MAPPING_OPTIONS);
-    options.putAll(definition.getMappingOptions());
-    return new Shard(shard.index(), definition.withOptions(options).source(), shard.number());
+    options.putAll(mappingOptions);
+    return new Shard(shard.index(), recorded.withOptions(options).source(), shard.number());
   }
 
-  /** Reads the recorded views' rows under the mapping that has written them, and the edited one. */
-  private @Nullable String compareDatabases(@Nullable SourceDefinition pending) {
-    if (pending != null && !exists(pending, SourceDefinition.of(schema, shard.source()))) {
-      return null;
-    }
-    SourceDefinition writer = pending == null ? recorded : pending;
+  /**
+   * Reads the recorded views' rows under both mappings.
+   *
+   * @param keepsFields whether the edit has every field with which the store was last opened
+   */
+  private @Nullable String compareDatabases(boolean keepsFields) {
     StoreProvider provider = StoreProvider.forSource(shard.source());
-    Store before;
-    try {
-      before = provider.openReadOnly(writer.schema(), createShard(writer));
-    } catch (DocfedException e) {
-      throwIfUnreachable(e);
-      // The owner has renamed a table or a column, and the store verifies its rows after such DDL.
+    Store before = openRecordedStore();
+    if (before == null) {
+      // The owner has renamed a column, and the store verifies its fields' checksum after such DDL.
+      if (!keepsFields) {
+        return "a column that no longer exists";
+      }
       return hasTimeZone() && !hasSameOption("time_zone") ? "time_zone together with a name" : null;
     }
     try (before;
         Store after = provider.openReadOnly(schema, shard)) {
       for (FragmentView view : recorded.source().views()) {
-        if (!hasSameRows(before, after, view)) {
+        if (!new RowComparison(deadline).hasSameRows(before, after, view)) {
           return "the rows of " + view.fragment();
         }
       }
@@ -219,85 +237,57 @@ public final class MappingChange {
     }
   }
 
+  /**
+   * Opens the database with the recorded mapping, and the edited name of each table that no longer
+   * has its recorded name. Returns null if that fails too.
+   */
+  private @Nullable Store openRecordedStore() {
+    Store store = tryOpenRecordedStore(Map.of());
+    if (store != null) {
+      return store;
+    }
+    Map<String, String> names = new HashMap<>();
+    for (FragmentMapping fragment : readFragments(SourceDefinition.of(schema, shard.source()))) {
+      names.put(fragment.getFragment().name(), fragment.name());
+    }
+    for (FragmentMapping fragment : readFragments(recorded)) {
+      Map<String, String> candidate = new HashMap<>(names);
+      candidate.put(fragment.getFragment().name(), fragment.name());
+      Store probe = candidate.equals(names) ? null : tryOpenRecordedStore(candidate);
+      if (probe != null) {
+        probe.close();
+        names = candidate;
+      }
+    }
+    return tryOpenRecordedStore(names);
+  }
+
+  private @Nullable Store tryOpenRecordedStore(Map<String, String> tableNamesByFragment) {
+    Map<String, Object> options = new HashMap<>(recorded.getMappingOptions());
+    tableNamesByFragment.forEach(
+        (fragmentName, tableName) -> {
+          Map<Object, Object> mapping = copyMap(options.get("mapping"));
+          Map<Object, Object> entry = copyMap(mapping.get(fragmentName));
+          entry.put("name", tableName);
+          mapping.put(fragmentName, entry);
+          options.put("mapping", mapping);
+        });
+    try {
+      return StoreProvider.forSource(shard.source())
+          .openReadOnly(recorded.schema(), createShard(options));
+    } catch (DocfedException e) {
+      throwIfUnreachable(e);
+      return null;
+    }
+  }
+
+  private static Map<Object, Object> copyMap(@Nullable Object option) {
+    return option instanceof Map<?, ?> map ? new HashMap<>(map) : new HashMap<>();
+  }
+
   private static void throwIfUnreachable(DocfedException failure) {
     if (failure.getCode() != ErrorCode.SOURCE_ERROR) {
       throw failure;
     }
-  }
-
-  private boolean hasSameRows(Store before, Store after, FragmentView view) {
-    RowProjection projection =
-        new RowProjection(
-            new Atom(view.fragment(), view.selection()),
-            view.fields().stream().filter(field -> !field.equals(Schema.VERSION_FIELD)).toList(),
-            Integer.MAX_VALUE);
-    for (IdRange range = IdRange.ALL; ; ) {
-      Subquery.Find find =
-          new Subquery.Find(
-              Selection.of(projection.atom()).withRange(range),
-              Order.IDENTITY_ASCENDING,
-              PAGE_SIZE,
-              List.of());
-      ReadOptions latest = ReadOptions.createLatest(deadline);
-      IdList union = before.find(find, latest).ids().union(after.find(find, latest).ids());
-      if (union.isEmpty()) {
-        return true;
-      }
-      IdList ids = union.limit(PAGE_SIZE, false);
-      Map<DocumentId, HashCode> expected = hashRows(before, projection, ids);
-      Map<DocumentId, HashCode> actual = hashRows(after, projection, ids);
-      IdList suspects =
-          ids.select(i -> !Objects.equals(expected.get(ids.get(i)), actual.get(ids.get(i))));
-      if (suspects.toList().stream().anyMatch(id -> isDifferent(before, after, projection, id))) {
-        return false;
-      }
-      range = IdRange.above(ids.getLast());
-    }
-  }
-
-  /** Repeats the comparison while an amendment changes the document between the reads. */
-  private boolean isDifferent(Store before, Store after, RowProjection projection, DocumentId id) {
-    Map<DocumentId, HashCode> expected = hashRows(before, projection, IdList.of(id));
-    while (!expected.equals(hashRows(after, projection, IdList.of(id)))) {
-      Map<DocumentId, HashCode> current = hashRows(before, projection, IdList.of(id));
-      if (current.equals(expected)) {
-        return true;
-      }
-      expected = current;
-    }
-    return false;
-  }
-
-  /** Returns a hash for each of the documents that has rows. */
-  private Map<DocumentId, HashCode> hashRows(Store store, RowProjection projection, IdList ids) {
-    Map<DocumentId, HashCode> hashes = new HashMap<>();
-    FetchResult page = fetchRows(store, projection, ids, null);
-    for (int index = 0; index < page.getIds().size(); index++) {
-      DocumentId id = page.getIds().get(index);
-      Hasher hasher = Hashing.murmur3_128().newHasher();
-      Object lastKey = null;
-      FetchResult block = page;
-      for (int blockIndex = index; blockIndex < block.getIds().size(); blockIndex = 0) {
-        for (Row row : block.readRows(blockIndex, 0, projection)) {
-          hasher.putBytes(Codecs.encode(row::write));
-          lastKey = projection.getFragment().isHeader() ? null : row.getKey();
-        }
-        if (block.getRowCount(blockIndex, 0) >= block.getTotalCount(blockIndex, 0)) {
-          break;
-        }
-        block = fetchRows(store, projection, IdList.of(id), lastKey);
-      }
-      if (page.getTotalCount(index, 0) > 0) {
-        hashes.put(id, hasher.hash());
-      }
-    }
-    return hashes;
-  }
-
-  private FetchResult fetchRows(
-      Store store, RowProjection projection, IdList ids, @Nullable Object afterKey) {
-    return store.fetch(
-        new Subquery.Fetch(ids, List.of(projection), afterKey, MAX_FETCH_BYTES),
-        ReadOptions.createLatest(deadline));
   }
 }

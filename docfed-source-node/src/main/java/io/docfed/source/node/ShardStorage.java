@@ -10,6 +10,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.ResponseStream;
+import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -47,6 +48,7 @@ public final class ShardStorage implements AutoCloseable {
   private final Path transferDirectory;
   private final StampedLock gate = new StampedLock();
   private volatile @Nullable ShardData data;
+  private Runnable openCheck = () -> {};
 
   /** Uses {@code directory}, which the caller has locked, without opening the store yet. */
   public ShardStorage(Schema schema, Shard shard, Path directory) {
@@ -101,9 +103,25 @@ public final class ShardStorage implements AutoCloseable {
     return data;
   }
 
+  /** Sets the check that precedes each opening of the store, and throws to prevent it. */
+  void setOpenCheck(Runnable openCheck) {
+    this.openCheck = openCheck;
+  }
+
+  /** Writes the {@link StoredMapping}, given the commit log's current metadata. */
+  void recordMapping(Map<String, byte[]> metadata) {
+    long snapshot = DefinitionCheck.findForcedSnapshot(shard.source(), metadata);
+    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
+    // Until a managed definition is recorded, the operator can correct the mapping.
+    if (entry != null && !entry.definition().source().readOnly()) {
+      run(current -> StoredMapping.write(current, schema, shard, snapshot));
+    }
+  }
+
   /** Opens the store, after closing it if it is open. */
   void reopen() {
     closeStore();
+    openCheck.run();
     try {
       Files.createDirectories(storeDirectory);
     } catch (IOException e) {
@@ -242,6 +260,7 @@ public final class ShardStorage implements AutoCloseable {
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.createUnlimited())) {
       throw createNotEmptyError(shard);
     }
+    StoredMapping.write(current, schema, shard, position.number());
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {

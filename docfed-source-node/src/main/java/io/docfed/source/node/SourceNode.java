@@ -74,6 +74,10 @@ public final class SourceNode implements AutoCloseable {
     ViewPoll.Client polls =
         new ViewPoll.Client(
             topology, transport, SourceDefinition.of(federation.getSchema(), shard.source()));
+    DefinitionCheck definitionCheck =
+        new DefinitionCheck(
+            federation, shard, log, new DefinitionFile(storage.getDirectory()), polls);
+    storage.setOpenCheck(definitionCheck::checkStoredMapping);
     activation =
         new ViewActivation(
             federation,
@@ -81,13 +85,7 @@ public final class SourceNode implements AutoCloseable {
             log,
             state,
             new ViewActivation.Steps(
-                new DefinitionCheck(
-                    federation,
-                    shard,
-                    node.name(),
-                    log,
-                    new DefinitionFile(storage.getDirectory()),
-                    polls),
+                definitionCheck,
                 new RangeActivation(
                     federation,
                     shard,
@@ -100,8 +98,11 @@ public final class SourceNode implements AutoCloseable {
                     new PartitionCheck(federation, shard, topology, transport, storage)),
                 adoptedVersions,
                 follower.getAdoptionCommits(),
-                this::startFollower,
-                () -> storage.run(data -> data.store.releaseUnmappedTables())),
+                () -> startFollower(definitionCheck),
+                () -> {
+                  storage.recordMapping(definitionCheck.getVerifiedMetadata());
+                  storage.run(data -> data.store.releaseUnmappedTables());
+                }),
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
@@ -181,16 +182,10 @@ public final class SourceNode implements AutoCloseable {
 
   private void open(Shard shard, Topology.Node node) throws IOException {
     storage.deleteTransfers();
-    DefinitionFile file = new DefinitionFile(storage.getDirectory());
-    SourceDefinition pending = file.readPending();
     // A store that is created under a refused definition would not open under the corrected one.
-    // Neither would one that has recorded the checksum of a refused mapping's columns.
     isOpenDeferred =
-        shard.source().store().getProperties().hasExternalDatabase()
-            ? pending != null
-                && MappingChange.exists(
-                    pending, SourceDefinition.of(storage.getSchema(), shard.source()))
-            : !file.isDirectoryUsed();
+        !shard.source().store().getProperties().hasExternalDatabase()
+            && !new DefinitionFile(storage.getDirectory()).isDirectoryUsed();
     if (!isOpenDeferred) {
       follower.openStore();
     }
@@ -218,9 +213,9 @@ public final class SourceNode implements AutoCloseable {
     activationThread.start();
   }
 
-  private void startFollower() {
+  private void startFollower(DefinitionCheck definitionCheck) {
     try {
-      if (isOpenDeferred) {
+      if (isOpenDeferred || definitionCheck.isOpenPending()) {
         follower.openStore();
       }
       followerThread.start();

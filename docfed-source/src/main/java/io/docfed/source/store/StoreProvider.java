@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of one type. Found by {@link java.util.ServiceLoader}. */
 public interface StoreProvider {
@@ -69,6 +70,14 @@ public interface StoreProvider {
    */
   default boolean isDatabaseEmpty(Schema schema, Shard shard) {
     return true;
+  }
+
+  /**
+   * Returns a record of the journal in the shard's external database, or null, whether or not the
+   * mapped tables exist. Changes nothing there, and throws like {@link #checkSource}.
+   */
+  default byte @Nullable [] readJournalRecord(Schema schema, Shard shard, String key) {
+    return null;
   }
 
   /** Returns whether the external database's schema allows {@link Store#listUnmappedData}. */

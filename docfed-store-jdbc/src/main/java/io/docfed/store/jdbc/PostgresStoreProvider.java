@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of type {@code postgresql}. */
 public final class PostgresStoreProvider implements StoreProvider {
@@ -62,6 +63,24 @@ public final class PostgresStoreProvider implements StoreProvider {
                   "SELECT FROM {} WHERE position = 0", settings.getSideTable(SideTables.STATE))
               .queryExists(connection);
         });
+  }
+
+  @Override
+  public byte @Nullable [] readJournalRecord(Schema schema, Shard shard, String key) {
+    PostgresSettings settings = PostgresSettings.read(schema, shard);
+    Sql query =
+        Sql.of(
+            "SELECT value FROM {} WHERE key = {}",
+            settings.getSideTable(SideTables.JOURNAL),
+            Sql.bind(key, "text"));
+    List<byte[]> values =
+        Database.callDirectly(
+            settings,
+            connection ->
+                SideTables.checkState(connection, settings)
+                    ? query.queryRows(connection, row -> row.getBytes(1))
+                    : List.of());
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   @Override

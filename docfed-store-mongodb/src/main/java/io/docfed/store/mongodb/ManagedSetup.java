@@ -46,6 +46,7 @@ final class ManagedSetup {
               + ", but this version reads "
               + SideCollections.FORMAT_VERSION);
     }
+    WriteMonitor.checkReplacedCollections(database, fragments, side);
     PropertyCheck properties = PropertyCheck.fromState(state);
     List<MappedFragment> newFragments =
         fragments.stream().filter(fragment -> isNew(fragment, state)).toList();

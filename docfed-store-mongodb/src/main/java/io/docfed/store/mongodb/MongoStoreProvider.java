@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import com.mongodb.client.model.Filters;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
@@ -8,7 +9,9 @@ import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** Opens stores of the type {@code mongodb}. They keep nothing in the node's directory. */
 public final class MongoStoreProvider implements StoreProvider {
@@ -66,6 +69,18 @@ public final class MongoStoreProvider implements StoreProvider {
                     SideCollections.readNumber(state, RowCounts.getProperty(fragment)) == 0
                         && database.getCollection(fragment.collectionName()).find().first()
                             == null);
+  }
+
+  @Override
+  public byte @Nullable [] readJournalRecord(Schema schema, Shard shard, String key) {
+    String name = new SideCollections(shard.source()).getJournalName();
+    try (Database database = new Database(shard.source())) {
+      return database
+          .call(
+              () -> Optional.ofNullable(database.getCollection(name).find(Filters.eq(key)).first()))
+          .map(record -> record.getBinary(SideCollections.VALUE).getData())
+          .orElse(null);
+    }
   }
 
   @Override

@@ -124,9 +124,14 @@ final class WriteClassifier {
         || type == OperationType.UPDATE;
   }
 
-  private static String getCollectionName(ChangeStreamDocument<BsonDocument> event) {
+  /** An event that renames an unwatched collection concerns the one that it replaces. */
+  private String getCollectionName(ChangeStreamDocument<BsonDocument> event) {
     MongoNamespace namespace = event.getNamespace();
-    return namespace == null ? "" : namespace.getCollectionName();
+    MongoNamespace destination = event.getDestinationNamespace();
+    String name = namespace == null ? "" : namespace.getCollectionName();
+    return destination == null || listCollectionNames().contains(name)
+        ? name
+        : destination.getCollectionName();
   }
 
   private static long readPendingImport(ChangeStreamDocument<BsonDocument> event, long previous) {

@@ -19,7 +19,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.bson.BsonArray;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
@@ -39,6 +41,10 @@ final class WriteMonitor implements AutoCloseable {
   private static final String TIME = "time";
   private static final String COLLECTION_IDS = "collection_ids";
   private static final String COLLECTION_NAMES = "collection_names";
+
+  /** The fragments whose collections end the ids and the names. */
+  private static final String FRAGMENT_INDEXES = "fragment_indexes";
+
   private static final int CHANGE_STREAM_HISTORY_LOST = 286;
   private static final long POLL_INTERVAL_MILLIS = 500;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -55,6 +61,7 @@ final class WriteMonitor implements AutoCloseable {
   private final ChangeFeed feed;
   private final BsonArray collectionIds = new BsonArray();
   private final BsonArray collectionNames = new BsonArray();
+  private final BsonArray fragmentIndexes = new BsonArray();
   private final ReentrantLock feedLock = new ReentrantLock(true);
   private final ScheduledExecutorService poller;
   private volatile Checkpoint verified;
@@ -72,9 +79,11 @@ final class WriteMonitor implements AutoCloseable {
       if (info == null) {
         throw database.createUnreachableException("its database lacks the collection " + name);
       }
-      collectionIds.add(info.getDocument("info").getBinary("uuid"));
+      collectionIds.add(getCollectionId(info));
       collectionNames.add(new BsonString(name));
     }
+    fragments.forEach(
+        fragment -> fragmentIndexes.add(new BsonInt32(fragment.getFragment().index())));
     try (ClientSession session = database.getClient().startSession()) {
       BsonDocument stored = checkpoints.find(session).first();
       // mongorestore gives each collection a new UUID. If only some have one, the stream has a
@@ -97,7 +106,8 @@ final class WriteMonitor implements AutoCloseable {
               Filters.eq(CHECKPOINT_ID),
               Updates.combine(
                   Updates.set(COLLECTION_IDS, collectionIds),
-                  Updates.set(COLLECTION_NAMES, collectionNames)));
+                  Updates.set(COLLECTION_NAMES, collectionNames),
+                  Updates.set(FRAGMENT_INDEXES, fragmentIndexes)));
         }
       }
     }
@@ -105,6 +115,41 @@ final class WriteMonitor implements AutoCloseable {
     var _ =
         poller.scheduleWithFixedDelay(
             this::pollFeed, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Refuses a collection that replaces a missing one, unless it is that one under a new name. No
+   * comparison of the mappings can read the missing collection's rows.
+   */
+  static void checkReplacedCollections(
+      Database database, List<MappedFragment> fragments, SideCollections side) {
+    BsonDocument stored = database.getCollection(side.getCheckpointName()).find().first();
+    if (stored == null) {
+      return;
+    }
+    BsonArray storedIds = stored.getArray(COLLECTION_IDS);
+    BsonArray storedNames = stored.getArray(COLLECTION_NAMES, new BsonArray());
+    BsonArray indexes = stored.getArray(FRAGMENT_INDEXES, new BsonArray());
+    for (MappedFragment fragment : fragments) {
+      int offset = indexes.indexOf(new BsonInt32(fragment.getFragment().index()));
+      if (offset < 0) {
+        continue;
+      }
+      int index = storedNames.size() - indexes.size() + offset;
+      String storedName = storedNames.get(index).asString().getValue();
+      BsonDocument info = database.findCollectionInfo(fragment.collectionName());
+      if (info != null
+          && !storedIds.get(index).equals(getCollectionId(info))
+          && database.findCollectionInfo(storedName) == null) {
+        throw database.createError(
+            "its collection %s is missing, and %s is not that collection under a new name; restore the database, or drop the collection %s if every document has its latest values"
+                .formatted(storedName, fragment.collectionName(), side.getCheckpointName()));
+      }
+    }
+  }
+
+  private static BsonBinary getCollectionId(BsonDocument info) {
+    return info.getDocument("info").getBinary("uuid");
   }
 
   /** Returns whether a name has another UUID than in the checkpoint, as during a restore. */
@@ -171,6 +216,7 @@ final class WriteMonitor implements AutoCloseable {
         .append(SideCollections.IMPORT_POSITION, new BsonInt64(checkpoint.pendingImport()))
         .append(COLLECTION_IDS, collectionIds)
         .append(COLLECTION_NAMES, collectionNames)
+        .append(FRAGMENT_INDEXES, fragmentIndexes)
         .append("nonce", new BsonObjectId());
   }
 

@@ -4,9 +4,12 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.createAttac
 import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
@@ -238,12 +241,44 @@ class OwnerDocumentTest extends PaymentsFixture {
     database
         .getCollection("copy", BsonDocument.class)
         .insertOne(Objects.requireNonNull(payments.find().first()));
+    importAndInsertIntoCopy();
+  }
+
+  private void importAndInsertIntoCopy() {
     try (Store store = open(ITEMS, Map.of("mapping", Map.of("payments", Map.of("name", "copy"))))) {
       store.beginLoad("empty").close();
       store.write(new StoreWrite(2, List.of(), "empty", Map.of(), List.of(), true));
       store.write(createWrite(3, insertItem(2, null)));
     }
     assertThat(database.getCollection("copy").countDocuments()).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsARecentCopyThatAnAggregationHasMade() {
+    insert("{id: 1, number: 1, amount: 0.5, note: 'a'}");
+    open(ITEMS).close();
+    payments.aggregate(List.of(Aggregates.out("copy"))).toCollection();
+    importAndInsertIntoCopy();
+  }
+
+  @Test
+  void acceptsARenamedCollection() {
+    insert("{id: 1, number: 1, amount: 0.5, note: 'a'}");
+    open(ITEMS).close();
+    payments.renameCollection(new MongoNamespace(database.getName(), "copy"));
+    importAndInsertIntoCopy();
+  }
+
+  @Test
+  void refusesACopyOfADroppedCollection() {
+    insert("{id: 1, number: 1, amount: 0.5, note: 'a'}");
+    payments.aggregate(List.of(Aggregates.out("copy"))).toCollection();
+    try (Store store = open(ITEMS)) {
+      store.write(createWrite(1, insertItem(3, null)));
+    }
+    payments.drop();
+    assertThatThrownBy(this::importAndInsertIntoCopy)
+        .hasMessageContaining("copy is not that collection under a new name");
   }
 
   private BsonDocument readOptions(String collectionName) {

@@ -1,0 +1,92 @@
+package io.docfed.source.node;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.store.StoreProvider;
+import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.wire.SourceDefinition;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition with which a managed database is written. Only the columns of its mapping have
+ * every commit up to the database's position. It is in the store's journal, so that it stays with
+ * the rows in every dump. Its encoding is a stored format.
+ *
+ * @param snapshot no mapping was forced between this log position, or -1, and the writing of the
+ *     record
+ */
+record StoredMapping(SourceDefinition definition, long snapshot) {
+  private static final String JOURNAL_KEY = "mapping";
+
+  /** Reads the record without opening the store. Returns null if there is none. */
+  static @Nullable StoredMapping read(Schema schema, Shard shard) {
+    byte[] encoded =
+        hasManagedDatabase(shard)
+            ? StoreProvider.forSource(shard.source()).readJournalRecord(schema, shard, JOURNAL_KEY)
+            : null;
+    if (encoded == null) {
+      return null;
+    }
+    ByteReader input = new ByteReader(encoded);
+    return new StoredMapping(SourceDefinition.read(input), input.readVarLong() - 1);
+  }
+
+  /** Must precede the first write of rows to the opened store. */
+  static void write(ShardData data, Schema schema, Shard shard, long snapshot) {
+    if (!hasManagedDatabase(shard)) {
+      return;
+    }
+    ByteWriter output = new ByteWriter();
+    SourceDefinition.of(schema, shard.source()).write(output);
+    output.writeVarLong(snapshot + 1);
+    byte[] encoded = output.toByteArray();
+    AtomicBoolean isCurrent = new AtomicBoolean();
+    data.store.scanJournal(JOURNAL_KEY, (_, value) -> isCurrent.set(Arrays.equals(value, encoded)));
+    if (!isCurrent.get()) {
+      data.versions.writeJournal(new JournalUpdate(Map.of(JOURNAL_KEY, encoded), List.of()));
+    }
+  }
+
+  private static boolean hasManagedDatabase(Shard shard) {
+    return !shard.source().readOnly()
+        && shard.source().store().getProperties().hasExternalDatabase();
+  }
+
+  /** Omits the fields and collections of an edit that is not in recorded. No commit has those. */
+  SourceDefinition restrictTo(SourceDefinition recorded) {
+    if (recorded.covers(definition)) {
+      return definition;
+    }
+    Map<String, Object> options = new HashMap<>(definition.getMappingOptions());
+    if (options.get("mapping") instanceof Map<?, ?> entries) {
+      Map<String, Object> restricted = new HashMap<>();
+      for (FragmentView view : recorded.source().views()) {
+        if (entries.get(view.fragment().name()) instanceof Map<?, ?> entry) {
+          restricted.put(view.fragment().name(), restrictEntry(entry, view));
+        }
+      }
+      options.put("mapping", restricted);
+    }
+    return recorded.withOptions(options);
+  }
+
+  private static Map<Object, Object> restrictEntry(Map<?, ?> entry, FragmentView view) {
+    Map<Object, Object> restricted = new HashMap<>(entry);
+    if (entry.get("fields") instanceof Map<?, ?> fields) {
+      List<String> names = Lists.transform(view.fields(), Field::name);
+      restricted.put("fields", Map.copyOf(Maps.filterKeys(fields, names::contains)));
+    }
+    return restricted;
+  }
+}
