@@ -59,8 +59,12 @@ final class ManagedTables {
     SideTables.adoptTables(connection, settings, settings.bindTables(connection));
     SearchPath.formatSetting(settings).execute(connection);
     binding = bindTables(connection);
+    boolean hasEarlierColumns = true;
     for (MappedTable table : binding.tables()) {
-      new TableChecksums(settings, table).verifyRows(connection);
+      hasEarlierColumns &= new TableChecksums(settings, table).hasEarlierColumns(connection);
+    }
+    for (MappedTable table : binding.tables()) {
+      new TableChecksums(settings, table).verifyRows(connection, hasEarlierColumns);
     }
   }
 
@@ -164,7 +168,7 @@ final class ManagedTables {
             "table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));
       }
 
-      checksums.verifyRows(connection);
+      checksums.verifyRows(connection, false);
     }
     binding = next;
   }

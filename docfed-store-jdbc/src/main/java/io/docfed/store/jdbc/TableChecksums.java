@@ -44,6 +44,8 @@ final class TableChecksums {
   /** Reads and writes wait for the scan of a table up to this size, instead of failing. */
   private static final long MAX_SHORT_SCAN_BYTES = 32 << 20;
 
+  private static final int MAX_COLUMN_NUMBER = 1600;
+
   /**
    * What the catalog says about a table's storage.
    *
@@ -65,17 +67,33 @@ final class TableChecksums {
           CatalogTable.readList(row, 4));
     }
 
-    /** Omits the versions of the triggers that no longer exist. A disabled one keeps its id. */
-    Layout retainTriggersOf(Layout later) {
+    /**
+     * Omits the withdrawn columns, and the enum labels and triggers that the later layout no longer
+     * has. A renamed label and a disabled trigger keep their ids.
+     */
+    Layout withdrawColumns(List<String> columnNames, Layout later) {
+      Set<Long> ids = Set.copyOf(Lists.transform(later.columns, Layout::parseId));
       Set<String> triggerIds =
           Set.copyOf(Lists.transform(later.guardVersions, Layout::parseTriggerId));
       return new Layout(
           relationIds,
-          columns,
+          columns.stream()
+              .filter(
+                  column ->
+                      parseId(column) > MAX_COLUMN_NUMBER
+                          ? ids.contains(parseId(column))
+                          : !columnNames.contains(
+                              Splitter.on(' ').limit(3).splitToList(column).getLast()))
+              .toList(),
           files,
           guardVersions.stream()
               .filter(version -> triggerIds.contains(parseTriggerId(version)))
               .toList());
+    }
+
+    /** Returns the number of a column, or the OID of an enum label. */
+    private static long parseId(String column) {
+      return Long.parseLong(column.substring(0, column.indexOf(' ')));
     }
 
     private static String parseTriggerId(String guardVersion) {
@@ -91,8 +109,8 @@ final class TableChecksums {
     }
   }
 
-  /** A row of the side table. The signature is that of {@link #formatSignature}. */
-  private record Entry(Layout layout, String signature, String checksum) {}
+  /** A row of the side table. */
+  private record Entry(Layout layout, ChecksumSignature signature, String checksum) {}
 
   private final PostgresSettings settings;
   private final MappedTable table;
@@ -157,22 +175,20 @@ final class TableChecksums {
     return Sql.of("SELECT coalesce(sum({}), 0) FROM {}", Sql.join(" # ", hashes), rows);
   }
 
-  /** Sums the table as the mapping with the signature did. A renamed column keeps its index. */
-  private Sql sumHashesAsOf(String signature) {
-    List<String> names = parseColumnNames(signature);
-    String zone = signature.substring(signature.lastIndexOf("] ") + 2);
-    List<MappedColumn> columns = table.listColumns();
-    List<String> currentNames = listColumnNames();
-    return sumHashes(
-        selectAllRows(),
-        currentNames.containsAll(names)
-            ? Lists.transform(names, name -> columns.get(currentNames.indexOf(name)))
-            : columns.subList(0, Math.min(names.size(), columns.size())),
-        zone.equals("null") ? null : ZoneId.of(zone));
+  /**
+   * Returns whether each field that the stored sum has, and that is still mapped, has its column.
+   */
+  boolean hasEarlierColumns(Connection connection) throws SQLException {
+    Entry entry = readEntry(connection);
+    return entry == null || entry.signature().findEarlierColumns(table) != null;
   }
 
-  private static List<String> parseColumnNames(String signature) {
-    return Splitter.on(", ").splitToList(signature.substring(1, signature.lastIndexOf("] ")));
+  private Sql sumHashesAsOf(ChecksumSignature signature, boolean readsEarlierColumns) {
+    List<MappedColumn> earlier = readsEarlierColumns ? signature.findEarlierColumns(table) : null;
+    return sumHashes(
+        selectAllRows(),
+        earlier != null ? earlier : signature.listCurrentColumns(table),
+        signature.zone());
   }
 
   private Sql selectAllRows() {
@@ -188,23 +204,35 @@ final class TableChecksums {
             > MAX_SHORT_SCAN_BYTES;
   }
 
-  /** Records the current layout, or throws SOURCE_UNREACHABLE if the rows have changed with it. */
-  void verifyRows(Connection connection) throws SQLException {
+  /**
+   * Records the current layout, or throws SOURCE_UNREACHABLE if the rows have changed with it.
+   *
+   * @param readsEarlierColumns whether all tables {@linkplain #hasEarlierColumns have their earlier
+   *     columns}. The node has then compared those with the edited mapping. Otherwise it cannot, so
+   *     the current columns must give the stored sum
+   */
+  void verifyRows(Connection connection, boolean readsEarlierColumns) throws SQLException {
     // No DDL may come between the comparison and the layout that is recorded.
     Sql.of("LOCK TABLE {} IN ACCESS SHARE MODE", table.getSqlName()).execute(connection);
-    List<String> names = listColumnNames();
+    ChecksumSignature signature = ChecksumSignature.of(table);
     Layout layout =
-        readLayout(connection, Sql.of("attname = ANY({})", Sql.bindArray(names, "name")));
+        readLayout(
+            connection,
+            Sql.of("attname = ANY({})", Sql.bindArray(signature.columnNames(), "name")));
     Entry entry = readEntry(connection);
+    List<String> withdrawnNames =
+        entry == null ? List.of() : entry.signature().listWithdrawnColumns(table);
     if (entry != null
         && mayHaveChanged(
             connection,
             // The node has replaced the row trigger, and cannot sum a withdrawn field's column.
-            parseColumnNames(entry.signature()).size() > names.size()
-                ? entry.layout().retainTriggersOf(layout)
-                : entry.layout())) {
+            withdrawnNames.isEmpty()
+                ? entry.layout()
+                : entry.layout().withdrawColumns(withdrawnNames, layout))) {
       LOG.info("Verifying the rows of table {}", table.getSqlName());
-      if (!sumHashesAsOf(entry.signature()).queryStrings(connection).contains(entry.checksum())) {
+      if (!sumHashesAsOf(entry.signature(), readsEarlierColumns)
+          .queryStrings(connection)
+          .contains(entry.checksum())) {
         throw Database.createUnreachable(
             settings,
             "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database"
@@ -212,7 +240,7 @@ final class TableChecksums {
       }
     }
     String checksum;
-    if (entry != null && entry.signature().equals(formatSignature())) {
+    if (entry != null && entry.signature().hasSameHashes(signature)) {
       checksum = entry.checksum();
     } else {
       if (entry != null) {
@@ -229,7 +257,7 @@ final class TableChecksums {
             getFragmentIndex(),
             sideTable,
             getFragmentIndex(),
-            Sql.bind(formatSignature(), "text"),
+            Sql.bind(signature.format(), "text"),
             Sql.bind(checksum, "numeric"),
             Sql.join(
                 ", ",
@@ -289,17 +317,13 @@ final class TableChecksums {
                 sideTable,
                 getFragmentIndex())
             .queryRows(
-                connection, row -> new Entry(Layout.read(row), row.getString(5), row.getString(6)));
+                connection,
+                row ->
+                    new Entry(
+                        Layout.read(row),
+                        ChecksumSignature.parse(row.getString(5)),
+                        row.getString(6)));
     return entries.isEmpty() ? null : entries.getFirst();
-  }
-
-  /** Returns what the hashes depend on in the federation file. An edit of it starts a new sum. */
-  private String formatSignature() {
-    return listColumnNames() + " " + table.getMapping().identity().getTimeZone();
-  }
-
-  private List<String> listColumnNames() {
-    return Lists.transform(table.listColumns(), column -> column.getMapping().getName());
   }
 
   private int getFragmentIndex() {

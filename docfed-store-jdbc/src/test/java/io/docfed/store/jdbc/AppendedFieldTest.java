@@ -16,6 +16,8 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values that a write leaves alone, and a mapping that gains a column. */
 class AppendedFieldTest extends ManagedFixture {
@@ -121,6 +123,55 @@ class AppendedFieldTest extends ManagedFixture {
     appendField("memo", "VARCHAR").openManaged("", directory).close();
     try (Store store = source.openManaged("", directory)) {
       assertThat(source.readValues(store, "total")).containsExactly("1.50");
+    }
+  }
+
+  @Test
+  void opensAfterTheColumnOfAWithdrawnFieldIsDropped() {
+    source.execute(
+        "CREATE TYPE color AS ENUM ('red'); ALTER TABLE orders ADD color color DEFAULT 'red'");
+    source.openManaged("", directory).close();
+    appendField("color", "VARCHAR").openManaged("", directory).close();
+    source.execute("ALTER TABLE orders DROP color");
+    try (Store store = source.openManaged("", directory)) {
+      assertThat(source.readValues(store, "total")).containsExactly("1.50");
+    }
+  }
+
+  @Test
+  void opensAfterTheColumnOfAnAppendedFieldIsCorrected() {
+    source.execute("ALTER TABLE orders ADD remark text DEFAULT 'other'");
+    source.openManaged("", directory).close();
+    TestSource wider = appendField("memo", "VARCHAR");
+    wider.openManaged("mapping: {orders: {fields: {memo: remark}}}", directory).close();
+    source.execute("ALTER TABLE orders ALTER total TYPE numeric USING total * 2");
+    assertFails(() -> wider.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+    source.execute("ALTER TABLE orders ALTER total TYPE numeric USING total / 2");
+    try (Store store = wider.openManaged("", directory)) {
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void refusesOtherValuesIfAColumnOfAnotherTableIsRenamedToo() {
+    source.openManaged("", directory).close();
+    source.execute(
+        "ALTER TABLE orders ADD amount numeric DEFAULT 9; ALTER TABLE lines RENAME n TO line_number");
+    String options =
+        "mapping: {orders: {fields: {total: amount}}, lines: {fields: {n: line_number}}}";
+    assertFails(
+        () -> source.openManaged(options, directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD remark text DEFAULT 'kept'", "RENAME memo TO remark"})
+  void opensAfterAConstantIsReplacedAndALaterFieldIsRemapped(String alteration) {
+    TestSource wider = appendField("memo", "VARCHAR");
+    wider.openManaged("mapping: {orders: {fields: {total: {constant: 1.5}}}}", directory).close();
+    source.execute("ALTER TABLE orders " + alteration);
+    try (Store store =
+        wider.openManaged("mapping: {orders: {fields: {memo: remark}}}", directory)) {
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept");
     }
   }
 

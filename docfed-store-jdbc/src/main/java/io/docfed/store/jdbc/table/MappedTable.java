@@ -117,6 +117,16 @@ public final class MappedTable {
     return mapped;
   }
 
+  /** Binds the field of mapped to another column. Returns null if that is absent or unsuitable. */
+  public @Nullable MappedColumn tryRebindColumn(MappedColumn mapped, String columnName) {
+    CatalogColumn column = catalog.columns().get(columnName);
+    try {
+      return column == null ? null : MappedColumn.create(mapped.getMapping(), column);
+    } catch (DocfedException _) {
+      return null;
+    }
+  }
+
   public FragmentMapping getMapping() {
     return mapping;
   }
