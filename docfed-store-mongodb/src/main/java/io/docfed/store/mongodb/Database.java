@@ -42,6 +42,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -261,6 +262,14 @@ final class Database implements AutoCloseable {
         && fragments.stream()
             .map(fragment -> findCollectionInfo(fragment.collectionName()))
             .noneMatch(info -> info != null && info.getDocument("options").containsKey("capped"));
+  }
+
+  /** A server with authentication omits the times from its replies just after its start. */
+  BsonTimestamp requireClusterTime(@Nullable BsonTimestamp time) {
+    if (time == null) {
+      throw createUnreachableException("its MongoDB server reports no cluster time yet");
+    }
+    return time;
   }
 
   BsonDocument describeServer() {

@@ -33,8 +33,9 @@ final class ShardMajorityWait {
 
   void awaitLatestWrite(Deadline deadline) {
     BsonTimestamp writeTime =
-        readFromAllShards(database.getDatabase(), BsonDocument.parse("{level: 'local'}"))
-            .getTimestamp("operationTime");
+        database.requireClusterTime(
+            readFromAllShards(database.getDatabase(), BsonDocument.parse("{level: 'local'}"))
+                .getTimestamp("operationTime", null));
     BsonDocument readConcern =
         BsonDocument.parse("{level: 'majority'}").append("afterClusterTime", writeTime);
     MongoDatabase attempts =

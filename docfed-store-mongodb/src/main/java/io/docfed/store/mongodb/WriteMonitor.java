@@ -90,7 +90,8 @@ final class WriteMonitor implements AutoCloseable {
       // drop.
       if (stored == null || Collections.disjoint(stored.getArray(COLLECTION_IDS), collectionIds)) {
         verified =
-            new Checkpoint(getClusterTime(session), SideCollections.readPendingImport(state));
+            new Checkpoint(
+                getClusterTime(database, session), SideCollections.readPendingImport(state));
         checkpoints.replaceOne(
             Filters.eq(CHECKPOINT_ID),
             formatCheckpoint(verified),
@@ -172,7 +173,7 @@ final class WriteMonitor implements AutoCloseable {
    * one could have seen. Sends nothing if the server has had no write since the last call.
    */
   void verifyWrites(ClientSession session, Deadline deadline) {
-    BsonTimestamp time = getClusterTime(session);
+    BsonTimestamp time = getClusterTime(database, session);
     long startNanos = System.nanoTime();
     Deadline progressDeadline = null;
     while (verified.time().compareTo(time) < 0) {
@@ -224,18 +225,17 @@ final class WriteMonitor implements AutoCloseable {
   static BsonTimestamp readClusterTime(Database database, SideCollections side) {
     try (ClientSession session = database.getClient().startSession()) {
       var _ = database.getCollection(side.getStateName()).find(session).first();
-      return getClusterTime(session);
+      return getClusterTime(database, session);
     }
   }
 
   /**
    * The cluster time advances before a write becomes visible, and the operation time only after.
    */
-  private static BsonTimestamp getClusterTime(ClientSession session) {
+  private static BsonTimestamp getClusterTime(Database database, ClientSession session) {
     BsonDocument clusterTime = session.getClusterTime();
-    return clusterTime == null
-        ? session.getOperationTime()
-        : clusterTime.getTimestamp("clusterTime");
+    return database.requireClusterTime(
+        clusterTime == null ? session.getOperationTime() : clusterTime.getTimestamp("clusterTime"));
   }
 
   /** Returns whether it read an event. Reads nothing once endTime is verified. */
