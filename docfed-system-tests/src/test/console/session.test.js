@@ -38,6 +38,18 @@ testInBrowser("OpenID Connect signs in with PKCE, and returns to the draft after
   await waitForText(getCard(page, "History"), "Update by olga");
 });
 
+testInBrowser("another user's sign-in at the provider removes the previous user's query", async (page) => {
+  const { token } = await createUser({ role: "analyst" });
+  await openConsole(page, "#/sql", token);
+  await runSql(page, "SELECT dossier_id FROM dossiers WHERE dossier_id = 3");
+  assert.deepEqual(await getResultIds(page), ["3"]);
+  await page.evaluate(() => sessionStorage.removeItem("docfed.token"));
+  await page.reload();
+  await clickButton(page, PROVIDER_BUTTON);
+  await waitForText(page, "olga (officer)");
+  assert.doesNotMatch(page.url(), /#\/sql/);
+});
+
 testInBrowser("a provider's refusal and a response that this tab did not ask for are reported", async (page) => {
   await page.goto(`${MEDIATOR_URL}/?code=stale&state=stale`);
   await waitForText(page, "This sign-in was not started in this tab");

@@ -4,7 +4,7 @@ import { setToken } from "../api.js";
 const ATTEMPT_KEY = "docfed.oidc-attempt";
 const TOKEN_TIMEOUT_MILLIS = 30_000;
 
-/** @typedef {{client: OidcClient, state: string, verifier: string, hash: string}} Attempt */
+/** @typedef {{client: OidcClient, state: string, verifier: string, hash: string, historyState: unknown}} Attempt */
 
 /** Returns null if the mediator has no client, or does not answer. @returns {Promise<OidcClient | null>} */
 export function findOidcClient() {
@@ -38,7 +38,14 @@ export async function startOidcSignIn(client) {
     throw new Error("Signing in at a provider needs https. Open the console by its https address.");
   }
   /** @type {Attempt} */
-  const attempt = { client, state: generateSecret(), verifier: generateSecret(), hash: location.hash };
+  const attempt = {
+    client,
+    state: generateSecret(),
+    verifier: generateSecret(),
+    hash: location.hash,
+    // Names the user who owns the query in the hash.
+    historyState: history.state,
+  };
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(attempt.verifier));
   const url = new URL(client.authorization_url);
   Object.entries({
@@ -63,7 +70,7 @@ export async function finishOidcSignIn() {
   /** @type {Attempt | null} */
   const attempt = JSON.parse(sessionStorage.getItem(ATTEMPT_KEY) ?? "null");
   sessionStorage.removeItem(ATTEMPT_KEY);
-  history.replaceState(null, "", getRedirectUri() + (attempt?.hash ?? ""));
+  history.replaceState(attempt?.historyState ?? null, "", getRedirectUri() + (attempt?.hash ?? ""));
   if (attempt?.state !== response.get("state")) {
     throw new Error("This sign-in was not started in this tab. Sign in again.");
   }
