@@ -70,6 +70,10 @@ class VersionFloorTest {
                   .get("version")
                   .asLong())
           .isEqualTo(floor);
+      ApiClient belowFloor = client.createUser("below", "officer", "_version < " + floor);
+      amendTotal(belowFloor, 1, firstVersion).requireError(404, "NOT_FOUND");
+      ApiClient fromFloor = client.createUser("above", "officer", "_version >= " + floor);
+      amendTotal(fromFloor, 1, firstVersion).requireError(409, "VERSION_CONFLICT");
       long amended = amendTotal(client, 3, floor).requireSuccess().get("version").asLong();
       amendTotal(client, 3, floor).requireError(409, "VERSION_CONFLICT");
 

@@ -146,6 +146,7 @@ final class DocumentDraft {
     List<AmendmentRequest.Patch> filterValues = listFilterValues(guard);
     return stored != null
         && Stream.concat(Stream.of(stored.row()), stored.conflictingRows().stream())
+            .map(header -> header.with(Schema.VERSION_FIELD, getVersion()))
             .anyMatch(
                 header ->
                     filterValues.stream()
