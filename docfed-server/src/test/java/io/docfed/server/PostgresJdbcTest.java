@@ -96,6 +96,28 @@ class PostgresJdbcTest extends JdbcTestBase {
     }
   }
 
+  /** The REAL nearest to 3.6 is below it, and the DOUBLE of the DECIMAL 3.6 is not. */
+  @Test
+  void comparesFloatingPointParametersInTheirOwnType() throws SQLException {
+    Map<String, Object> valuesByCondition =
+        Map.of(
+            "total + 0.1 > ?", 3.6f,
+            "(total + 0.1)::real = ?", 3.6f,
+            "total = ?", 3.5f,
+            "total + 0.1 <> ALL (?)", new float[] {3.6f},
+            "(total + 0.1)::real = ANY (?)", new float[] {3.6f},
+            "order_id = ANY (?)", new float[] {0.5f, 3},
+            "total = ANY (?::real[])", new float[] {0.1f, 3.5f},
+            "total = ANY (?)", new double[] {Double.NaN, 3.5});
+    for (Map.Entry<String, Object> entry : valuesByCondition.entrySet()) {
+      PreparedStatement statement =
+          connection.prepareStatement(
+              "SELECT order_id FROM orders WHERE order_id = 3 AND " + entry.getKey());
+      statement.setObject(1, entry.getValue());
+      assertThat(readColumn(statement.executeQuery(), 1)).as(entry.getKey()).containsExactly("3");
+    }
+  }
+
   @Test
   void acceptsArrayParameters() throws SQLException {
     PreparedStatement statement =

@@ -262,8 +262,11 @@ final class PredicateAnalyzer {
             ? types.cast(operand, DataType.TIMESTAMPTZ, node)
             : operand;
     List<Expression> pair = unify(operator, List.of(left, element), node);
-    if (elementTypes.isEmpty() || pair.getLast().type().equals(DataType.TIMESTAMPTZ)) {
-      elementTypes.add(pair.getLast().type());
+    DataType comparedType = pair.getLast().type();
+    if (elementTypes.isEmpty()
+        || comparedType.equals(DataType.TIMESTAMPTZ)
+        || comparedType.isFloatingPoint()) {
+      elementTypes.add(comparedType);
     }
     return Predicates.createPlaceholder(
         operator, List.of(pair.getFirst()), context.bindArray(node, List.copyOf(elementTypes)));

@@ -20,8 +20,7 @@ public enum PostgresType {
   REGPROC(24, 4, "regproc", DataType.BIGINT),
   TEXT(25, -1, "text", DataType.VARCHAR),
   OID(26, 4, "oid", DataType.BIGINT),
-  // A real parameter is widened through its shortest text, so that 0.1 equals the DECIMAL 0.1.
-  FLOAT4(700, 4, "real", DataType.DOUBLE),
+  FLOAT4(700, 4, "real", DataType.REAL),
   FLOAT8(701, 8, "double precision", DataType.DOUBLE),
   UNKNOWN(705, -2, "unknown", DataType.VARCHAR),
   BPCHAR(1042, -1, "character", DataType.VARCHAR),

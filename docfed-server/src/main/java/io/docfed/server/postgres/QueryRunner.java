@@ -147,7 +147,8 @@ final class QueryRunner {
 
   /**
    * The engine infers the types that are null. It does so for an array too, unless its elements are
-   * times, whose values do not show whether they have a zone.
+   * times, whose values do not show whether they have a zone, or floating-point numbers, which make
+   * the comparison inexact.
    */
   private static List<@Nullable DataType> convertDeclaredTypes(
       List<@Nullable PostgresType> declared) {
@@ -157,7 +158,7 @@ final class QueryRunner {
         types.add(type == null ? null : type.getDataType());
       } else {
         DataType element = type.getDataType();
-        types.add(isTime(element) ? DataType.arrayOf(element) : null);
+        types.add(isTime(element) || element.isFloatingPoint() ? DataType.arrayOf(element) : null);
       }
     }
     return types;
