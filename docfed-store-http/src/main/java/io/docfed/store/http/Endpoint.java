@@ -215,7 +215,7 @@ final class Endpoint {
     if (value.isContainerNode()) {
       throw field.createValueError(value, "is not a single value");
     }
-    return value.isMissingNode() || value.isNull() ? null : value.asText();
+    return value.isMissingNode() || value.isNull() ? null : ServiceClient.formatScalar(value);
   }
 
   /** Like {@link JsonNode#at}, but a value below a null is null. */

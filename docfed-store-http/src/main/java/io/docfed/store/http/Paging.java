@@ -167,7 +167,7 @@ record Paging(
     }
     return value.isMissingNode() || value.isNull() || value.asText().isEmpty()
         ? null
-        : value.asText();
+        : ServiceClient.formatScalar(value);
   }
 
   private static @Nullable String findLinkHeader(ServiceClient.Page page) {

@@ -1,6 +1,7 @@
 package io.docfed.store.http;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -51,6 +52,9 @@ final class ServiceClient implements AutoCloseable {
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final Set<Integer> RETRIED_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
+
+  /** The parser's limit on a number's length. It keeps 1e999999999 from expanding to a gigabyte. */
+  private static final int MAX_PLAIN_SCALE = StreamReadConstraints.DEFAULT_MAX_NUM_LEN;
 
   private static final Pattern ORIGIN = Pattern.compile("(\\w+:)?//[^/?#]*");
   private static final Pattern UNESCAPED_CHARACTERS =
@@ -289,6 +293,13 @@ final class ServiceClient implements AutoCloseable {
       throw createResponseError(
           url, pathTemplate, path -> "the response to GET " + path + " is not valid text");
     }
+  }
+
+  /** Returns the text of a value in a response. A number has no exponent up to MAX_PLAIN_SCALE. */
+  static String formatScalar(JsonNode value) {
+    return value.isBigDecimal() && Math.abs((long) value.decimalValue().scale()) <= MAX_PLAIN_SCALE
+        ? value.decimalValue().toPlainString()
+        : value.asText();
   }
 
   private static int getPort(URI url) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
@@ -40,6 +42,31 @@ class PagingTest extends LicencesFixture {
     assertThat(service.listCalls())
         .extracting(call -> call.path() + call.get("page", ""))
         .containsExactly("/licences", "/licences2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.0000001, 0.0000001",
+    "1.10, 1.10",
+    "1.7e9, 1700000000",
+    "1e999999999, 1E+999999999"
+  })
+  void readsANumericIdAndCursorWithoutAnExponent(String number, String expected) {
+    endpoint.putAll(
+        Map.of(
+            "records",
+            "rows",
+            "paging",
+            Map.of("type", "cursor", "parameter", "after", "next", "next")));
+    service.setHandler(
+        call ->
+            Reply.of(
+                call.parameters().containsKey("after")
+                    ? "{\"rows\": [], \"next\": null}"
+                    : "{\"rows\": %s, \"next\": %s}"
+                        .formatted(ONE_ROW.replace("\"a\"", number), number)));
+    assertThat(count(Selection.of().withIds(IdList.of(DocumentId.of(expected))))).isEqualTo(1);
+    assertThat(service.listCalls()).extracting(call -> call.get("after", "")).contains(expected);
   }
 
   @Test
