@@ -43,7 +43,10 @@ public final class AccountDirectory {
   private static final long MAX_STORED_BYTES = 32 << 20;
 
   private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
-  private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@|+-]{0,127}");
+
+  /** An identity provider chooses the subjects, and each needs a stored user to get a policy. */
+  private static final Pattern USER_NAME = Pattern.compile("(?!\\p{Z})\\P{C}{1,255}(?<!\\p{Z})");
+
   private static final Logger LOG = LoggerFactory.getLogger(AccountDirectory.class);
 
   private record Copy(Accounts accounts, Map<String, byte[]> entries, long readStartNanos) {}
@@ -140,7 +143,7 @@ public final class AccountDirectory {
     if (!USER_NAME.matcher(name).matches() || name.equals(Principal.ADMINISTRATOR.name())) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
-          "a user name has 1 to 128 letters, digits or _.@|+- and is not \"admin\", which is built in");
+          "a user name has 1 to 255 printable characters, has no leading or trailing space, and is not \"admin\", which is built in");
     }
     return callTransaction(
         (accounts, changes) -> {

@@ -149,6 +149,32 @@ class AuthenticatorTest {
   }
 
   @Test
+  void appliesAStoredPolicyToAnyPrintableSubject() throws IOException, JOSEException {
+    for (String subject :
+        List.of(
+            "o'neil@x.org",
+            "_9xQ=",
+            "f:1b:eve",
+            "https://x.org/u#1",
+            "José Núñez",
+            "x".repeat(255))) {
+      Principal user = new Principal(subject, ALICE.role(), ALICE.policy());
+      putUser(user);
+      assertThat(createAuthenticator(Duration.ZERO).authenticate(sign(createClaims(subject), key)))
+          .isEqualTo(user);
+    }
+  }
+
+  @Test
+  void refusesAUserNameWithControlCharactersOrPadding() {
+    for (String name :
+        List.of("", " eve", "eve ", "eve\r", "e\nve", "\uFEFFeve", "x".repeat(256))) {
+      assertThatThrownBy(() -> putUser(new Principal(name, ALICE.role(), ALICE.policy())))
+          .hasMessageContaining("a user name has");
+    }
+  }
+
+  @Test
   void aTokenIsStoredHashedAndExpires() throws IOException {
     putUser(ALICE);
     String token = issueToken("alice");
