@@ -72,6 +72,10 @@ final class ElectionHold {
     if (term == candidateTerm) {
       pendingRequestCount--;
       missingAnswerCount -= isAnswered ? 1 : 0;
+      // An answer follows its sender's saves, so none is left to wait for.
+      if (pendingRequestCount == 0 && term >= savedTerm) {
+        endSaveHold();
+      }
     }
   }
 
@@ -79,10 +83,14 @@ final class ElectionHold {
   synchronized void recordLeader(long term) {
     if (term >= savedTerm) {
       missingAnswerCount = 0;
-      long nowNanos = nanoClock.getAsLong();
-      if (saveHoldEndNanos - nowNanos > 0) {
-        saveHoldEndNanos = nowNanos;
-      }
+      endSaveHold();
+    }
+  }
+
+  private void endSaveHold() {
+    long nowNanos = nanoClock.getAsLong();
+    if (saveHoldEndNanos - nowNanos > 0) {
+      saveHoldEndNanos = nowNanos;
     }
   }
 

@@ -96,6 +96,9 @@ final class RaftNetwork {
       runCallback(callback, createVoteRefusal(), null);
       return;
     }
+    if (request instanceof AppendEntriesRequest append) {
+      electionHold.recordLeader(append.getTerm());
+    }
     if (monitor.shouldWithdraw()) {
       // Without heartbeats, the other members elect a leader.
       runCallback(callback, null, new RemotingException(LogMember.STALLED_REASON));

@@ -1,7 +1,10 @@
 package io.docfed.commitlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ElectionHoldTest {
@@ -55,6 +58,30 @@ class ElectionHoldTest {
   void laterTermEndsTheWaitForAnswers() {
     requestTwoVotes(1);
     saveVote(2, 0);
+    assertThat(getIdleNanosAfter(7)).isEqualTo(7);
+  }
+
+  @Test
+  void leaderEndsItsOwnHoldWithItsFirstMessage() {
+    RaftNetwork network =
+        new RaftNetwork(Map.of(), new RecoveryGate(), new DiskMonitor(() -> 0), hold, _ -> true);
+    AppendEntriesRequest heartbeat = AppendEntriesRequest.newBuilder().setTerm(2).buildPartial();
+    saveVote(2, 100);
+
+    assertThatThrownBy(() -> network.send("unknown-member", heartbeat, (_, _) -> {}, 0))
+        .hasMessage("unknown-member");
+
+    assertThat(getIdleNanosAfter(7)).isEqualTo(7);
+  }
+
+  @Test
+  void candidateExpectsNoSaveOnceAllItsRequestsHaveEnded() {
+    saveVote(1, 100);
+    hold.beginVoteRequest(1, 1);
+    hold.beginVoteRequest(1, 1);
+    hold.endVoteRequest(1, true);
+    assertThat(getIdleNanosAfter(7)).isZero();
+    hold.endVoteRequest(1, false);
     assertThat(getIdleNanosAfter(7)).isEqualTo(7);
   }
 
