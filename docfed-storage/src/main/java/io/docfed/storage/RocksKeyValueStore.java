@@ -213,7 +213,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
   /**
    * Aborts the running compactions, deletes their output, and disables the automatic ones. Writes
-   * then never wait for a compaction.
+   * then never wait for a compaction. A manual compaction stops at its next key, but an automatic
+   * one writes up to 1,024 more, for which this call waits.
    */
   public void suspendCompactions() {
     execute(
@@ -226,6 +227,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
           }
           return true;
         });
+  }
+
+  public boolean areCompactionsSuspended() {
+    return execute(_ -> options.disableAutoCompactions());
   }
 
   public void resumeCompactions() {

@@ -38,6 +38,8 @@ final class ArchiveStores {
     try (BloomFilter filter = new BloomFilter(10)) {
       options
           .setWriteBufferSize(WRITE_BUFFER_BYTES)
+          // CompactionThrottle enables them if the disk has room.
+          .setDisableAutoCompactions(true)
           // Preallocation takes up to 70 MB at once, before CompactionThrottle can react.
           .setAllowFAllocate(false)
           .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)

@@ -106,7 +106,6 @@ public final class CommitLogNode implements AutoCloseable {
           ArchiveStores.open(LogDirectory.getArchive(directory), this::stopOnFailure);
       closers.push(store::close);
       disks = new MemberDisks(peers.values(), directory.toFile()::getUsableSpace);
-      // Opening the store may already have started a compaction.
       CompactionThrottle throttle = new CompactionThrottle(store, disks::readOwnFreeBytes);
       closers.push(
           Thread.ofPlatform().daemon().name("compaction-throttle").start(throttle)::interrupt);

@@ -32,6 +32,9 @@ final class SpaceReclaimer implements Runnable {
   /** Each pass flushes one more file, which stays while compactions are suspended. */
   private static final int MAX_LEVEL_ZERO_FILE_COUNT = 128;
 
+  /** The count of files in level 0 at which RocksDB would start a compaction. */
+  private static final int COMPACTION_TRIGGER_FILE_COUNT = 4;
+
   private final NodeImpl node;
   private final RocksKeyValueStore store;
   private final RaftStateMachine stateMachine;
@@ -111,13 +114,22 @@ final class SpaceReclaimer implements Runnable {
     Set<DeletedChunks> ranges = Sets.difference(deleted, compactedChunks);
     long deadBytes = ranges.stream().filter(this::isEmpty).mapToLong(this::estimateFileBytes).sum();
     long liveBytes = store.estimateFileBytes(new byte[] {0}, new byte[] {-1}) - deadBytes;
-    if (disks.readOwnFreeBytes() < Math.min(2 * liveBytes, MAX_COMPACTION_BYTES)) {
+    boolean isSuspended = store.areCompactionsSuspended();
+    // This one replaces a suspended automatic compaction, and is cancelled if it does not fit.
+    long maxRequiredBytes =
+        isSuspended && store.countLevelZeroFiles() >= COMPACTION_TRIGGER_FILE_COUNT
+            ? CompactionThrottle.MIN_ATTEMPT_FREE_BYTES
+            : MAX_COMPACTION_BYTES;
+    if (disks.readOwnFreeBytes() < Math.min(2 * liveBytes, maxRequiredBytes)) {
       return false;
     }
     for (DeletedChunks range : ranges) {
       if (estimateFileBytes(range) > 0
           && !store.tryCompactRange(range.getStartKey(), range.getEndKey())) {
-        abortedChunks = deleted;
+        // The suspension of automatic compactions also cancels one that would have fitted.
+        if (isSuspended) {
+          abortedChunks = deleted;
+        }
         return false;
       }
     }

@@ -108,32 +108,26 @@ class DiskSpaceTest {
     log.uploadImportChunk(keptId, chunk, NO_DEADLINE);
     var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
     File archive = new File(cluster.getDirectory(0).toFile(), "archive");
-    AtomicInteger throttleReadCount = new AtomicInteger();
-    cluster
-        .getNode(0)
-        .getMemberDisks()
-        .setFreeBytesSupplier(
-            () -> {
-              if (Thread.currentThread().getName().equals("compaction-throttle")) {
-                throttleReadCount.incrementAndGet();
-              }
-              return MEBIBYTE;
-            });
-    // The throttle has acted on its first reading when it takes the second.
-    waitUntil(() -> throttleReadCount.get() >= 2);
+    setFreeMebibytesAndAwaitThrottle(1);
 
-    // Each deletion flushes one file. RocksDB would compact at 4 files.
-    int initialFileCount = countTableFiles(archive);
-    for (int count = 1; count <= 6; count++) {
-      assertThat(log.abandonImport("refused-" + count, NO_DEADLINE)).isZero();
-      int expectedFileCount = initialFileCount + count;
-      waitUntil(() -> countTableFiles(archive) >= expectedFileCount);
-    }
-
-    // Above the reclaimer's limit, so only an automatic compaction can merge the files.
-    setFreeMebibytes(0, 4096);
-    waitUntil(() -> countTableFiles(archive) < 4);
+    assertCompactionAwaitsFreeSpace(archive);
     assertThat(log.readImportChunk(keptId, NO_DEADLINE)).isEqualTo(chunk);
+  }
+
+  @Test
+  void noCompactionStartsThatCouldFillTheDiskBeforeItsAbort() {
+    for (int index = 0; index < 40; index++) {
+      log.uploadImportChunk(new ImportChunkId("kept", "east", index), chunk, NO_DEADLINE);
+    }
+    var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
+    File archive = new File(cluster.getDirectory(0).toFile(), "archive");
+    // The reclaimer flushes all chunks.
+    setFreeMebibytes(0, 1024);
+    assertThat(log.abandonImport("refused", NO_DEADLINE)).isZero();
+    waitUntil(() -> sumFileBytes(new File(archive, "../raft-snapshot")) > 40 * MEBIBYTE);
+    setFreeMebibytesAndAwaitThrottle(60);
+
+    assertCompactionAwaitsFreeSpace(archive);
   }
 
   @Test
@@ -182,6 +176,36 @@ class DiskSpaceTest {
 
   private void setFreeMebibytes(int index, long count) {
     cluster.getNode(index).getMemberDisks().setFreeBytesSupplier(() -> count * MEBIBYTE);
+  }
+
+  private void setFreeMebibytesAndAwaitThrottle(long count) {
+    AtomicInteger throttleReadCount = new AtomicInteger();
+    cluster
+        .getNode(0)
+        .getMemberDisks()
+        .setFreeBytesSupplier(
+            () -> {
+              if (Thread.currentThread().getName().equals("compaction-throttle")) {
+                throttleReadCount.incrementAndGet();
+              }
+              return count * MEBIBYTE;
+            });
+    // The throttle has acted on its first reading when it takes the second.
+    waitUntil(() -> throttleReadCount.get() >= 2);
+  }
+
+  private void assertCompactionAwaitsFreeSpace(File archive) {
+    // Each deletion flushes one file. RocksDB would compact at 4 files.
+    int initialFileCount = countTableFiles(archive);
+    for (int count = 1; count <= 6; count++) {
+      assertThat(log.abandonImport("refused-" + count, NO_DEADLINE)).isZero();
+      int expectedFileCount = initialFileCount + count;
+      waitUntil(() -> countTableFiles(archive) >= expectedFileCount);
+    }
+
+    // Above the reclaimer's limit, so only an automatic compaction can merge the files.
+    setFreeMebibytes(0, 4096);
+    waitUntil(() -> countTableFiles(archive) < 4);
   }
 
   private static int countTableFiles(File directory) {
