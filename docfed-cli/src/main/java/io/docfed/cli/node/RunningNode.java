@@ -7,6 +7,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.raft.CommitLogNode;
+import io.docfed.commitlog.raft.CommitLogSupervisor;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
 import io.docfed.server.MediatorNode;
@@ -98,8 +99,10 @@ public final class RunningNode implements AutoCloseable {
     Credentials credentials = config.readCredentials();
     return switch (node.getRole()) {
       case COMMIT_LOG -> {
-        CommitLogNode log =
-            CommitLogNode.start(config.getTopology(), node.getName(), credentials, path);
+        CommitLogSupervisor log =
+            new CommitLogSupervisor(
+                path,
+                () -> CommitLogNode.start(config.getTopology(), node.getName(), credentials, path));
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {

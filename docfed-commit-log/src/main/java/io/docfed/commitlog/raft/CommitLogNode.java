@@ -154,7 +154,16 @@ public final class CommitLogNode implements AutoCloseable {
               member::logDiskStall, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
       Routes routes = new Routes();
       member.addRoutes(routes);
-      network.addRoutes(routes, node);
+      network.addRoutes(
+          routes,
+          node,
+          new SnapshotCopyMonitor(
+              disks::readOwnFreeBytes,
+              () ->
+                  Math.max(
+                      storage.getLastLogIndex(),
+                      stateMachine.getArchive().getState().getAppliedIndex()),
+              this::stop));
       routes.addStream(
           Methods.BACKUP,
           call ->

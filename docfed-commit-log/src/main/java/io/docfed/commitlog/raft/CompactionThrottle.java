@@ -19,7 +19,7 @@ final class CompactionThrottle implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionThrottle.class);
 
   /** Below the limit of {@link MemberDisks}, so uploads have stopped by then. */
-  private static final long MIN_FREE_BYTES = 48 << 20;
+  static final long MIN_FREE_BYTES = 48 << 20;
 
   /** The additional free space with which an aborted compaction is tried again. */
   private static final long RETRY_INCREMENT_BYTES = 64 << 20;
@@ -31,7 +31,7 @@ final class CompactionThrottle implements Runnable {
   private static final long MAX_OVERRUN_BYTES = 320 << 20;
 
   private static final Duration INTERVAL = Duration.ofMillis(500);
-  private static final Duration LOW_SPACE_INTERVAL = Duration.ofMillis(20);
+  static final Duration LOW_SPACE_INTERVAL = Duration.ofMillis(20);
 
   private final RocksKeyValueStore store;
   private final LongSupplier freeBytesSupplier;

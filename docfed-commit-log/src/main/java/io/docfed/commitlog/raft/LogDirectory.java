@@ -15,6 +15,9 @@ final class LogDirectory {
   /** Version 2 has more kinds of commands and keys, and reads version 1 as it is. */
   private static final int FORMAT_VERSION = 2;
 
+  /** Exists while {@link #deleteData} runs. */
+  private static final String DELETION_MARKER = "DELETING";
+
   private LogDirectory() {}
 
   /** Marks a new directory, or checks that an existing one belongs to this member of this group. */
@@ -25,6 +28,9 @@ final class LogDirectory {
       throw new IOException("the restore of " + directory + " was interrupted: run it again");
     }
     DurableFiles.deleteDirectory(getScratch(directory));
+    if (Files.exists(directory.resolve(DELETION_MARKER))) {
+      deleteData(directory);
+    }
     Path marker = directory.resolve("FORMAT");
     if (Files.exists(marker)) {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
@@ -41,6 +47,20 @@ final class LogDirectory {
       throw new IOException(marker + " is missing: empty the directory, and start the node again");
     }
     DurableFiles.writeString(marker, expected + "\n");
+  }
+
+  /** Deletes a stopped member's data. After a crash, {@link #prepare} completes the deletion. */
+  static void deleteData(Path directory) throws IOException {
+    // An empty file needs no free block.
+    Path marker = Files.write(directory.resolve(DELETION_MARKER), new byte[0]);
+    DurableFiles.syncFile(directory);
+    DurableFiles.deleteDirectory(getArchive(directory));
+    DurableFiles.deleteDirectory(Path.of(MemberOptions.getSnapshotUri(directory)));
+    DurableFiles.deleteDirectory(MemberOptions.getLogDirectory(directory));
+    DurableFiles.deleteDirectory(MemberOptions.getVoteDirectory(directory));
+    DurableFiles.syncFile(directory);
+    Files.delete(marker);
+    DurableFiles.syncFile(directory);
   }
 
   private static String formatMarker(int version, String nodeName, List<String> memberNames) {

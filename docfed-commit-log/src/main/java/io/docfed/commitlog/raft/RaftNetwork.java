@@ -211,9 +211,9 @@ final class RaftNetwork {
     }
   }
 
-  void addRoutes(Routes routes, RaftServerService node) {
+  void addRoutes(Routes routes, RaftServerService node, SnapshotCopyMonitor copyMonitor) {
     for (RaftMethod method : RaftMethod.values()) {
-      Routes.Handler handler = call -> serveRequest(node, method, call);
+      Routes.Handler handler = call -> serveRequest(node, copyMonitor, method, call);
       // Appends must keep their order, and do not wait for the disk in the handler.
       routes.addInline(
           method.getNumber(),
@@ -223,7 +223,8 @@ final class RaftNetwork {
     }
   }
 
-  private void serveRequest(RaftServerService node, RaftMethod method, ServerCall call)
+  private void serveRequest(
+      RaftServerService node, SnapshotCopyMonitor copyMonitor, RaftMethod method, ServerCall call)
       throws InvalidProtocolBufferException {
     if (monitor.shouldWithdraw()) {
       throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, LogMember.STALLED_REASON);
@@ -247,7 +248,14 @@ final class RaftNetwork {
           }
           case InstallSnapshotRequest request -> {
             checkLeader(request.getTerm());
-            yield node.handleInstallSnapshot(request, done);
+            Runnable stopMonitoring =
+                copyMonitor.startMonitoring(request.getMeta().getLastIncludedIndex());
+            try {
+              // Returns once the copy has ended.
+              yield node.handleInstallSnapshot(request, done);
+            } finally {
+              stopMonitoring.run();
+            }
           }
           case TimeoutNowRequest request -> {
             checkLeader(request.getTerm());

@@ -76,6 +76,11 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
     return requireNonNull(log).getEntry(index);
   }
 
+  /** Returns 0 if the log is empty or closed. */
+  synchronized long getLastLogIndex() {
+    return isLogOpen ? requireNonNull(log).getLastLogIndex() : 0;
+  }
+
   long countEntries() {
     LogStorage storage = requireNonNull(log);
     return Math.max(0, storage.getLastLogIndex() - storage.getFirstLogIndex() + 1);

@@ -17,6 +17,7 @@ import io.docfed.commitlog.TestAmendments;
 import io.docfed.model.Deadline;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,6 +129,56 @@ class DiskSpaceTest {
     setFreeMebibytesAndAwaitThrottle(60);
 
     assertCompactionAwaitsFreeSpace(archive);
+  }
+
+  @Test
+  void memberDeletesItsOutdatedDataIfTheSnapshotDoesNotFit() throws IOException {
+    waitUntil(() -> cluster.getNode(2).getStatus().raftEntryCount() > 0);
+    cluster.stopNode(2);
+    // The Raft log is truncated at the second snapshot.
+    for (int index = 0; index < 270; index++) {
+      log.uploadImportChunk(
+          new ImportChunkId("kept", "east", index), new byte[MEBIBYTE], NO_DEADLINE);
+    }
+    var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
+    waitUntil(
+        () ->
+            cluster.getNode(0).getStatus().raftEntryCount() < 200
+                && cluster.getNode(1).getStatus().raftEntryCount() < 200);
+    // No copy starts before every member has answered.
+    cluster.stopNode(1);
+    AtomicInteger startCount = new AtomicInteger();
+    CommitLogSupervisor.NodeStarter starter =
+        () -> {
+          if (startCount.incrementAndGet() > 1) {
+            assertThat(cluster.getDirectory(2).resolve("archive")).doesNotExist();
+          }
+          cluster.startNode(2);
+          return cluster.getNode(2);
+        };
+
+    try (CommitLogSupervisor supervisor =
+        new CommitLogSupervisor(cluster.getDirectory(2), starter)) {
+      setFreeMebibytes(2, 10);
+      cluster.startNode(1);
+
+      waitUntil(supervisor::isReady);
+      assertThat(startCount).hasValue(2);
+      assertThat(supervisor.getFailure()).isNotDone();
+    }
+  }
+
+  @Test
+  void startCompletesAnInterruptedDeletionOfOutdatedData() throws IOException {
+    cluster.stopNode(2);
+    Path directory = cluster.getDirectory(2);
+    Path marker = Files.createFile(directory.resolve("DELETING"));
+    Files.delete(directory.resolve("archive/CURRENT"));
+
+    cluster.startNode(2);
+
+    waitUntil(cluster.getNode(2)::isReady);
+    assertThat(marker).doesNotExist();
   }
 
   @Test
