@@ -19,3 +19,29 @@ A wrong guess: that the reclaimer's flush after each refused import would cause 
 **Test.** `DiskSpaceTest.archiveIsNotCompactedWhileTheDiskIsNearlyFull`, seen to fail without the suspension. Only the runs above cover the abort of a running compaction.
 
 **Cost.** While compactions are suspended, scans read more files. The speed without preallocation was not measured. A disk that small amendments fill completely still stops its node.
+
+## The first fix was incomplete
+
+`core/compaction-abort-is-late`
+
+**Found by** a model tester of the core area.
+
+**How it showed.** Valid files of 10 MB were imported onto log disks of 420 or 512 MiB. A node exited with "No space left on device" in each of the tester's three runs, and in one of two repetitions. One compaction's output grew from 48 MiB free to 0. Disks of 4 GiB passed.
+
+**Cause.** An automatic compaction checks for an abort once in 1,024 keys, which is 256 MiB of chunks. The margin was 48 MiB.
+
+With that fixed, two of two runs on 420 MiB still ended in an exit, while files of the Raft log grew. The explanation is from the code: a truncation's tombstone is flushed with the newest entries, so RocksDB rewrites all that remain. A truncation usually frees as much, but one that follows the reclaimer's frees nothing.
+
+**Fix.**
+
+- Automatic compactions run only above 48 MiB plus twice the archive's size, at most 688 MiB. The archive opens with them disabled.
+- While they are suspended, the reclaimer also attempts a compaction that may not fit, once level 0 has four files. RocksDB cancels a manual compaction at its next key.
+- The Raft log skips a truncation that would keep 32 MiB more than it frees (`RaftLogSizes`). A later one deletes those entries.
+
+No node exited in five runs, on disks of 380, 420 (twice), 460 and 512 MiB.
+
+A wrong guess: that manual compactions stop as late, and need a cancellation flag of their own. `ManualCompactionTest` passed without one, and stays to check that assumption.
+
+**Test.** `DiskSpaceTest.noCompactionStartsThatCouldFillTheDiskBeforeItsAbort` and `RaftLogTruncationTest`, both seen to fail without their part of the fix.
+
+**Cost.** Compactions stop earlier, so a nearly full archive has more files and less compression. After the disk has been enlarged, writes may wait for the first compaction, which was not measured. Values far above 640 KiB can still overrun the margin, in a compaction of more than 640 MiB.

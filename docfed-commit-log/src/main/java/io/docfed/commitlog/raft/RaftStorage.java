@@ -17,10 +17,13 @@ import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.storage.RocksDirectories;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -94,6 +97,9 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+    RaftLogSizes sizes = new RaftLogSizes();
+    File[] files = Objects.requireNonNullElse(new File(uri).listFiles(), new File[0]);
+    sizes.recordAppend(0, Arrays.stream(files).mapToLong(File::length).sum());
     LogStorage storage =
         new RocksDBLogStorage(uri, options) {
           @Override
@@ -114,6 +120,11 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
 
           @Override
           public int appendEntries(List<LogEntry> entries) {
+            for (LogEntry entry : entries) {
+              if (entry.getData() != null) {
+                sizes.recordAppend(entry.getId().getIndex(), entry.getData().remaining());
+              }
+            }
             monitor.beginAppend(entries.getFirst().getId().getIndex());
             try {
               return super.appendEntries(entries);
@@ -126,6 +137,10 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
           @Override
           public boolean truncatePrefix(long firstIndexKept) {
             long lastIndex = getLastLogIndex();
+            if (!sizes.tryRecordTruncation(firstIndexKept, lastIndex)) {
+              // JRaft no longer reads these entries, and a later truncation deletes them.
+              return true;
+            }
             return super.truncatePrefix(
                 lastIndex > 0 && firstIndexKept == lastIndex + 1 ? lastIndex : firstIndexKept);
           }
