@@ -42,6 +42,8 @@ No node exited in five runs, on disks of 380, 420 (twice), 460 and 512 MiB.
 
 A wrong guess: that manual compactions stop as late, and need a cancellation flag of their own. `ManualCompactionTest` passed without one, and stays to check that assumption.
 
+A suspension also cancels the reclaimer's compaction. A first version retried that in the next pass, when a new snapshot already linked the old files, and `deletedChunksReleaseTheirDiskSpaceOnEveryMember` failed intermittently. The retry now precedes the snapshot.
+
 **Test.** `DiskSpaceTest.noCompactionStartsThatCouldFillTheDiskBeforeItsAbort` and `RaftLogTruncationTest`, both seen to fail without their part of the fix.
 
 **Cost.** Compactions stop earlier, so a nearly full archive has more files and less compression. After the disk has been enlarged, writes may wait for the first compaction, which was not measured. Values far above 640 KiB can still overrun the margin, in a compaction of more than 640 MiB.

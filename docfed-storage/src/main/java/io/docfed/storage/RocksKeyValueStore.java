@@ -216,7 +216,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
    * then never wait for a compaction. A manual compaction stops at its next key, but an automatic
    * one writes up to 1,024 more, for which this call waits.
    */
-  public void suspendCompactions() {
+  public synchronized void suspendCompactions() {
     execute(
         open -> {
           open.abortAllCompactions();
@@ -229,7 +229,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
         });
   }
 
-  public boolean areCompactionsSuspended() {
+  /** Waits for a running {@link #suspendCompactions}, which refuses every compaction. */
+  public synchronized boolean areCompactionsSuspended() {
     return execute(_ -> options.disableAutoCompactions());
   }
 

@@ -127,9 +127,11 @@ final class SpaceReclaimer implements Runnable {
       if (estimateFileBytes(range) > 0
           && !store.tryCompactRange(range.getStartKey(), range.getEndKey())) {
         // The suspension of automatic compactions also cancels one that would have fitted.
-        if (isSuspended) {
-          abortedChunks = deleted;
+        // A retry after the snapshot would free nothing, because that links the old files.
+        if (!isSuspended && store.areCompactionsSuspended()) {
+          return tryCompactArchive(deleted);
         }
+        abortedChunks = deleted;
         return false;
       }
     }
