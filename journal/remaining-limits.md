@@ -25,6 +25,10 @@ At 77807e3b, a model listed 56 sentences of the manual that weakened a promise o
 | Partial aggregates cover only known values. | The others are unreachable. The answer is partial only on request, and says so. |
 | A 401, 403 or 429 says nothing about an earlier attempt. | It is sent before the request may read the outcome. |
 | An uncorrelated subquery runs even in a `CASE` branch that no row takes. | Its values go into the sources' subqueries, so it runs first. The result is an error, never another answer. |
+| `AND` may not guard a division by a test of another column or of an uncorrelated subquery. | PostgreSQL's manual ("Expression Evaluation Rules") leaves the order undefined and prescribes `CASE`, which works in docfed. PostgreSQL 15 itself fails on `abs(abs(weight)) > 0 AND 10 / weight > 1`. The result is an error, never another answer. |
+| `[[:punct:]]` does not match characters newer than Unicode 6.0, such as U+1F600. | The tables are RE2/J's. PostgreSQL's answer depends on the locale: true in `C.utf8`, false in `C` and `und-x-icu`. |
+| `EST5EDT` can have other offsets than in PostgreSQL, as in the years 99 and 1950. | The answer depends on the installed time zone database. The JDK's (2026a) gives New York's offsets, while Debian's (2025b), which PostgreSQL read, has a separate zone. |
+| The units `century` and `milliseconds` of `extract`, some spellings of dates and intervals, and two forms of a subquery with `GROUP BY` are refused. | The manual never listed these forms, so they would be new features. Each gets an error, never another answer. |
 
 ## Disclosure
 

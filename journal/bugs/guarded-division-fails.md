@@ -10,6 +10,8 @@
 
 **Fix.** `ResidualGuards` repeats, in a residual that can fail, the earlier operands that read only its own inputs. A disjunction that can fail is not split, and a table's filter comes first. A guard on another column, on a constant, or beyond 1,000 pairs of operands still has no guaranteed order.
 
-**Test.** `PostgresConformanceTest.combinationsGiveTheSameRows`, with the statements of `CombinationGenerator.combineGuardedDivisions`. It was seen to fail without the fix. Its three statements with a guarded `count(*)` are the exception: that failure showed only in fuzzing on 400 documents, and its fix is unconfirmed.
+**Test.** `PostgresConformanceTest.combinationsGiveTheSameRows`, with the statements of `CombinationGenerator.combineGuardedDivisions`. It was seen to fail without the fix. Whether a guarded `count(*)` fails depends on the plan, so `ResidualGuardsTest` checks the residual itself. Its case with two variables was seen to fail with the first fix.
 
 **Cost.** The mediator evaluates the guards a second time, and fetches the items of a guarded `count(*)` instead of only their count. Not measured.
+
+**Failed attempt.** The first fix compared inputs by their variable. A model tester of the sql area showed that `X <> 0 AND 10 / X > 1` still failed in a join, where `X` is a repeated subquery such as `(SELECT count(*) FROM line_items p WHERE p.dossier_id = d.dossier_id AND quantity > 2)`, whose two occurrences had different variables. Inputs are now compared by collection and field. Of 168 such statements on 400 documents, 24 failed before and none after.

@@ -6,6 +6,7 @@ import io.docfed.model.schema.DataType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +79,42 @@ final class FloatingPoint {
     if (!Double.isFinite(value) || value == 0) {
       return number.toString().replace(".0", "");
     }
-    BigDecimal digits = new BigDecimal(number.toString()).stripTrailingZeros();
+    BigDecimal digits = findShortestDecimal(number).stripTrailingZeros();
     int exponent = digits.precision() - digits.scale() - 1;
     return exponent >= -4 && exponent < getDigitCount(number)
         ? digits.toPlainString()
         : String.format(
             Locale.ROOT, "%se%+03d", digits.scaleByPowerOfTen(-exponent).toPlainString(), exponent);
+  }
+
+  /**
+   * Unlike Java, PostgreSQL never writes the midpoint of two adjacent values, which can be shortest
+   * only if it is an integer. It also writes a subnormal value with a single digit if that
+   * suffices.
+   */
+  private static BigDecimal findShortestDecimal(Number number) {
+    boolean isReal = number instanceof Float;
+    double value = number.doubleValue();
+    double magnitude = Math.abs(value);
+    double outerGap = isReal ? Math.ulp((float) value) : Math.ulp(value);
+    if (outerGap < 2 && magnitude >= (isReal ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      return new BigDecimal(number.toString());
+    }
+    double innerGap =
+        magnitude - (isReal ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude));
+    BigDecimal exact = new BigDecimal(value);
+    BigDecimal lowerBound = exact.abs().subtract(new BigDecimal(innerGap).divide(BigDecimal.TWO));
+    BigDecimal upperBound = exact.abs().add(new BigDecimal(outerGap).divide(BigDecimal.TWO));
+    int javaPrecision = new BigDecimal(number.toString()).stripTrailingZeros().precision();
+    for (int precision = Math.max(1, javaPrecision - 1); ; precision++) {
+      // At a power of two, the nearest decimal can be out of bounds while the next larger is not.
+      for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+        BigDecimal rounded = exact.round(new MathContext(precision, mode));
+        if (rounded.abs().compareTo(lowerBound) > 0 && rounded.abs().compareTo(upperBound) < 0) {
+          return rounded;
+        }
+      }
+    }
   }
 
   private static int getDigitCount(Number number) {

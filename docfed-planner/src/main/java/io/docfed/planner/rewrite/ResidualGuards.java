@@ -70,8 +70,8 @@ final class ResidualGuards {
   }
 
   /**
-   * The simplifier turns {@code count(*) <> 0} into EXISTS, so both are represented by their
-   * variable.
+   * Ignores variables, because repetitions of a subquery can have their own. The simplifier turns
+   * {@code count(*) <> 0} into EXISTS, so those are the same input.
    */
   private static Set<Object> collectInputs(Expression expression) {
     return Expressions.flatten(expression).stream()
@@ -79,10 +79,11 @@ final class ResidualGuards {
         .<Object>map(
             node ->
                 switch (node) {
-                  case Expression.Exists exists -> exists.variable();
-                  case Expression.ItemAggregate count
-                      when count.function() == AggregateFunction.COUNT ->
-                      count.variable();
+                  case Expression.Exists exists ->
+                      List.of(AggregateFunction.COUNT, exists.variable().collection());
+                  case Expression.ItemAggregate aggregate ->
+                      List.of(aggregate.function(), aggregate.variable().collection());
+                  case Expression.ItemField item -> item.field();
                   default -> node;
                 })
         .collect(Collectors.toSet());

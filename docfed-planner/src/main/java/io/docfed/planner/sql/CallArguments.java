@@ -45,8 +45,9 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
     return analyzer.getTypes().convert(value, type, usage, getNodes().get(index));
   }
 
+  /** An untyped argument is DOUBLE, which is PostgreSQL's preferred numeric type. */
   Expression analyzeNumber(int index) {
-    return checkNumber(resolve(index, DataType.NUMERIC));
+    return checkNumber(resolve(index, DataType.DOUBLE));
   }
 
   Expression checkNumber(Expression value) {

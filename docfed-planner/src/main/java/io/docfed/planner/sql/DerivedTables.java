@@ -157,10 +157,11 @@ final class DerivedTables {
     boolean isUniform =
         values.stream().allMatch(value -> value.type().equals(values.getFirst().type()));
     // PostgreSQL unifies the terms from left to right, so those before a DOUBLE may become REAL.
+    List<Expression> resolved = resolveByEarlierTerms(values);
     List<Expression> leading =
-        values.stream().takeWhile(value -> !value.type().equals(DataType.DOUBLE)).toList();
+        resolved.stream().takeWhile(value -> !value.type().equals(DataType.DOUBLE)).toList();
     return Stream.concat(
-            types.roundIfReal(leading, node).stream(), values.stream().skip(leading.size()))
+            types.roundIfReal(leading, node).stream(), resolved.stream().skip(leading.size()))
         .<OutputColumn>map(
             value ->
                 new OutputColumn.Scalar(
@@ -169,6 +170,21 @@ final class DerivedTables {
                         ? types.resolve(value, common, node)
                         : types.cast(value, common, node)))
         .toList();
+  }
+
+  /**
+   * An untyped value takes the type of the terms before it, or of the second if it is the first.
+   */
+  private List<Expression> resolveByEarlierTerms(List<Expression> values) {
+    List<Expression> resolved = new ArrayList<>();
+    for (Expression value : values) {
+      List<Expression> prefix = values.subList(0, Math.max(2, resolved.size()));
+      resolved.add(
+          TypeRules.isUntyped(value) && !prefix.stream().allMatch(TypeRules::isUntyped)
+              ? types.resolve(value, TypeRules.getCommonType(prefix, "UNION", node), node)
+              : value);
+    }
+    return resolved;
   }
 
   /** A select list makes NULL and string literals VARCHAR, but in a UNION they adapt. */

@@ -188,7 +188,11 @@ final class FunctionAnalyzer {
   private static Expression analyzeRounding(
       CallArguments arguments, ScalarFunction function, int maxCount) {
     arguments.checkCount(1, maxCount);
-    Expression number = arguments.analyzeNumber(0);
+    // With a scale there is no DOUBLE overload, and for trunc PostgreSQL does not prefer it.
+    Expression number =
+        arguments.size() == 2 || function == ScalarFunction.TRUNC
+            ? arguments.checkNumber(arguments.resolve(0, NUMERIC))
+            : arguments.analyzeNumber(0);
     DataType type =
         arguments.size() == 1 && number.type().isFloatingPoint() ? DataType.DOUBLE : NUMERIC;
     Expression converted = arguments.convert(0, number, type);

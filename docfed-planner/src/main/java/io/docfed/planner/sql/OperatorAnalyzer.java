@@ -25,12 +25,15 @@ final class OperatorAnalyzer {
   }
 
   Expression analyzeSign(SignContext node) {
-    Expression operand = types.resolve(analyzer.analyze(node.value()), DataType.NUMERIC, node);
+    boolean isPlus = node.operator.getText().equals("+");
+    Expression operand =
+        types.resolve(
+            analyzer.analyze(node.value()), isPlus ? DataType.DOUBLE : DataType.NUMERIC, node);
     if (!operand.type().isNumeric() && !operand.type().equals(DataType.INTERVAL)) {
       throw SqlException.createInvalid(
           SqlState.UNDEFINED_FUNCTION, node, "a sign needs a number, not " + operand.type());
     }
-    if (node.operator.getText().equals("+")) {
+    if (isPlus) {
       return types.cast(operand, TypeRules.unconstrain(operand.type()), node);
     }
     // The sign is part of a number, so that -2147483648 is an INTEGER.

@@ -98,20 +98,14 @@ final class QueryAnalyzer {
     }
     UnionContext node = unions.getFirst();
     DerivedTables derived = new DerivedTables(scope.getContext(), node);
-    List<QueryBlock> branches = new ArrayList<>(derived.unifyColumns(terms));
     if (distinctCount > 0) {
-      List<QueryBlock> leading = branches.subList(0, distinctCount);
-      // A later term's floating-point type must not make distinct values equal.
-      boolean isRounded =
-          leading.getFirst().listValues().stream()
-              .anyMatch(value -> value.type().isFloatingPoint());
-      QueryBlock merged =
-          derived.mergeWithoutCounts(
-              isRounded ? derived.unifyColumns(terms.subList(0, distinctCount)) : leading);
+      // Duplicates are removed before a later term's type can make distinct values equal.
+      List<QueryBlock> leading = terms.subList(0, distinctCount);
+      QueryBlock merged = derived.mergeWithoutCounts(derived.unifyColumns(leading));
       leading.clear();
-      branches.addFirst(SelectAnalyzer.wrap(scope, merged, null, node).toDistinctBlock());
+      terms.addFirst(SelectAnalyzer.wrap(scope, merged, null, node).toDistinctBlock());
     }
-    return branches.size() == 1 ? branches.getFirst() : derived.concatenate(branches);
+    return terms.size() == 1 ? terms.getFirst() : derived.concatenate(derived.unifyColumns(terms));
   }
 
   private static QueryBlock analyzeTerm(Scope scope, ParserRuleContext term) {

@@ -148,6 +148,33 @@ final class CombinationGenerator {
             "SELECT '-0'::float8::text, '-0.0'::real::text"));
   }
 
+  static Stream<String> combineUnionTypes() {
+    List<String> unions = List.of("UNION", "UNION ALL");
+    return Streams.concat(
+        combine(
+            "SELECT x::text, (x / 2)::text, count(*) FROM (SELECT line_number AS x FROM line_items"
+                + " %s SELECT %s %s SELECT 1::%s) t GROUP BY x ORDER BY x",
+            unions, List.of("16777217", "0.1", "0.1::real"), unions, List.of("real", "float8")),
+        combine(
+            "SELECT x, y::text FROM (SELECT 1::float8 AS x, date '2026-01-01' AS y"
+                + " %s SELECT 2, '2026-01-02 10:00' %s SELECT 3, %s '2026-01-03 10:00') t ORDER BY 1",
+            unions, unions, List.of("timestamp", "timestamptz")));
+  }
+
+  static Stream<String> combineFloats() {
+    return Streams.concat(
+        combine(
+            "SELECT (%s('%s') / 3)::text",
+            List.of("round", "floor", "ceil", "abs", "+", "var_pop"), List.of("2.50", "-3.5")),
+        combine(
+            "SELECT (line_number || 'e%s')::float8::text FROM line_items WHERE line_number < 10 ORDER BY 1",
+            List.of("-323", "-308", "-5", "15", "22", "23", "307")),
+        Stream.of(
+            "SELECT 9e9::real::text, 1e-45::real::text, 3.4028235e38::real::text, 33554432::real::text",
+            "SELECT 5e-324::float8::text, (-1e23)::float8::text, 1.7976931348623157e308::float8::text, (2::float8 ^ 89)::text",
+            "SELECT round('2.25', 1)::text"));
+  }
+
   static Stream<String> combineOrders() {
     return Streams.concat(
         combine(

@@ -242,6 +242,8 @@ class PostgresConformanceTest {
         argumentSet("guards", "UTC", CombinationGenerator.combineGuardedDivisions()),
         argumentSet("group keys", "UTC", CombinationGenerator.combineGroupKeys()),
         argumentSet("list types", "UTC", CombinationGenerator.combineListTypes()),
+        argumentSet("union types", "UTC", CombinationGenerator.combineUnionTypes()),
+        argumentSet("floats", "UTC", CombinationGenerator.combineFloats()),
         argumentSet("orders", "UTC", CombinationGenerator.combineOrders()),
         argumentSet("text", "UTC", CombinationGenerator.combineTextFunctions()),
         argumentSet(
