@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.mongodb.ConnectionString;
@@ -38,6 +39,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -284,13 +287,24 @@ final class Database implements AutoCloseable {
     // The driver's text names hosts, and may quote stored values.
     LOG.warn("MongoDB failed at source {}: {}", source, cause.toString());
     return isTransient(cause)
-        ? createUnreachableException("its MongoDB server does not answer")
+        ? createUnreachableException(
+            hasTlsFailure()
+                ? "the TLS connection to its MongoDB server fails; check that the JVM trusts its certificate"
+                : "its MongoDB server does not answer")
         : createError(
             "MongoDB refused an operation with "
                 + cause.getClass().getSimpleName()
                 + ", code "
                 + cause.getCode()
                 + "; the node's log has the details");
+  }
+
+  /** The driver reports a failed handshake only as a timeout of the server selection. */
+  private boolean hasTlsFailure() {
+    return client.getClusterDescription().getServerDescriptions().stream()
+        .flatMap(server -> Stream.ofNullable(server.getException()))
+        .flatMap(failure -> Throwables.getCausalChain(failure).stream())
+        .anyMatch(SSLException.class::isInstance);
   }
 
   static boolean isTransient(MongoException cause) {

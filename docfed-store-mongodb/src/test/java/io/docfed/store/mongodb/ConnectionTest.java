@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
@@ -13,6 +14,10 @@ import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.TestCatalog;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +57,35 @@ class ConnectionTest extends PaymentsFixture {
         TestCatalog.createShard(
             createSource(true), "mongodb", Map.of("url", "mongodb://db.invalid/d"));
     assertFails(() -> new Database(shard.source()), ErrorCode.SOURCE_ERROR, "needs tls=true");
+  }
+
+  @Test
+  void reportsAFailedTlsHandshake() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> replyWithoutTls(listener));
+      String url = "mongodb://localhost:" + listener.getLocalPort() + "/d?tls=true";
+      Shard shard = TestCatalog.createShard(createSource(true), "mongodb", Map.of("url", url));
+      try (Database connection = new Database(shard.source())) {
+        Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+        String message;
+        // The first handshake can take longer than the server selection.
+        do {
+          message = catchThrowable(() -> connection.call(connection::describeServer)).toString();
+        } while (!message.contains("TLS") && !deadline.isExpired());
+        assertThat(message).contains("the TLS connection to its MongoDB server fails");
+      }
+    }
+  }
+
+  private static void replyWithoutTls(ServerSocket listener) {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        socket.getOutputStream().write(new byte[64]);
+        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException _) {
+        // The client has reset the connection, or the listener is closed.
+      }
+    }
   }
 
   @Test
