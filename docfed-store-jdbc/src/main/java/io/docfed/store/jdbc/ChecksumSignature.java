@@ -107,13 +107,13 @@ record ChecksumSignature(
   /** Returns each column's index in {@link MappedTable#listColumns}, or -1 if it is withdrawn. */
   private int[] matchColumns(MappedTable table) {
     ChecksumSignature current = of(table);
-    if (current.columnNames.containsAll(columnNames)) {
-      return columnNames.stream().mapToInt(current.columnNames::indexOf).toArray();
+    if (!fieldIndexes.isEmpty()) {
+      return fieldIndexes.stream().mapToInt(current.fieldIndexes::indexOf).toArray();
     }
-    return fieldIndexes.isEmpty()
-        ? IntStream.range(0, columnNames.size())
+    return current.columnNames.containsAll(columnNames)
+        ? columnNames.stream().mapToInt(current.columnNames::indexOf).toArray()
+        : IntStream.range(0, columnNames.size())
             .map(i -> i < current.columnNames.size() ? i : -1)
-            .toArray()
-        : fieldIndexes.stream().mapToInt(current.fieldIndexes::indexOf).toArray();
+            .toArray();
   }
 }

@@ -163,6 +163,18 @@ class AppendedFieldTest extends ManagedFixture {
         () -> source.openManaged(options, directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
   }
 
+  @Test
+  void refusesExchangedColumnsIfAColumnOfAnotherTableIsRenamedToo() {
+    source.execute("ALTER TABLE orders ALTER region TYPE text; UPDATE orders SET memo = 'NE'");
+    TestSource wider = appendField("memo", "VARCHAR");
+    wider.openManaged("", directory).close();
+    source.execute("ALTER TABLE lines RENAME n TO line_number");
+    String options =
+        "mapping: {orders: {fields: {region: memo, memo: region}}, lines: {fields: {n: line_number}}}";
+    assertFails(
+        () -> wider.openManaged(options, directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ADD remark text DEFAULT 'kept'", "RENAME memo TO remark"})
   void opensAfterAConstantIsReplacedAndALaterFieldIsRemapped(String alteration) {
