@@ -11,10 +11,12 @@ import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ class WithdrawnEditTest {
   private static final String FIRST = "north-s0-r0";
   private static final String SECOND = "north-s1-r0";
   private static final String MEDIATOR = "mediator-1";
+  private static final String MAPPING = "/sources/north/store/options/mapping";
 
   @AutoClose private final PostgresServer fixture = PostgresServer.start();
   private final LocalPostgres server = fixture.getServer();
@@ -104,6 +107,74 @@ class WithdrawnEditTest {
       federation.startNode(FIRST, withDatabases(edited, "dump"));
       waitForStatus(federation, 0, "restore a later one");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedMappingKeepsTheAmendmentsOfEveryShard(boolean isWithdrawn) throws Exception {
+    server.execute(
+        "south",
+        "ALTER TABLE orders ADD code text DEFAULT 'unset', ALTER reference SET DEFAULT gen_random_uuid()");
+    var _ = createShardedEdit();
+    ObjectNode edited = original.deepCopy();
+    edited.withObject(MAPPING + "/orders/fields").put("reference", "code");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.restartNodes(edited, FIRST);
+      List<String> expected = new ArrayList<>();
+      for (long id = 1;
+          !hasRows("north0", "TABLE orders") || !hasRows("north1", "TABLE orders");
+          id += 100_003) {
+        commitAmendment(federation, id, "{'create': {'region': 'N', 'reference': 'old'}}");
+        commitAmendment(federation, id, "{'set': {'reference': '" + id + "'}}");
+        expected.add(Long.toString(id));
+        assertThat(queryReferences(federation)).isEqualTo(expected);
+      }
+
+      ObjectNode forced = isWithdrawn ? original : edited;
+      String refusedNode = isWithdrawn ? FIRST : SECOND;
+      String otherNode = isWithdrawn ? SECOND : FIRST;
+      federation.startNode(refusedNode, forced);
+      waitForStatus(federation, isWithdrawn ? 0 : 1, "force-adoption");
+      requestForcedAdoption(federation, refusedNode);
+      federation.restartNodes(forced, refusedNode, otherNode);
+      assertThat(queryReferences(federation)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void forcedColumnGetsSwappedUniqueValuesOnceItAcceptsThem() throws Exception {
+    server.execute(
+        "north",
+        "ALTER TABLE orders ADD code text UNIQUE CONSTRAINT no_new CHECK (code <> 'new'); UPDATE orders SET code = CASE id WHEN 4 THEN 'owner' ELSE reference END");
+    ObjectNode edited = original.deepCopy();
+    edited.withObject(MAPPING + "/orders/fields").put("reference", "code");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      commitAmendment(federation, 1, "{'set': {'reference': 'temporary'}}");
+      commitAmendment(federation, 2, "{'set': {'reference': '1'}}");
+      commitAmendment(federation, 1, "{'set': {'reference': '2'}}");
+      commitAmendment(federation, 3, "{'set': {'reference': 'new'}}");
+      assertThat(queryReferences(federation)).containsExactly("2", "1", "new", "4");
+
+      requestForcedAdoption(federation, FIRST);
+      federation.startNode(FIRST, edited);
+      waitForStatus(federation, 0, "no_new");
+      federation.stopNode(FIRST);
+      server.execute("north", "ALTER TABLE orders DROP CONSTRAINT no_new");
+      federation.restartNodes(edited, FIRST);
+      assertThat(queryReferences(federation)).containsExactly("2", "1", "new", "owner");
+    }
+  }
+
+  private static void requestForcedAdoption(LocalFederation federation, String nodeName)
+      throws Exception {
+    federation.stopSource("north");
+    Files.createFile(
+        federation.getClusterFile().path().resolveSibling(nodeName + "/data/force-adoption"));
+  }
+
+  private static void commitAmendment(LocalFederation federation, long id, String body) {
+    federation.getClient(0).waitUntilSourcesAreReachable();
+    sendAmendment(federation, id, body.replace('\'', '"')).requireSuccess();
   }
 
   /** Maps reference to an equal column. The appended field keeps the edit pending. */

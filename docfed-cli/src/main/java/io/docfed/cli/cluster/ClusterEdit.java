@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,8 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
               || (before != null && !before.store().equals(shard.source().store())))
           && !isAdoptionForced(shard.source())) {
         new MappingChange(accepted.entry().definition(), schema, shard, Deadline.createUnlimited())
-            .checkKeepsValues(accepted.file().getForceAdoptionFile());
+            .checkKeepsValues(
+                findDefinitionFile(shard).orElse(accepted.file()).getForceAdoptionFile());
       }
     } catch (DocfedException e) {
       // The node waits for its database, and repeats these checks.
@@ -141,6 +143,17 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
         throw e;
       }
     }
+  }
+
+  private Optional<DefinitionFile> findDefinitionFile(Shard shard) {
+    return previous.getNodes(Topology.Role.SOURCE).stream()
+        .filter(
+            node ->
+                SourceNode.getShard(previous.federation(), node.node())
+                    .getName()
+                    .equals(shard.getName()))
+        .findFirst()
+        .map(node -> directory.getDefinitionFile(node.getName()));
   }
 
   private boolean isAdoptionForced(Source source) {

@@ -190,6 +190,19 @@ final class Adoption {
     forcedReplay.applyAmendment(data, amendment);
   }
 
+  /** Writes the applied amendments to the columns and tables that a forced mapping has named. */
+  void rewriteRemappedFields(ShardData data) {
+    if (changedSnapshot < 0) {
+      return;
+    }
+    RemappedFields fields = new RemappedFields(data, shard.source(), lifetime);
+    if (!fields.isEmpty()) {
+      new ForcedReplay(storage, log, data.versions.getPosition(), lifetime)
+          .rewriteFields(data, fields);
+      fields.markWritten();
+    }
+  }
+
   boolean isForceRequested() {
     return shard.source().store().getProperties().hasExternalDatabase()
         && Files.exists(overrideFile);
@@ -212,6 +225,7 @@ final class Adoption {
    * apply another, or wait until the node has read its views.
    */
   boolean tryComplete(long lastCommit) throws IOException {
+    storage.run(this::rewriteRemappedFields);
     // A commit would make the rows of an unattached shard visible.
     if (isForcedAdoptionPending && !state.hidesRows(lastCommit)) {
       if (state.showsRows(lastCommit)) {

@@ -38,6 +38,9 @@ final class DefinitionCheck {
 
   private @Nullable ConfigException mappingError;
 
+  /** A forced return to the recorded mapping changes only this, and outdates the result too. */
+  private long comparedForcedSnapshot;
+
   /** Whether the first opening of the store waits for the comparison of {@link #tryVerify}. */
   private volatile boolean isOpenPending;
 
@@ -174,7 +177,9 @@ final class DefinitionCheck {
     if (recorded.source().readOnly() || !(isOpenPending || MappingChange.exists(recorded, own))) {
       return;
     }
-    if (!recorded.getMappingOptions().equals(comparedMapping)) {
+    long forcedSnapshot = findForcedSnapshot(shard.source(), metadata);
+    if (!recorded.getMappingOptions().equals(comparedMapping)
+        || forcedSnapshot != comparedForcedSnapshot) {
       mappingError = null;
       try {
         compareMappings(recorded, metadata, deadline);
@@ -182,6 +187,7 @@ final class DefinitionCheck {
         mappingError = e;
       }
       comparedMapping = recorded.getMappingOptions();
+      comparedForcedSnapshot = forcedSnapshot;
     }
     if (mappingError != null) {
       throw mappingError;

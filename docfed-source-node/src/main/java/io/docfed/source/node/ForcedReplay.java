@@ -2,8 +2,11 @@ package io.docfed.source.node;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -16,13 +19,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the amendments that precede a forced adoption. The database usually holds their results
- * already, with which their intermediate values can conflict. So a document gets its final values
- * as soon as the store accepts them, and its original changes only until then. Used by one thread.
+ * Replays the amendments that precede a forced adoption or mapping. The database usually holds
+ * their results already, with which their intermediate values can conflict. So a document gets its
+ * final values as soon as the store accepts them, and its original changes only until then. Used by
+ * one thread.
  */
 final class ForcedReplay {
   private static final int MAX_CACHED_ID_COUNT = 100_000;
@@ -79,7 +85,7 @@ final class ForcedReplay {
         new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
       long mergedNumber = readHistory(id, importNumber, history);
       List<DocumentChange> parts = history.listParts();
-      if (!isMerging && !isAccepted(data, parts)) {
+      if (!isMerging && findRefusal(data, parts) != null) {
         return false;
       }
       if (parts.size() > 1) {
@@ -94,15 +100,87 @@ final class ForcedReplay {
     }
   }
 
-  private static boolean isAccepted(ShardData data, List<DocumentChange> changes) {
+  /** Writes the last values of the fields to a store whose position is the forced snapshot. */
+  void rewriteFields(ShardData data, RemappedFields fields) {
+    Map<DocumentId, String> refusalsById = new LinkedHashMap<>();
+    for (LogPosition position = LogPosition.START; position.number() < forcedSnapshot; ) {
+      CommitPage page = log.readCommits(shard.getName(), position, deadline);
+      for (Commit commit : page.commits()) {
+        if (commit instanceof Commit.Amendment amendment
+            && amendment.getNumber() <= forcedSnapshot
+            && amendment.getNumber() > importNumbersById.getOrDefault(amendment.documentId(), 0L)
+            && lastNumbersById.getIfPresent(amendment.documentId()) == null
+            && !tryRewriteDocument(data, fields, amendment.documentId(), refusalsById)) {
+          writeIntermediateValues(data, fields, amendment);
+        }
+      }
+      position = page.position();
+    }
+    while (!refusalsById.isEmpty()) {
+      List<DocumentId> ids = List.copyOf(refusalsById.keySet());
+      boolean hasProgress = false;
+      for (DocumentId id : ids) {
+        hasProgress |= tryRewriteDocument(data, fields, id, refusalsById);
+      }
+      if (!hasProgress) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_UNREACHABLE,
+            "it cannot write the amended values of document %s with its forced mapping: %s; correct the database, or force the earlier mapping"
+                .formatted(ids.getFirst(), refusalsById.get(ids.getFirst())));
+      }
+    }
+  }
+
+  private boolean tryRewriteDocument(
+      ShardData data, RemappedFields fields, DocumentId id, Map<DocumentId, String> refusalsById) {
+    try (MergedHistory history =
+        new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
+      long mergedNumber = readHistory(id, importNumbersById.getOrDefault(id, 0L), history);
+      List<DocumentChange> parts = Lists.transform(history.listParts(), fields::restrictChange);
+      String refusal = findRefusal(data, parts);
+      if (refusal != null) {
+        refusalsById.put(id, refusal);
+        return false;
+      }
+      parts.forEach(part -> writeWithoutCommit(data, part));
+      refusalsById.remove(id);
+      lastNumbersById.put(id, mergedNumber);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Frees unique values for other documents. Omits deletes, which may cascade to other tables. */
+  private void writeIntermediateValues(
+      ShardData data, RemappedFields fields, Commit.Amendment amendment) {
+    for (ShardChange part : amendment.changes()) {
+      DocumentChange change =
+          fields.restrictChange(
+              new DocumentChange(
+                  amendment.documentId(),
+                  part.change().rows().stream().filter(row -> row.after() != null).toList()));
+      if (findRefusal(data, List.of(change)) == null) {
+        writeWithoutCommit(data, change);
+      }
+    }
+  }
+
+  private void writeWithoutCommit(ShardData data, DocumentChange change) {
+    if (!change.rows().isEmpty()) {
+      data.versions.applyWithoutCommit(List.of(change), forcedSnapshot);
+    }
+  }
+
+  private static @Nullable String findRefusal(ShardData data, List<DocumentChange> changes) {
     try {
       var _ = data.store.checkChanges(changes);
-      return true;
+      return null;
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST) {
         throw e;
       }
-      return false;
+      return String.valueOf(e.getMessage());
     }
   }
 

@@ -398,10 +398,11 @@ final class LogFollower implements Runnable, AutoCloseable {
   private boolean tryApplyImport(ShardData data, Commit.Import committed) {
     boolean isReplaced =
         adoption.replacesImport(committed) && data.versions.getPartialCommit() == 0;
-    if (AdoptionCommits.isAdoption(committed)
-        && !isReplaced
-        && !adoptionCommits.hasValues(data, committed, lifetime)) {
-      return false;
+    if (AdoptionCommits.isAdoption(committed) && !isReplaced) {
+      adoption.rewriteRemappedFields(data);
+      if (!adoptionCommits.hasValues(data, committed, lifetime)) {
+        return false;
+      }
     }
     if (adoptionCommits.isForcedAdoption(committed, adoption.getChangedSnapshot())) {
       adoptedVersions.raiseVersions(data, adoption.getChangedSnapshot(), lifetime);

@@ -75,7 +75,7 @@ public final class MappingChange {
           change.compareDatabases(edited.covers(stored.definition())),
           !exists(recorded, stored.definition())
               ? ""
-              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields. If the database is from an earlier dump, restore a later one.",
+              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields, unless another node refuses it. If the database is from an earlier dump, restore a later one.",
           overrideFile);
     }
   }
@@ -87,8 +87,8 @@ public final class MappingChange {
   private void throwIfDifferent(@Nullable String difference, String advice, Path overrideFile) {
     if (difference != null) {
       throw FederationChange.createError(
-          "the mapping of the managed source %s changes %s.%s To adopt the database with this mapping, stop the mediators and the source's nodes, and create the file %s"
-              .formatted(shard.source(), difference, advice, overrideFile));
+          "the mapping of the managed source %s changes %s in shard %s.%s To adopt the database with this mapping, which writes earlier amendments but no imports to newly mapped columns, stop the mediators and the source's nodes, and create the file %s"
+              .formatted(shard.source(), difference, shard, advice, overrideFile));
     }
   }
 
@@ -162,7 +162,7 @@ public final class MappingChange {
         .toList();
   }
 
-  private static List<FragmentMapping> readFragments(SourceDefinition definition) {
+  static List<FragmentMapping> readFragments(SourceDefinition definition) {
     try {
       return FragmentMapping.readAll(definition.schema(), definition.source());
     } catch (DocfedException _) {

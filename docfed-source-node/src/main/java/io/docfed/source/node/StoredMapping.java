@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,27 +34,39 @@ record StoredMapping(SourceDefinition definition, long snapshot) {
         hasManagedDatabase(shard)
             ? StoreProvider.forSource(shard.source()).readJournalRecord(schema, shard, JOURNAL_KEY)
             : null;
-    if (encoded == null) {
-      return null;
-    }
+    return encoded == null ? null : decode(encoded);
+  }
+
+  private static StoredMapping decode(byte[] encoded) {
     ByteReader input = new ByteReader(encoded);
     return new StoredMapping(SourceDefinition.read(input), input.readVarLong() - 1);
   }
 
-  /** Must precede the first write of rows to the opened store. */
+  /**
+   * Must precede the first write of rows to the opened store. If a mapping was forced since the
+   * previous record, it also lists the {@link RemappedFields}.
+   */
   static void write(ShardData data, Schema schema, Shard shard, long snapshot) {
     if (!hasManagedDatabase(shard)) {
       return;
     }
     ByteWriter output = new ByteWriter();
-    SourceDefinition.of(schema, shard.source()).write(output);
+    SourceDefinition definition = SourceDefinition.of(schema, shard.source());
+    definition.write(output);
     output.writeVarLong(snapshot + 1);
     byte[] encoded = output.toByteArray();
-    AtomicBoolean isCurrent = new AtomicBoolean();
-    data.store.scanJournal(JOURNAL_KEY, (_, value) -> isCurrent.set(Arrays.equals(value, encoded)));
-    if (!isCurrent.get()) {
-      data.versions.writeJournal(new JournalUpdate(Map.of(JOURNAL_KEY, encoded), List.of()));
+    Map<String, byte[]> records = new HashMap<>();
+    data.store.scanJournal(JOURNAL_KEY, records::put);
+    byte[] previous = records.put(JOURNAL_KEY, encoded);
+    if (Arrays.equals(previous, encoded)) {
+      return;
     }
+    StoredMapping earlier = previous == null ? null : decode(previous);
+    if (earlier != null && earlier.snapshot() < snapshot) {
+      RemappedFields.listJournalKeys(earlier.definition(), definition)
+          .forEach(key -> records.put(key, new byte[1]));
+    }
+    data.versions.writeJournal(new JournalUpdate(records, List.of()));
   }
 
   private static boolean hasManagedDatabase(Shard shard) {

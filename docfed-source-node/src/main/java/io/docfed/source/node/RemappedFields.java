@@ -1,0 +1,162 @@
+package io.docfed.source.node;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.store.ReadOptions;
+import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.wire.SourceDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The fields whose amendments are in another column or table than a forced mapping names. The
+ * store's journal lists them until {@link ForcedReplay} has written their values.
+ */
+final class RemappedFields {
+  private static final String KEY_PREFIX = "remapped/";
+  private static final int MAX_FETCH_BYTES = 4 << 20;
+
+  private final ShardData data;
+  private final Source source;
+  private final Deadline deadline;
+  private final Set<String> journalKeys = new HashSet<>();
+
+  RemappedFields(ShardData data, Source source, Deadline deadline) {
+    this.data = data;
+    this.source = source;
+    this.deadline = deadline;
+    data.store.scanJournal(KEY_PREFIX, (key, _) -> journalKeys.add(key));
+  }
+
+  /** Returns the journal keys for a database that was written with the definition earlier. */
+  static List<String> listJournalKeys(SourceDefinition earlier, SourceDefinition forced) {
+    List<String> keys = new ArrayList<>();
+    for (FragmentMapping before : MappingChange.readFragments(earlier)) {
+      for (FragmentMapping after : MappingChange.readFragments(forced)) {
+        // After another id translation, the log's ids belong to other rows.
+        if (before.getFragment().name().equals(after.getFragment().name())
+            && before.ids().equals(after.ids())) {
+          keys.addAll(listJournalKeys(before, after));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static List<String> listJournalKeys(FragmentMapping before, FragmentMapping after) {
+    if (!before.name().equals(after.name())) {
+      return List.of(formatKey(after.getFragment()));
+    }
+    List<String> keys = new ArrayList<>();
+    for (FieldMapping earlier : before.fields()) {
+      // Like the identity, an item's key selects the row to write.
+      boolean isKey = !earlier.getField().isHeaderField() && earlier.getField().index() == 0;
+      if (!isKey && !earlier.isConstant() && after.view().fields().contains(earlier.getField())) {
+        FieldMapping forced = after.getField(earlier.getField());
+        if (!forced.isConstant() && !forced.getName().equals(earlier.getName())) {
+          keys.add(formatKey(forced.getField()));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static String formatKey(Fragment fragment) {
+    return KEY_PREFIX + fragment.index();
+  }
+
+  private static String formatKey(Field field) {
+    return KEY_PREFIX + field.fragmentIndex() + "/" + field.index();
+  }
+
+  boolean isEmpty() {
+    return journalKeys.isEmpty();
+  }
+
+  void markWritten() {
+    data.versions.writeJournal(new JournalUpdate(Map.of(), List.copyOf(journalKeys)));
+  }
+
+  /** Returns the part of the change that concerns the remapped tables and columns. */
+  DocumentChange restrictChange(DocumentChange change) {
+    List<RowChange> restricted = new ArrayList<>();
+    for (FragmentView view : source.views()) {
+      List<RowChange> rows =
+          change.rows().stream()
+              .filter(row -> row.fragmentIndex() == view.fragment().index())
+              .toList();
+      restricted.addAll(
+          journalKeys.contains(formatKey(view.fragment()))
+              ? rows
+              : listUpdates(view, change.id(), rows));
+    }
+    return new DocumentChange(change.id(), restricted);
+  }
+
+  /** Returns updates of the existing rows that set only remapped fields. */
+  private List<RowChange> listUpdates(FragmentView view, DocumentId id, List<RowChange> rows) {
+    List<Field> remapped =
+        view.fields().stream().filter(field -> journalKeys.contains(formatKey(field))).toList();
+    boolean isHeader = view.fragment().isHeader();
+    Map<Object, RowChange> pendingByKey = new HashMap<>();
+    for (RowChange row : rows) {
+      if (remapped.stream().anyMatch(row::setsField)) {
+        pendingByKey.put(isHeader ? id : row.getKey(), row);
+      }
+    }
+    // A created row may lack a required value under its new name, and reading that would fail.
+    RowProjection projection =
+        RowProjection.of(
+            view.fragment(),
+            view.fields().stream()
+                .filter(field -> field.nullable() || !remapped.contains(field))
+                .toList());
+    List<RowChange> updates = new ArrayList<>();
+    for (Object lastKey = null; !pendingByKey.isEmpty(); ) {
+      FetchResult page =
+          data.store.fetch(
+              new Subquery.Fetch(IdList.of(id), List.of(projection), lastKey, MAX_FETCH_BYTES),
+              ReadOptions.createLatest(deadline).withHiddenRows());
+      if (page.getIds().isEmpty() || page.getRowCount(0, 0) == 0) {
+        break;
+      }
+      for (Row before : page.readRows(0, 0, projection)) {
+        lastKey = isHeader ? id : before.getKey();
+        RowChange logged = pendingByKey.remove(lastKey);
+        Row after = logged == null ? before : copyValues(before, logged, remapped);
+        if (!after.equals(before)) {
+          updates.add(new RowChange(view.fragment().index(), before, after));
+        }
+      }
+    }
+    return updates;
+  }
+
+  private static Row copyValues(Row row, RowChange change, List<Field> fields) {
+    Row result = row;
+    for (Field field : fields) {
+      if (change.setsField(field)) {
+        result = result.with(field, Objects.requireNonNull(change.after()).get(field));
+      }
+    }
+    return result;
+  }
+}
