@@ -30,6 +30,11 @@ public interface RowScanner extends AutoCloseable {
     return !readsOneState();
   }
 
+  /** Returns false if a scan for some ids reads as much of the fragment as a scan for all. */
+  default boolean canSelectIds(Fragment fragment) {
+    return true;
+  }
+
   /** Returns null if separate scans read one state, or if the system cannot combine them. */
   default @Nullable RecordScanner findRecordScanner() {
     return null;

@@ -78,18 +78,7 @@ final class SelectionScan {
     List<Atom> probes = atoms.isEmpty() ? atoms : atoms.subList(1, atoms.size());
     List<Stream<ScannedRow>> streams = new ArrayList<>();
     try {
-      drivers.forEach(
-          atom ->
-              streams.add(
-                  scanner.scan(
-                      scanner.createScan(
-                          atom,
-                          selection.range(),
-                          null,
-                          List.of(),
-                          descending,
-                          null,
-                          expectedCount))));
+      drivers.forEach(atom -> streams.add(scanRange(atom, descending, expectedCount)));
       Iterator<DocumentId> candidates =
           Iterators.mergeSorted(
               streams.stream()
@@ -98,10 +87,54 @@ final class SelectionScan {
               descending
                   ? Comparator.<DocumentId>reverseOrder()
                   : Comparator.<DocumentId>naturalOrder());
-      consumeBatches(candidates, expectedCount, batch -> consumer.test(filter(probes, batch)));
+      RowScanner unchecked = scanner.getUncheckedScanner();
+      if (probes.isEmpty()
+          || unchecked.readsOneState()
+          || unchecked.canSelectIds(getDriver().fragment())) {
+        consumeBatches(candidates, expectedCount, batch -> consumer.test(filter(probes, batch)));
+      } else {
+        consumeListedCandidates(candidates, probes, expectedCount, consumer);
+      }
     } finally {
       streams.forEach(Stream::close);
     }
+  }
+
+  /**
+   * Tests the atoms in the order of {@link #filter}. Each repeated test of the driver reads its
+   * whole list, so it waits until there are expectedCount matches, or no more candidates.
+   */
+  private void consumeListedCandidates(
+      Iterator<DocumentId> candidates,
+      List<Atom> probes,
+      int expectedCount,
+      Predicate<IdList> consumer) {
+    List<DocumentId> matches = new ArrayList<>();
+    consumeBatches(
+        candidates,
+        expectedCount,
+        batch -> {
+          probeAtoms(probes.subList(0, probes.size() - 1), probeAtoms(probes, batch))
+              .forEach(matches::add);
+          if (matches.isEmpty() || (matches.size() < expectedCount && candidates.hasNext())) {
+            return true;
+          }
+          IdList ids = IdList.copyOf(matches);
+          matches.clear();
+          return consumer.test(ids.intersect(listDriverIds()));
+        });
+  }
+
+  private IdList listDriverIds() {
+    try (Stream<ScannedRow> rows = scanRange(getDriver(), false, Integer.MAX_VALUE)) {
+      return IdList.copyOf(rows.map(ScannedRow::id).distinct().toList());
+    }
+  }
+
+  private Stream<ScannedRow> scanRange(Atom atom, boolean descending, int expectedCount) {
+    return scanner.scan(
+        scanner.createScan(
+            atom, selection.range(), null, List.of(), descending, null, expectedCount));
   }
 
   private void consumeBatches(

@@ -73,6 +73,11 @@ final class HttpScanner implements RowScanner {
   }
 
   @Override
+  public boolean canSelectIds(Fragment fragment) {
+    return getEndpoint(fragment).getPlanner().canSelectIds();
+  }
+
+  @Override
   public StatisticsResult.FragmentSample sampleRows(FragmentView view, int sampleSize) {
     return new StatisticsResult.FragmentSample(
         view.fragment().index(), getEndpoint(view.fragment()).getEstimatedRowCount(), List.of());

@@ -138,6 +138,10 @@ final class RequestPlanner {
     return mutableParameters.stream().anyMatch(request::hasParameter);
   }
 
+  boolean canSelectIds() {
+    return hasIdInPath() || idParameter != null;
+  }
+
   boolean isImmutable(Field field) {
     return immutableFields.contains(field);
   }
@@ -191,7 +195,7 @@ final class RequestPlanner {
           "holds {id}, so required_binding must list the identity, and no field of "
               + mapping.getFragment());
     }
-    if (!capabilities.scan() && !hasIdInPath() && idParameter == null) {
+    if (!capabilities.scan() && !canSelectIds()) {
       throw options.createError(
           "id_parameter", "is required, because the source has a required_binding");
     }

@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The owner changes the header and the item of order 2 at once. Orders 1 and 3 keep revision 9. */
 class SeveralEndpointsTest {
+  private static final Map<String, Object> LIST_ENDPOINT =
+      Map.of("path", "/orders", "paging", Map.of("type", "none"));
+
   private final Federation federation =
       FederationLoader.parse(
           """
@@ -108,6 +111,38 @@ class SeveralEndpointsTest {
     }
   }
 
+  @Test
+  void conjunctionReadsAListWithoutIdParameterTwice() {
+    int orderCount = 3500;
+    AtomicInteger listCount = new AtomicInteger();
+    service.setHandler(
+        call -> {
+          boolean isUpdated = call.path().endsWith("/orders") && listCount.incrementAndGet() > 1;
+          return FakeService.Reply.of(
+              IntStream.range(0, orderCount)
+                  .mapToObj(
+                      id ->
+                          "{\"id\": %d, \"revision\": %d, \"number\": 1}"
+                              .formatted(id, isUpdated && id == 2 ? 1 : 0))
+                  .toList()
+                  .toString());
+        });
+    Map<String, Object> parcelEndpoint =
+        Map.of(
+            "path",
+            "/parcels",
+            "paging",
+            Map.of("type", "none"),
+            "id_parameter",
+            "id",
+            "max_ids",
+            500);
+    try (Store store = openStoreWithParcels(parcelEndpoint)) {
+      assertThat(store.count(Selection.of(oldHeader, newParcel), LATEST)).isEqualTo(orderCount - 1);
+      assertThat(listCount).hasValue(2);
+    }
+  }
+
   private FetchResult fetchOrders(Store store, int maxBytes) {
     IdList ids =
         IdList.copyOf(LongStream.rangeClosed(1, 4).<DocumentId>mapToObj(DocumentId::of).toList());
@@ -136,7 +171,10 @@ class SeveralEndpointsTest {
                {"id": 3, "revision": 9, "number": 9}]"""
                   .formatted(headerRevisions.applyAsInt(index), parcelRevisions.applyAsInt(index)));
         });
-    Map<String, Object> endpoint = Map.of("path", "/orders", "paging", Map.of("type", "none"));
+    return openStoreWithParcels(LIST_ENDPOINT);
+  }
+
+  private Store openStoreWithParcels(Map<String, Object> parcelEndpoint) {
     return new HttpStore(
         federation.getSchema(),
         TestCatalog.createShard(
@@ -148,6 +186,6 @@ class SeveralEndpointsTest {
                 "requests_per_second",
                 10_000,
                 "endpoints",
-                Map.of("orders", endpoint, "parcels", endpoint))));
+                Map.of("orders", LIST_ENDPOINT, "parcels", parcelEndpoint))));
   }
 }
