@@ -170,6 +170,11 @@ final class Database implements AutoCloseable {
     return database.listCollections(BsonDocument.class).filter(Filters.eq("name", name)).first();
   }
 
+  boolean isView(String name) {
+    BsonDocument info = findCollectionInfo(name);
+    return info != null && new BsonString("view").equals(info.get("type"));
+  }
+
   /**
    * Returns once an update of the collection has succeeded or was refused. It matches no document,
    * but its write concern waits until all earlier writes are journaled on a majority.

@@ -267,7 +267,7 @@ final class FilterTranslator {
         : null;
   }
 
-  private static List<Bson> translateIds(MappedFragment fragment, RowScan scan) {
+  static List<Bson> translateIds(MappedFragment fragment, RowScan scan) {
     BsonField identity = fragment.identity();
     IdMapping idMapping = fragment.mapping().ids();
     String path = identity.getPath();

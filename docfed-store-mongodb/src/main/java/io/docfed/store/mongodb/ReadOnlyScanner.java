@@ -13,7 +13,7 @@ import org.bson.BsonDocument;
 
 /** Scans collections that their owner writes to, and then searches for what a query would skip. */
 class ReadOnlyScanner extends MongoScanner {
-  private final Database database;
+  final Database database;
   private final PropertyCheck properties;
   private final IdentityHashMap<MappedFragment, Set<Field>> scannedFields = new IdentityHashMap<>();
 

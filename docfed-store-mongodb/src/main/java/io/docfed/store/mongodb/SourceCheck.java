@@ -51,6 +51,9 @@ final class SourceCheck {
           database.getCollectionWithoutTimeout(fragment.collectionName()),
           fragment,
           fragment.fields());
+      if (database.isView(fragment.collectionName())) {
+        continue;
+      }
       List<BsonDocument> indexes =
           collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
       if (!source.readOnly()) {
@@ -70,9 +73,10 @@ final class SourceCheck {
         warnings.add(
             "no index of %s with the simple collation starts with %s"
                 .formatted(fragment.collectionName(), identityPath));
-      } else if (lacksSnapshots && new StableIndexes(collection).lacksIdentityIndex(fragment)) {
+      } else if (lacksSnapshots
+          && new StableIndexes(database, collection, fragment).lacksIdentityIndex(fragment)) {
         warnings.add(
-            "without snapshot reads, a lookup scans all of %s unless an index has only the keys %s"
+            "without snapshot reads, a listing or a large lookup scans all of %s unless an index has only the keys %s"
                 .formatted(fragment.collectionName(), fragment.listSortPaths()));
       }
       Function<FieldMapping, String> getPath =

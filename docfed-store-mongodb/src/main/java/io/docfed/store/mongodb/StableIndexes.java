@@ -6,17 +6,19 @@ import com.mongodb.MongoServerException;
 import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
+import com.mongodb.client.model.Filters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +30,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class StableIndexes {
   private static final int BAD_VALUE = 2;
+  private static final int UNAUTHORIZED = 13;
   private static final int NOT_SUPPORTED_ON_VIEW = 166;
 
   /** Null for a view, whose pipeline decides what its properties are. */
   private final @Nullable List<BsonDocument> indexes;
 
-  StableIndexes(MongoCollection<BsonDocument> collection) {
-    indexes = readIndexes(collection);
+  StableIndexes(
+      Database database, MongoCollection<BsonDocument> collection, MappedFragment fragment) {
+    indexes = readIndexes(database, collection, fragment);
   }
 
   private static @Nullable List<BsonDocument> readIndexes(
-      MongoCollection<BsonDocument> collection) {
+      Database database, MongoCollection<BsonDocument> collection, MappedFragment fragment) {
     try {
       List<BsonDocument> indexes =
           collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
@@ -48,24 +52,63 @@ final class StableIndexes {
               .thenComparing(index -> -index.getDocument("key").size()));
       return indexes;
     } catch (MongoCommandException e) {
-      if (e.getCode() != NOT_SUPPORTED_ON_VIEW) {
-        throw e;
-      }
-      return null;
+      return switch (e.getCode()) {
+        case NOT_SUPPORTED_ON_VIEW -> null;
+        case UNAUTHORIZED ->
+            database.isView(fragment.collectionName())
+                ? null
+                : findPlannedIndexes(collection, fragment);
+        default -> throw e;
+      };
     }
   }
 
-  /** Returns whether even a lookup by id reads the whole collection. */
+  /**
+   * Returns the indexes that the server's planner considers for the identity and for {@code _id}.
+   * That needs only the privilege {@code find}.
+   */
+  private static List<BsonDocument> findPlannedIndexes(
+      MongoCollection<BsonDocument> collection, MappedFragment fragment) {
+    return Stream.of(fragment.identity().getPath(), SideCollections.ID)
+        .distinct()
+        .map(
+            path ->
+                collection
+                    .find(Filters.gte(path, 0))
+                    .collation(Database.BINARY_COLLATION)
+                    .explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER))
+        .flatMap(StableIndexes::listIndexScans)
+        .filter(scan -> BsonBoolean.FALSE.equals(scan.get("isPartial")))
+        .map(
+            scan ->
+                new BsonDocument("name", scan.get("indexName"))
+                    .append("key", scan.get("keyPattern"))
+                    .append("sparse", scan.get("isSparse", BsonBoolean.TRUE)))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<BsonDocument> listIndexScans(BsonValue plan) {
+    return switch (plan) {
+      case BsonArray stages -> stages.stream().flatMap(StableIndexes::listIndexScans);
+      case BsonDocument stage when stage.isString("indexName") && stage.isDocument("keyPattern") ->
+          Stream.of(stage);
+      case BsonDocument stage -> stage.values().stream().flatMap(StableIndexes::listIndexScans);
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns whether no stable index serves a lookup by id. */
   boolean lacksIdentityIndex(MappedFragment fragment) {
     return indexes != null && listIdentityIndexes(fragment, Set.of()).isEmpty();
   }
 
   /**
-   * Runs the query with a stable index.
+   * Runs the query with a stable index, or returns null if there is none.
    *
    * @param fixedPaths the properties that have one value in all documents that the reader needs
    */
-  MongoCursor<BsonDocument> openCursor(
+  @Nullable MongoCursor<BsonDocument> openCursor(
       Supplier<FindIterable<BsonDocument>> query,
       MappedFragment fragment,
       Set<String> fixedPaths,
@@ -80,9 +123,31 @@ final class StableIndexes {
       BsonDocument plan = query.get().explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER);
       names.sort(Comparator.comparing(name -> !usesIndex(plan, name)));
     }
+    return openWithAnyIndex(names, name -> query.get().hintString(name).cursor());
+  }
+
+  /**
+   * Returns the indexes that start with the identity, stable or not, if {@code _id} has one too.
+   */
+  List<String> listLookupIndexes(MappedFragment fragment) {
+    if (listIndexes(fragment, Set.of(), Set.of(SideCollections.ID)).isEmpty()) {
+      return List.of();
+    }
+    return Objects.requireNonNull(indexes).stream()
+        .filter(
+            index ->
+                index.getDocument("key").getFirstKey().equals(fragment.identity().getPath())
+                    && hasAllRows(index, fragment))
+        .map(index -> index.getString("name").getValue())
+        .toList();
+  }
+
+  /** Returns the opener's result for the first index that accepts a hint, or null if none does. */
+  static @Nullable MongoCursor<BsonDocument> openWithAnyIndex(
+      List<String> names, Function<String, @Nullable MongoCursor<BsonDocument>> opener) {
     for (String name : names) {
       try {
-        return query.get().hintString(name).cursor();
+        return opener.apply(name);
       } catch (MongoServerException e) {
         // The index is hidden, was dropped, or is still being built.
         if (e.getCode() != BAD_VALUE) {
@@ -90,7 +155,7 @@ final class StableIndexes {
         }
       }
     }
-    return query.get().hint(new BsonDocument("$natural", new BsonInt32(1))).cursor();
+    return null;
   }
 
   private List<String> listIdentityIndexes(MappedFragment fragment, Set<String> fixedPaths) {

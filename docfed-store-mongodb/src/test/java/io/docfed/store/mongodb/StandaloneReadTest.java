@@ -9,6 +9,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.IndexOptions;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,22 +149,100 @@ class StandaloneReadTest {
     }
   }
 
+  @Test
+  void lookupUsesAnIndexWithoutThePrivilegeListIndexes() {
+    runCommand(
+        "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['listIndexes'], errorCode: 13, namespace: '%s'}}"
+            .formatted(orders.getNamespace()));
+    try {
+      assertLookupUsesIndex("{id: 1}");
+    } finally {
+      runCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
+    }
+  }
+
+  @Test
+  void lookupUsesAnIndexWithAMutableKeyAfterTheIdentity() {
+    assertLookupUsesIndex("{id: 1, risk: -1}");
+  }
+
+  private void assertLookupUsesIndex(String keys) {
+    orders.insertMany(
+        IntStream.range(3, 200)
+            .mapToObj(id -> BsonDocument.parse("{id: %d}".formatted(id)))
+            .toList());
+    orders.createIndex(BsonDocument.parse(keys));
+    try (Store store = openStore("orders")) {
+      database.runCommand(BsonDocument.parse("{profile: 2}"));
+      assertThat(
+              store.count(
+                  Selection.of(Atom.of(header)).withIds(IdList.of(DocumentId.of(2))), LATEST))
+          .isEqualTo(1);
+    }
+    assertThat(
+            database
+                .getCollection("system.profile")
+                .distinct(
+                    "planSummary", BsonDocument.parse("{'command.sort.id': 1}"), String.class))
+        .isNotEmpty()
+        .doesNotContain("COLLSCAN");
+  }
+
+  /**
+   * The collection holds parcels here, and the first one's index entry moves across the other's.
+   */
+  @Test
+  void fetchesAnItemWhoseIndexEntryMovesWithinItsDocument() {
+    updateOrder("{number: 1, state: 'OK'}");
+    orders.updateOne(
+        BsonDocument.parse("{id: 2}"),
+        BsonDocument.parse("{$set: {id: 1, number: 2, state: 'OK'}}"));
+    orders.createIndex(BsonDocument.parse("{id: 1, risk: 1}"));
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of(1)),
+            List.of(RowProjection.of(parcels, parcels.fields())),
+            null,
+            1000);
+    assertThat(
+            readDuringUpdates(
+                Map.of("mapping", Map.of("parcels", Map.of("name", "orders"))),
+                store -> store.fetch(fetch, LATEST).getTotalCount(0, 0)))
+        .containsOnly(2);
+  }
+
+  @Test
+  void checkAcceptsAView() {
+    database.createView("order_view", "orders", List.of());
+    updateOrder(STATES.getFirst());
+    Shard shard =
+        server.createShard(
+            federation.getSources().getFirst(), database, Map.of("collection", "order_view"));
+    assertThat(new MongoStoreProvider().checkSource(federation.getSchema(), shard, false))
+        .isNotEmpty();
+  }
+
   private static Atom createAtom(Fragment fragment, String fieldName, Object... values) {
     return Atom.of(fragment, FieldFilter.In.of(fragment.getField(fieldName), values));
   }
 
   private Store openStore(String collectionName) {
+    return openStore(Map.of("collection", collectionName));
+  }
+
+  private Store openStore(Map<String, Object> options) {
     return server.openStore(
-        federation.getSchema(),
-        federation.getSources().getFirst(),
-        database,
-        Map.of("collection", collectionName));
+        federation.getSchema(), federation.getSources().getFirst(), database, options);
+  }
+
+  private <T> List<T> readDuringUpdates(Function<Store, T> subquery) {
+    return readDuringUpdates(Map.of("collection", "orders"), subquery);
   }
 
   /** Returns a result for each initial state, and each point at which the server yields. */
-  private <T> List<T> readDuringUpdates(Function<Store, T> subquery) {
+  private <T> List<T> readDuringUpdates(Map<String, Object> options, Function<Store, T> subquery) {
     List<T> results = new ArrayList<>();
-    try (Store store = openStore("orders")) {
+    try (Store store = openStore(options)) {
       for (List<String> states : List.of(STATES, STATES.reversed())) {
         boolean hasPaused = true;
         for (int skipCount = 0; hasPaused; skipCount++) {
@@ -209,7 +289,9 @@ class StandaloneReadTest {
   }
 
   private void updateOrder(String state) {
-    orders.updateOne(BsonDocument.parse("{id: 1}"), BsonDocument.parse("{$set: " + state + "}"));
+    orders.updateOne(
+        BsonDocument.parse("{id: 1, number: {$ne: 2}}"),
+        BsonDocument.parse("{$set: " + state + "}"));
   }
 
   @CanIgnoreReturnValue
