@@ -28,6 +28,19 @@ class ViewMemoryTest {
 
   @Test
   void concurrentResidualSearchesFitTheHeapOfAViewNode() throws Exception {
+    assertConcurrentAnswers(
+        "SELECT count(*) AS n FROM orders WHERE note LIKE '%77.%'", DOCUMENT_COUNT / 100);
+  }
+
+  @Test
+  void concurrentFetchesFitTheHeapOfAViewNode() throws Exception {
+    assertConcurrentAnswers(
+        "SELECT order_id AS n, note FROM orders ORDER BY order_id DESC LIMIT 800",
+        DOCUMENT_COUNT - 1);
+  }
+
+  /** {@code expected} is the column {@code n} of each answer's first row. */
+  private static void assertConcurrentAnswers(String sql, int expected) throws Exception {
     try (ProcessCluster cluster = new ProcessCluster((ObjectNode) Json.parse(FEDERATION));
         ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       Path documents =
@@ -50,16 +63,13 @@ class ViewMemoryTest {
       Callable<Integer> search =
           () ->
               client
-                  .sendQuery(
-                      ApiClient.createQuery(
-                              "SELECT count(*) AS n FROM orders WHERE note LIKE '%77.%'")
-                          .put("timeout_ms", 120_000))
+                  .sendQuery(ApiClient.createQuery(sql).put("timeout_ms", 120_000))
                   .requireSuccess()
                   .at("/rows/0/n")
                   .asInt();
 
       for (Future<Integer> count : clients.invokeAll(Collections.nCopies(CLIENT_COUNT, search))) {
-        assertThat(count.get()).isEqualTo(DOCUMENT_COUNT / 100);
+        assertThat(count.get()).isEqualTo(expected);
       }
 
       assertThat(cluster.getDataDirectory().resolve("logs/view-1.log"))

@@ -18,6 +18,7 @@ final class MemoryBudget {
   private final long totalBytes;
   private final Map<String, Long> reservedBytesByUser = new HashMap<>();
   private long reservedBytes;
+  private long waitingBytes;
 
   MemoryBudget(long totalBytes) {
     this.totalBytes = totalBytes;
@@ -44,8 +45,24 @@ final class MemoryBudget {
     return fits;
   }
 
-  /** Waits until the reservation fits or the timeout ends, and returns whether it was made. */
+  /**
+   * Waits until the reservation fits or the timeout ends, and returns whether it was made. A caller
+   * may already hold the bytes, so none waits once others wait for a quarter of the budget.
+   */
   synchronized boolean reserve(String user, long byteCount, boolean bulk, Duration timeout) {
+    if (waitingBytes >= totalBytes / 4) {
+      return tryReserve(user, byteCount, bulk);
+    }
+    waitingBytes += byteCount;
+    try {
+      return awaitReservation(user, byteCount, bulk, timeout);
+    } finally {
+      waitingBytes -= byteCount;
+    }
+  }
+
+  private synchronized boolean awaitReservation(
+      String user, long byteCount, boolean bulk, Duration timeout) {
     long endNanos = System.nanoTime() + timeout.toNanos();
     while (!tryReserve(user, byteCount, bulk)) {
       long remainingNanos = endNanos - System.nanoTime();

@@ -29,6 +29,14 @@ public final class ViewQueryService implements AutoCloseable {
   private static final int MAX_CALL_COUNT = 1024;
   private static final long LIGHT_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A fetch of 4 MiB takes up to a quarter of this while it is read, encoded and compressed. */
+  private static final long HEAP_BYTES_PER_FETCH = 128 << 20;
+
+  private static final int MAX_FETCH_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FETCH, 1, MAX_CALL_COUNT);
+
+  private final Semaphore lightFetchPermits = new Semaphore(MAX_FETCH_COUNT);
+  private final Semaphore bulkFetchPermits = new Semaphore(MAX_FETCH_COUNT);
   private final ShardEvaluator evaluator;
   private final Map<String, Definition> definitionsByName = new HashMap<>();
   private final Semaphore heavyPermits =
@@ -76,7 +84,12 @@ public final class ViewQueryService implements AutoCloseable {
           "the node has another definition of view " + header.request().viewName());
     }
     ViewOperation<?> operation = ViewCodec.readOperation(definition.schema(), input);
-    try (Throttle throttle = new Throttle(header.bulk(), call.getDeadline())) {
+    Semaphore fetchPermits = header.bulk() ? bulkFetchPermits : lightFetchPermits;
+    try (Throttle throttle =
+        new Throttle(
+            header.bulk(),
+            operation instanceof ViewOperation.Fetch ? fetchPermits : null,
+            call.getDeadline())) {
       QueryContext context = QueryContext.createUnlimited(call.getDeadline());
       call.respond(
           ViewCodec.encodeResponse(
@@ -90,15 +103,18 @@ public final class ViewQueryService implements AutoCloseable {
   }
 
   /**
-   * Makes a heavy call queue for a permit before each slice, so that heavy calls are interleaved.
+   * Makes a heavy call queue for a permit before each slice, so that heavy calls are interleaved. A
+   * fetch first takes a permit that bounds its memory, and holds that until it has responded.
    */
   private final class Throttle implements Runnable, AutoCloseable {
     private final boolean bulk;
     private final Deadline deadline;
     private @Nullable Long firstSliceNanos;
     private boolean holdsPermit;
+    private final @Nullable Semaphore fetchPermits;
 
-    Throttle(boolean bulk, Deadline deadline) {
+    Throttle(boolean bulk, @Nullable Semaphore fetchPermits, Deadline deadline) {
+      this.fetchPermits = fetchPermits;
       this.bulk = bulk;
       this.deadline = deadline;
     }
@@ -106,21 +122,34 @@ public final class ViewQueryService implements AutoCloseable {
     @Override
     public void run() {
       if (firstSliceNanos == null) {
+        if (fetchPermits != null) {
+          acquirePermit(fetchPermits);
+        }
         firstSliceNanos = System.nanoTime();
       }
       if (bulk || System.nanoTime() - firstSliceNanos > LIGHT_CALL_NANOS) {
-        close();
-        holdsPermit =
-            Uninterruptibles.tryAcquireUninterruptibly(
-                heavyPermits, deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
-        if (!holdsPermit) {
-          throw deadline.toException();
-        }
+        releaseHeavyPermit();
+        acquirePermit(heavyPermits);
+        holdsPermit = true;
+      }
+    }
+
+    private void acquirePermit(Semaphore permits) {
+      if (!Uninterruptibles.tryAcquireUninterruptibly(
+          permits, deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
+        throw deadline.toException();
       }
     }
 
     @Override
     public void close() {
+      releaseHeavyPermit();
+      if (fetchPermits != null && firstSliceNanos != null) {
+        fetchPermits.release();
+      }
+    }
+
+    private void releaseHeavyPermit() {
       if (holdsPermit) {
         holdsPermit = false;
         heavyPermits.release();
