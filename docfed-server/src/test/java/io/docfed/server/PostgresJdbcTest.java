@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.sql.Types;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -110,6 +111,35 @@ class PostgresJdbcTest extends JdbcTestBase {
             "total = ANY (?::real[])", new float[] {0.1f, 3.5f},
             "total = ANY (?)", new double[] {Double.NaN, 3.5});
     for (Map.Entry<String, Object> entry : valuesByCondition.entrySet()) {
+      PreparedStatement statement =
+          connection.prepareStatement(
+              "SELECT order_id FROM orders WHERE order_id = 3 AND " + entry.getKey());
+      statement.setObject(1, entry.getValue());
+      assertThat(readColumn(statement.executeQuery(), 1)).as(entry.getKey()).containsExactly("3");
+    }
+  }
+
+  @Test
+  void readsAnUndeclaredArrayInTheTypeOfARealOperand() throws SQLException {
+    PreparedStatement statement =
+        connection.prepareStatement(
+            "SELECT order_id FROM orders WHERE (total + 0.1)::real = ANY (?)");
+    statement.setObject(1, "{3.6}", Types.OTHER);
+    assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("3");
+  }
+
+  @Test
+  void comparesAnArrayOfExactNumbersInItsDeclaredType() throws SQLException {
+    Object decimals = connection.createArrayOf("numeric", new String[] {"3", "3.6"});
+    Map<String, Object> arraysByCondition =
+        Map.of(
+            "order_id::int = ANY (?)", new long[] {3, 5_000_000_000L},
+            "order_id = ANY (?)", decimals,
+            "(total + 0.1)::real <> ALL (?)", decimals,
+            "total + 0.5 = ANY (?)", new int[] {4},
+            "'03' = ANY (?)", new int[] {3},
+            "order_id::text = ANY (?)", new int[] {3});
+    for (Map.Entry<String, Object> entry : arraysByCondition.entrySet()) {
       PreparedStatement statement =
           connection.prepareStatement(
               "SELECT order_id FROM orders WHERE order_id = 3 AND " + entry.getKey());

@@ -247,10 +247,7 @@ final class PredicateAnalyzer {
 
   private Expression testParameter(
       String operator, Expression operand, ParameterContext node, @Nullable DataType castType) {
-    List<DataType> elementTypes = new ArrayList<>();
-    Stream.of(context.findDeclaredElementType(node), castType)
-        .filter(Objects::nonNull)
-        .forEach(elementTypes::add);
+    List<DataType> elementTypes = listElementTypes(operand, node, castType);
     Expression element =
         elementTypes.isEmpty()
             ? ExpressionAnalyzer.createLiteral(null)
@@ -270,6 +267,23 @@ final class PredicateAnalyzer {
     }
     return Predicates.createPlaceholder(
         operator, List.of(pair.getFirst()), context.bindArray(node, List.copyOf(elementTypes)));
+  }
+
+  /** Returns the types of an array parameter's elements before their comparison, if known. */
+  private List<DataType> listElementTypes(
+      Expression operand, ParameterContext node, @Nullable DataType castType) {
+    List<DataType> elementTypes = new ArrayList<>();
+    Stream.of(context.findDeclaredElementType(node), castType)
+        .filter(Objects::nonNull)
+        .forEach(elementTypes::add);
+    if (elementTypes.isEmpty() && operand.type().equals(DataType.REAL)) {
+      // The comparison widens both sides to DOUBLE, but only after the elements are read.
+      elementTypes.add(DataType.REAL);
+    } else if (castType == null && !operand.type().isNumeric() && !TypeRules.isUntyped(operand)) {
+      // As in a JSON array, numbers adapt to an operand such as a text code.
+      elementTypes.removeIf(DataType::isNumeric);
+    }
+    return elementTypes;
   }
 
   private Expression testList(

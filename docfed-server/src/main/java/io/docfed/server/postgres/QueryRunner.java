@@ -147,8 +147,8 @@ final class QueryRunner {
 
   /**
    * The engine infers the types that are null. It does so for an array too, unless its elements are
-   * times, whose values do not show whether they have a zone, or floating-point numbers, which make
-   * the comparison inexact.
+   * times, whose values do not show whether they have a zone, or numbers, which may not fit the
+   * other operand's type.
    */
   private static List<@Nullable DataType> convertDeclaredTypes(
       List<@Nullable PostgresType> declared) {
@@ -158,7 +158,7 @@ final class QueryRunner {
         types.add(type == null ? null : type.getDataType());
       } else {
         DataType element = type.getDataType();
-        types.add(isTime(element) || element.isFloatingPoint() ? DataType.arrayOf(element) : null);
+        types.add(isTime(element) || element.isNumeric() ? DataType.arrayOf(element) : null);
       }
     }
     return types;
@@ -178,7 +178,7 @@ final class QueryRunner {
       DataType scalarType = type.kind() == DataType.Kind.ARRAY ? type.elementType() : type;
       if (types.get(i) == null
           && !scalarType.isText()
-          && (type.equals(scalarType) || isTime(scalarType))) {
+          && (type.equals(scalarType) || isTime(scalarType) || scalarType.isNumeric())) {
         types.set(i, type);
         isChanged = true;
       }
