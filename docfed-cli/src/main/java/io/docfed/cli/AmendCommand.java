@@ -179,6 +179,8 @@ final class AmendCommand implements Callable<Integer> {
     } catch (JsonProcessingException e) {
       throw new CommandException(
           "invalid JSON at " + e.getLocation().offsetDescription() + ": " + e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw new CommandException("invalid JSON: " + e.getMessage());
     }
   }
 }

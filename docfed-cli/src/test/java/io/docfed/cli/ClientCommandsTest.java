@@ -149,6 +149,19 @@ class ClientCommandsTest {
   }
 
   @Test
+  void amendRefusesANumberThatIsOutOfRange() throws IOException {
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, StandardCharsets.UTF_8));
+    try {
+      assertThat(runCommand("amend", "{\"id\": 1e99999999999}")).isEqualTo(1);
+    } finally {
+      System.setErr(standardError);
+    }
+    assertThat(output.toString(StandardCharsets.UTF_8)).contains("invalid JSON", "1e99999999999");
+  }
+
+  @Test
   void tpchRunFailsIfTheOrderCountIsNotThatOfTheScaleFactor() throws IOException {
     responses.add(new Response(200, "{\"rows\": [{\"count\": 30000}]}"));
 

@@ -289,6 +289,11 @@ final class ServiceClient implements AutoCloseable {
     } catch (JacksonException e) {
       throw createResponseError(
           url, pathTemplate, path -> "the response to GET " + path + " is not valid JSON");
+    } catch (NumberFormatException e) {
+      throw createResponseError(
+          url,
+          pathTemplate,
+          path -> "the response to GET " + path + " has a number that is out of range");
     } catch (IOException e) {
       throw createResponseError(
           url, pathTemplate, path -> "the response to GET " + path + " is not valid text");

@@ -164,6 +164,7 @@ class HttpStoreTest extends LicencesFixture {
       429 | []                                                    | OVERLOADED         | answered 429
       404 | []                                                    | SOURCE_ERROR       | answered 404 to GET /licences
       200 | <html>                                                | SOURCE_ERROR       | is not valid JSON
+      200 | [1e99999999999]                                       | SOURCE_ERROR       | a number that is out of range
       200 | {"error": "busy"}                                     | SOURCE_ERROR       | has no array of objects
       200 | [{"id": "a", "number": 1, "status": "X"}]             | SOURCE_ERROR       | source tested, field licences.status
       200 | [{"id": "a", "number": 1, "status": "V", "fee": 1.005}] | SOURCE_ERROR     | field licences.fee
