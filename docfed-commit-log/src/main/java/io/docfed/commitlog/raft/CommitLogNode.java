@@ -12,6 +12,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
@@ -36,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,7 @@ public final class CommitLogNode implements AutoCloseable {
       "Free disk space, or empty the directory if it is corrupt, and start the node again";
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
   private static final int EVENT_LOOP_COUNT = 2;
   private static final long BACKOFF_SAMPLE_MILLIS = 200;
 
@@ -67,6 +71,7 @@ public final class CommitLogNode implements AutoCloseable {
   private final NodeImpl node;
   private final MemberDisks disks;
   private final LogMember member;
+  private volatile @Nullable SnapshotCopyMonitor copyMonitor;
   private volatile boolean isRaftStarted;
   private volatile boolean closing;
 
@@ -154,16 +159,15 @@ public final class CommitLogNode implements AutoCloseable {
               member::logDiskStall, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
       Routes routes = new Routes();
       member.addRoutes(routes);
-      network.addRoutes(
-          routes,
-          node,
+      SnapshotCopyMonitor monitor =
           new SnapshotCopyMonitor(
               disks::readOwnFreeBytes,
-              () ->
-                  Math.max(
-                      storage.getLastLogIndex(),
-                      stateMachine.getArchive().getState().getAppliedIndex()),
-              this::stop));
+              storage::getLastLogIndex,
+              () -> stateMachine.getArchive().getState().getAppliedIndex(),
+              () -> peers.values().stream().allMatch(CommitLogNode::isResponsive),
+              this::stop);
+      copyMonitor = monitor;
+      network.addRoutes(routes, node, monitor);
       routes.addStream(
           Methods.BACKUP,
           call ->
@@ -252,6 +256,15 @@ public final class CommitLogNode implements AutoCloseable {
     }
   }
 
+  private static boolean isResponsive(Peer peer) {
+    try {
+      var _ = LogNodeStatus.fetch(peer, Deadline.after(STATUS_TIMEOUT));
+      return true;
+    } catch (DocfedException _) {
+      return false;
+    }
+  }
+
   private void stopAsForeign(Set<String> memberNames) {
     stop(
         new IOException(
@@ -261,6 +274,13 @@ public final class CommitLogNode implements AutoCloseable {
   }
 
   private void stopOnFailure(Throwable cause) {
+    SnapshotCopyMonitor monitor = copyMonitor;
+    if (monitor != null && monitor.isCopyLowOnSpace()) {
+      IOException error = new SnapshotCopyMonitor.NoRoomException();
+      error.initCause(cause);
+      stop(error);
+      return;
+    }
     stop(
         new IOException(
             "the commit log's storage in %s failed: %s. %s"

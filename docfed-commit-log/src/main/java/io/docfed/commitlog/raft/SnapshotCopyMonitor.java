@@ -3,18 +3,39 @@ package io.docfed.commitlog.raft;
 import java.io.IOException;
 import java.io.Serial;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Detects that the copy of a leader's snapshot does not fit beside the data that it replaces.
  *
- * @param lastIndexSupplier returns the last Raft index that the member's log or archive holds
+ * <p>An emptied member needs an answer from every other one. While one is unreachable, the copy
+ * therefore continues until it fails: if it fits, this member completes the majority.
  */
-record SnapshotCopyMonitor(
-    LongSupplier freeBytesSupplier,
-    LongSupplier lastIndexSupplier,
-    Consumer<NoRoomException> failureListener) {
+final class SnapshotCopyMonitor {
+  private final LongSupplier freeBytesSupplier;
+  private final LongSupplier lastLogIndexSupplier;
+  private final LongSupplier appliedIndexSupplier;
+  private final BooleanSupplier reachabilitySupplier;
+  private final Consumer<NoRoomException> failureListener;
+
+  /** The last snapshot whose copy has nearly filled the disk, or 0. */
+  private volatile long lowSpaceSnapshotIndex;
+
+  /** The reachabilitySupplier returns whether every other member answers, and may block. */
+  SnapshotCopyMonitor(
+      LongSupplier freeBytesSupplier,
+      LongSupplier lastLogIndexSupplier,
+      LongSupplier appliedIndexSupplier,
+      BooleanSupplier reachabilitySupplier,
+      Consumer<NoRoomException> failureListener) {
+    this.freeBytesSupplier = freeBytesSupplier;
+    this.lastLogIndexSupplier = lastLogIndexSupplier;
+    this.appliedIndexSupplier = appliedIndexSupplier;
+    this.reachabilitySupplier = reachabilitySupplier;
+    this.failureListener = failureListener;
+  }
 
   /** The member can catch up only after its outdated data has been deleted. */
   static final class NoRoomException extends IOException {
@@ -39,13 +60,22 @@ record SnapshotCopyMonitor(
     return thread::interrupt;
   }
 
+  /** Returns whether a snapshot has nearly filled the disk, and is still needed. Never blocks. */
+  boolean isCopyLowOnSpace() {
+    return appliedIndexSupplier.getAsLong() < lowSpaceSnapshotIndex;
+  }
+
   private void checkFreeSpace(long snapshotIndex) {
     if (freeBytesSupplier.getAsLong() >= CompactionThrottle.MIN_FREE_BYTES) {
       return;
     }
-    long lastIndex = lastIndexSupplier.getAsLong();
+    long lastIndex = Math.max(lastLogIndexSupplier.getAsLong(), appliedIndexSupplier.getAsLong());
     if (lastIndex > 0 && lastIndex < snapshotIndex) {
-      failureListener.accept(new NoRoomException());
+      lowSpaceSnapshotIndex = snapshotIndex;
+      // The snapshot can be loaded while the other members answer.
+      if (reachabilitySupplier.getAsBoolean() && isCopyLowOnSpace()) {
+        failureListener.accept(new NoRoomException());
+      }
     }
   }
 }
