@@ -50,6 +50,9 @@ final class SpaceReclaimer implements Runnable {
   /** The chunks that are no longer in the Raft log. */
   private Set<DeletedChunks> truncatedChunks = Set.of();
 
+  /** A snapshot is deferred only once, so that continual deletions cannot prevent it. */
+  private boolean wasSnapshotDeferred;
+
   SpaceReclaimer(
       NodeImpl node,
       RocksKeyValueStore store,
@@ -99,9 +102,10 @@ final class SpaceReclaimer implements Runnable {
     // JRaft deletes the entries that a snapshot covers only at the next request for one.
     if (!deleted.equals(truncatedChunks)
         && hasRoomInLevelZero()
-        && trySaveSnapshot()
-        && trySaveSnapshot()) {
+        && trySaveSnapshot(deleted)
+        && trySaveSnapshot(deleted)) {
       truncatedChunks = deleted;
+      wasSnapshotDeferred = false;
     }
   }
 
@@ -162,8 +166,13 @@ final class SpaceReclaimer implements Runnable {
     return true;
   }
 
-  private boolean trySaveSnapshot() throws InterruptedException {
+  private boolean trySaveSnapshot(Set<DeletedChunks> deleted) throws InterruptedException {
     if (!waitForMembers()) {
+      return false;
+    }
+    // The snapshot would link the files of chunks that were deleted during this pass.
+    if (!wasSnapshotDeferred && !deleted.equals(stateMachine.getArchive().listDeletedChunks())) {
+      wasSnapshotDeferred = true;
       return false;
     }
     BlockingQueue<Status> result = new LinkedBlockingQueue<>();
