@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -17,6 +18,7 @@ import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * or answers. Used by one thread, except for {@link #checkStoredMapping}.
  */
 final class DefinitionCheck {
+  private static final Duration MIN_RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Limits the share of the time in which a refused node scans the owner's database. */
+  private static final int RETRY_INTERVAL_FACTOR = 4;
+
   private final Federation federation;
   private final Shard shard;
   private final CommitLog log;
@@ -37,6 +44,9 @@ final class DefinitionCheck {
   private @Nullable Map<String, Object> comparedMapping;
 
   private @Nullable ConfigException mappingError;
+
+  /** When mappingError expires, because the owner may have restored or corrected the database. */
+  private Deadline mappingErrorExpiry = Deadline.createUnlimited();
 
   /** A forced return to the recorded mapping changes only this, and outdates the result too. */
   private long comparedForcedSnapshot;
@@ -179,12 +189,17 @@ final class DefinitionCheck {
     }
     long forcedSnapshot = findForcedSnapshot(shard.source(), metadata);
     if (!recorded.getMappingOptions().equals(comparedMapping)
-        || forcedSnapshot != comparedForcedSnapshot) {
-      mappingError = null;
+        || forcedSnapshot != comparedForcedSnapshot
+        || (mappingError != null && mappingErrorExpiry.isExpired())) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
       try {
         compareMappings(recorded, metadata, deadline);
+        mappingError = null;
       } catch (ConfigException e) {
         mappingError = e;
+        mappingErrorExpiry =
+            Deadline.after(
+                MIN_RETRY_INTERVAL.plus(stopwatch.elapsed().multipliedBy(RETRY_INTERVAL_FACTOR)));
       }
       comparedMapping = recorded.getMappingOptions();
       comparedForcedSnapshot = forcedSnapshot;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,14 +199,14 @@ public final class MappingChange {
 
   /** Returns the recorded definition's shard, with the edited options for the connection. */
   public Shard createRecordedShard() {
-    return createShard(recorded.getMappingOptions());
+    return createShard(recorded, recorded.getMappingOptions());
   }
 
-  private Shard createShard(Map<String, Object> mappingOptions) {
+  private Shard createShard(SourceDefinition definition, Map<String, Object> mappingOptions) {
     Map<String, Object> options = new HashMap<>(shard.source().store().options());
     options.keySet().removeAll(SourceDefinition.MAPPING_OPTIONS);
     options.putAll(mappingOptions);
-    return new Shard(shard.index(), recorded.withOptions(options).source(), shard.number());
+    return new Shard(shard.index(), definition.withOptions(options).source(), shard.number());
   }
 
   /**
@@ -214,17 +215,42 @@ public final class MappingChange {
    * @param keepsFields whether the edit has every field with which the store was last opened
    */
   private @Nullable String compareDatabases(boolean keepsFields) {
-    StoreProvider provider = StoreProvider.forSource(shard.source());
     Store before = openRecordedStore();
-    if (before == null) {
-      // The owner has renamed a column, and the store verifies its fields' checksum after such DDL.
-      if (!keepsFields) {
-        return "a column that no longer exists";
-      }
-      return hasTimeZone() && !hasSameOption("time_zone") ? "time_zone together with a name" : null;
+    if (before != null) {
+      return compareRows(() -> before);
     }
-    try (before;
-        Store after = provider.openReadOnly(schema, shard)) {
+    // The owner has renamed a column, and the store verifies its fields' checksum after such DDL.
+    if (!keepsFields) {
+      return "a column that no longer exists";
+    }
+    if (hasTimeZone() && !hasSameOption("time_zone")) {
+      return "time_zone together with a name";
+    }
+    // That checksum has no constants.
+    SourceDefinition edited = SourceDefinition.of(schema, shard.source());
+    List<Field> fields = listReplacedConstants(recorded, edited);
+    return fields.isEmpty() ? null : compareRows(() -> openWithRecordedEntries(edited, fields));
+  }
+
+  /** Opens the database with the edited mapping, and the recorded entries of the given fields. */
+  private Store openWithRecordedEntries(SourceDefinition edited, List<Field> fields) {
+    Map<String, Object> options = edited.getMappingOptions();
+    for (Field field : fields) {
+      List<String> path =
+          List.of(
+              "mapping",
+              recorded.schema().getFragment(field.fragmentIndex()).name(),
+              "fields",
+              field.name());
+      options = replaceOption(options, path, findOption(recorded.getMappingOptions(), path));
+    }
+    return StoreProvider.forSource(shard.source())
+        .openReadOnly(schema, createShard(edited, options));
+  }
+
+  private @Nullable String compareRows(Supplier<Store> recordedStoreOpener) {
+    try (Store before = recordedStoreOpener.get();
+        Store after = StoreProvider.forSource(shard.source()).openReadOnly(schema, shard)) {
       for (FragmentView view : recorded.source().views()) {
         if (!new RowComparison(deadline).hasSameRows(before, after, view)) {
           return "the rows of " + view.fragment();
@@ -263,26 +289,41 @@ public final class MappingChange {
   }
 
   private @Nullable Store tryOpenRecordedStore(Map<String, String> tableNamesByFragment) {
-    Map<String, Object> options = new HashMap<>(recorded.getMappingOptions());
-    tableNamesByFragment.forEach(
-        (fragmentName, tableName) -> {
-          Map<Object, Object> mapping = copyMap(options.get("mapping"));
-          Map<Object, Object> entry = copyMap(mapping.get(fragmentName));
-          entry.put("name", tableName);
-          mapping.put(fragmentName, entry);
-          options.put("mapping", mapping);
-        });
+    Map<String, Object> options = recorded.getMappingOptions();
+    for (Map.Entry<String, String> entry : tableNamesByFragment.entrySet()) {
+      options =
+          replaceOption(options, List.of("mapping", entry.getKey(), "name"), entry.getValue());
+    }
     try {
       return StoreProvider.forSource(shard.source())
-          .openReadOnly(recorded.schema(), createShard(options));
+          .openReadOnly(recorded.schema(), createShard(recorded, options));
     } catch (DocfedException e) {
       throwIfUnreachable(e);
       return null;
     }
   }
 
-  private static Map<Object, Object> copyMap(@Nullable Object option) {
-    return option instanceof Map<?, ?> map ? new HashMap<>(map) : new HashMap<>();
+  /** Returns a copy of the nested maps of options that has value at path. */
+  private static Map<String, Object> replaceOption(
+      @Nullable Object options, List<String> path, @Nullable Object value) {
+    Map<String, Object> copy = new HashMap<>();
+    if (options instanceof Map<?, ?> map) {
+      map.forEach((key, option) -> copy.put(key.toString(), option));
+    }
+    List<String> remainingPath = path.subList(1, path.size());
+    copy.compute(
+        path.getFirst(),
+        (_, option) ->
+            remainingPath.isEmpty() ? value : replaceOption(option, remainingPath, value));
+    return copy;
+  }
+
+  private static @Nullable Object findOption(Map<String, Object> options, List<String> path) {
+    Object option = options;
+    for (String key : path) {
+      option = option instanceof Map<?, ?> map ? map.get(key) : null;
+    }
+    return option;
   }
 
   private static void throwIfUnreachable(DocfedException failure) {
