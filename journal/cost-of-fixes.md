@@ -10,7 +10,7 @@ The builds ran alternately, three times each, with new data and processes, each 
 
 | build | search p50 | search p99 | CPU a search | amendment p50 | amendment p99 |
 |---|---|---|---|---|---|
-| 77807e3b | 2.53, 2.52, 2.47 | 7.26, 7.34, 7.43 | 2.66, 2.71, 2.72 | 6.41, 6.45, 6.25 | 13.1, 13.5, 13.0 |
-| c8e00b54 | 2.50, 2.53, 2.67 | 7.35, 7.50, 8.14 | 2.74, 2.79, 2.95 | 7.59, 7.75, 8.15 | 15.8, 16.6, 16.3 |
+| 77807e3b | 2.28, 2.47, 2.45 | 6.59, 7.26, 7.22 | 2.67, 2.63, 2.63 | 6.06, 6.23, 6.23 | 12.5, 12.7, 13.1 |
+| a7655d26 | 2.48, 2.47, 2.53 | 7.08, 8.63, 7.80 | 2.68, 2.67, 2.78 | 7.54, 7.64, 7.70 | 15.1, 16.0, 15.9 |
 
-By the medians, a search takes 3% more CPU, most of it at the sources, and an amendment takes 1.3 ms longer. The likely causes are the restored block verification and the sync of an amendment's audit outcome, but they were not measured one by one.
+By the medians, a search takes 2% more CPU, most of it at the sources, and an amendment takes 1.4 ms longer. The likely causes are the restored block verification and the sync of an amendment's audit outcome, but they were not measured one by one. The second run of a7655d26 had a search p99.9 of 81 ms, against 10 to 11 ms in the other five. Its cause is unknown.
