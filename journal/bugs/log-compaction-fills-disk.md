@@ -44,7 +44,7 @@ A wrong guess: that manual compactions stop as late, and need a cancellation fla
 
 A suspension also cancels the reclaimer's compaction. A first version retried that in the next pass, when a new snapshot already linked the old files, and `deletedChunksReleaseTheirDiskSpaceOnEveryMember` failed intermittently. The retry now precedes the snapshot.
 
-That test still failed in one of five runs, with a small archive and a large snapshot. The explanation is from the code: a follower applies another deletion during a pass, whose snapshot then includes the last entry but links uncompacted files. Such a pass now defers its snapshot to the next one. A deletion that is applied between this check and the snapshot still keeps its space until a later snapshot.
+That test still failed in one of five runs, with a small archive and a large snapshot. The explanation is from the code: a follower applies another deletion during a pass, whose snapshot then includes the last entry but links uncompacted files. [A later fix](snapshot-keeps-deleted-chunks.md) replaces such a snapshot.
 
 **Test.** `DiskSpaceTest.noCompactionStartsThatCouldFillTheDiskBeforeItsAbort` and `RaftLogTruncationTest`, both seen to fail without their part of the fix.
 

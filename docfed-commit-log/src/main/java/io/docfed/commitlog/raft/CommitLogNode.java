@@ -174,7 +174,8 @@ public final class CommitLogNode implements AutoCloseable {
               CommitLogBackup.sendArchive(
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       closers.push(transport.listen(topology.getNode(nodeName), routes)::close);
-      SpaceReclaimer reclaimer = new SpaceReclaimer(node, store, stateMachine, disks, member);
+      SpaceReclaimer reclaimer =
+          new SpaceReclaimer(node, store, stateMachine, disks, member, peers);
       closers.push(
           Thread.ofPlatform().daemon().name("space-reclaimer").start(reclaimer)::interrupt);
       Thread recovery =

@@ -31,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +78,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   private final long snapshotIntervalBytes;
   private final DiskMonitor monitor;
   private final NodeCallbacks owner;
+  private final AtomicLong snapshotCount = new AtomicLong();
   private long bytesSinceSnapshot;
   private boolean hasFollowedLeader;
   private volatile @Nullable Leadership leadership;
@@ -110,6 +112,11 @@ final class RaftStateMachine extends StateMachineAdapter {
   /** Returns the last entry of the last snapshot loaded, after which the Raft log may be empty. */
   RecoveryGate.LogEnd getSnapshotEnd() {
     return snapshotEnd;
+  }
+
+  /** Returns how many snapshots this node has begun to save since its start. */
+  long getSnapshotCount() {
+    return snapshotCount.get();
   }
 
   @Override
@@ -154,6 +161,7 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    snapshotCount.incrementAndGet();
     // A checkpoint that includes later entries is equally valid, so applying need not wait for the
     // flush.
     Thread.ofPlatform()

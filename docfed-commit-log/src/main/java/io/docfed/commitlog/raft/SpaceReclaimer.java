@@ -2,11 +2,18 @@ package io.docfed.commitlog.raft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.collect.Sets;
+import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.DeletedChunks;
 import io.docfed.model.Deadline;
+import io.docfed.rpc.Lane;
+import io.docfed.rpc.Peer;
 import io.docfed.storage.RocksKeyValueStore;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -40,6 +47,7 @@ final class SpaceReclaimer implements Runnable {
   private final RaftStateMachine stateMachine;
   private final MemberDisks disks;
   private final LogMember member;
+  private final Map<String, Peer> peers;
 
   /** The chunks that are no longer in the archive's files. */
   private Set<DeletedChunks> compactedChunks = Set.of();
@@ -50,20 +58,22 @@ final class SpaceReclaimer implements Runnable {
   /** The chunks that are no longer in the Raft log. */
   private Set<DeletedChunks> truncatedChunks = Set.of();
 
-  /** A snapshot is deferred only once, so that continual deletions cannot prevent it. */
-  private boolean wasSnapshotDeferred;
+  /** The count of snapshots that began before the last compaction ended, or -1 without one. */
+  private long staleSnapshotCount = -1;
 
   SpaceReclaimer(
       NodeImpl node,
       RocksKeyValueStore store,
       RaftStateMachine stateMachine,
       MemberDisks disks,
-      LogMember member) {
+      LogMember member,
+      Map<String, Peer> peers) {
     this.node = node;
     this.store = store;
     this.stateMachine = stateMachine;
     this.disks = disks;
     this.member = member;
+    this.peers = peers;
   }
 
   /** Runs until the thread is interrupted. */
@@ -98,14 +108,35 @@ final class SpaceReclaimer implements Runnable {
       compactedChunks = deleted;
       // The current snapshot links the files that the compaction has replaced.
       truncatedChunks = Set.of();
+      staleSnapshotCount = stateMachine.getSnapshotCount();
     }
     // JRaft deletes the entries that a snapshot covers only at the next request for one.
     if (!deleted.equals(truncatedChunks)
         && hasRoomInLevelZero()
-        && trySaveSnapshot(deleted)
-        && trySaveSnapshot(deleted)) {
-      truncatedChunks = deleted;
-      wasSnapshotDeferred = false;
+        && trySaveSnapshot()
+        && trySaveSnapshot()) {
+      if (stateMachine.getSnapshotCount() > staleSnapshotCount) {
+        truncatedChunks = deleted;
+      } else {
+        // JRaft reports success without saving if its snapshot already ends at the last entry.
+        proposeNoOpEntry();
+      }
+    }
+  }
+
+  private void proposeNoOpEntry() {
+    byte[] command = new Command.DiscardChunks(List.of()).encode();
+    RaftStateMachine.Leadership leadership = stateMachine.getLeadership();
+    if (leadership != null) {
+      node.apply(
+          leadership.createTask(stateMachine.getArchive().getLastCommit(null), command, null));
+      return;
+    }
+    PeerId leaderId = node.getLeaderId();
+    Peer leader = leaderId == null ? null : peers.get(leaderId.getIp());
+    if (leader != null) {
+      var _ =
+          leader.call(Lane.INTERACTIVE, Methods.PROPOSE, command, Deadline.after(MEMBER_TIMEOUT));
     }
   }
 
@@ -166,13 +197,8 @@ final class SpaceReclaimer implements Runnable {
     return true;
   }
 
-  private boolean trySaveSnapshot(Set<DeletedChunks> deleted) throws InterruptedException {
+  private boolean trySaveSnapshot() throws InterruptedException {
     if (!waitForMembers()) {
-      return false;
-    }
-    // The snapshot would link the files of chunks that were deleted during this pass.
-    if (!wasSnapshotDeferred && !deleted.equals(stateMachine.getArchive().listDeletedChunks())) {
-      wasSnapshotDeferred = true;
       return false;
     }
     BlockingQueue<Status> result = new LinkedBlockingQueue<>();

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose disks have little free space. */
 @Timeout(300)
@@ -86,6 +88,29 @@ class DiskSpaceTest {
     cluster.eraseNode(0);
     cluster.startAll();
     assertThat(log.readImportChunk(keptId, NO_DEADLINE)).isEqualTo(chunk);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void snapshotOfTheLastEntryIsReplacedAfterACompaction(boolean isLeader) {
+    log.uploadImportChunk(new ImportChunkId("kept", "east", 0), chunk, NO_DEADLINE);
+    var _ = log.commitImport("kept", 0, Map.of(), _ -> false, NO_DEADLINE);
+    for (int index = 0; index < 8; index++) {
+      log.uploadImportChunk(new ImportChunkId("refused", "east", index), chunk, NO_DEADLINE);
+    }
+    int memberIndex = (cluster.waitForLeader() + (isLeader ? 0 : 1)) % MEMBER_COUNT;
+    File snapshots = cluster.getDirectory(memberIndex).resolve("raft-snapshot").toFile();
+    // No compaction fits. The first deletion flushes the chunks, and each causes a snapshot.
+    setFreeMebibytes(memberIndex, 1);
+    for (String importId : List.of("empty", "refused")) {
+      long previousIndex = readSnapshotIndex(snapshots);
+      assertThat(log.abandonImport(importId, NO_DEADLINE)).isZero();
+      waitUntil(() -> readSnapshotIndex(snapshots) > previousIndex);
+    }
+
+    setFreeMebibytes(memberIndex, 50);
+
+    waitUntil(() -> sumFileBytes(snapshots) < 4 * MEBIBYTE);
   }
 
   @Test
@@ -257,6 +282,14 @@ class DiskSpaceTest {
     // Above the reclaimer's limit, so only an automatic compaction can merge the files.
     setFreeMebibytes(0, 4096);
     waitUntil(() -> countTableFiles(archive) < 4);
+  }
+
+  /** Returns the last Raft index of the newest snapshot in directory, or 0. */
+  private static long readSnapshotIndex(File directory) {
+    return Arrays.stream(requireNonNull(directory.list((_, name) -> name.startsWith("snapshot_"))))
+        .mapToLong(name -> Long.parseLong(name.substring("snapshot_".length())))
+        .max()
+        .orElse(0);
   }
 
   private static int countTableFiles(File directory) {
