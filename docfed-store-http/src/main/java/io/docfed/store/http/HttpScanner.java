@@ -106,7 +106,7 @@ final class HttpScanner implements RowScanner {
       rowCounter.accept(-reader.getRowCount());
     }
     throw client.createError(
-        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total; check the paging options, and that the service's order is stable. Pages of one record need paging.monotonic, and cursors that cannot be read twice need paging.stable_cursor"
+        "in %d attempts, the pages of %s shifted, repeated a row or differed from paging.total, or a single-use cursor lost a response; check the paging options, and that the service's order is stable. Pages of one record need paging.monotonic, and cursors that cannot be read twice need paging.stable_cursor"
             .formatted(MAX_READ_COUNT, fragment));
   }
 

@@ -85,7 +85,8 @@ final class PageReader {
   @Nullable Map<RowKey, ScannedRow> readRows() {
     URI url = paging.createUrl(client, planned.request(), 0);
     ServiceClient.Page response =
-        client.fetchPage(url, endpoint.getPathTemplate(), endpoint.isNotFoundEmpty(), deadline);
+        client.fetchPage(
+            url, endpoint.getPathTemplate(), endpoint.isNotFoundEmpty(), null, deadline);
     if (response == null) {
       return rows;
     }
@@ -175,7 +176,10 @@ final class PageReader {
         continue;
       }
       visitedUrls.add(url);
-      Page page = fetchPage(url);
+      Page page = paging.hasStableCursor() ? tryFetchCursorPage(url) : fetchPage(url);
+      if (page == null) {
+        return false;
+      }
       if (overlapping != null && (hasOverlapped || revealsShift(overlapping, page))) {
         return false;
       }
@@ -194,6 +198,26 @@ final class PageReader {
     // The last page's second read reveals a deletion that an insertion has undone since.
     return !hasBoundary
         || (isUnchanged(previous) && Comparators.isInOrder(totalCounts, Comparator.naturalOrder()));
+  }
+
+  /**
+   * Returns null if a retry may have skipped a page. A service may answer a used cursor with the
+   * next page, an empty one or an error. It does none of these if it returns the same records
+   * twice.
+   */
+  private @Nullable Page tryFetchCursorPage(URI url) {
+    TransmissionCounter transmissions = new TransmissionCounter();
+    try {
+      Page page = fetchPage(url, transmissions);
+      return !transmissions.isRepeated() || (!page.entries().isEmpty() && isUnchanged(page))
+          ? page
+          : null;
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR || !transmissions.isRepeated()) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Returns null if the URL holds no offset, or the service accepts only its own positions. */
@@ -234,8 +258,13 @@ final class PageReader {
   }
 
   private Page fetchPage(URI url) {
+    return fetchPage(url, null);
+  }
+
+  private Page fetchPage(URI url, @Nullable TransmissionCounter transmissions) {
     return parsePage(
-        Objects.requireNonNull(client.fetchPage(url, endpoint.getPathTemplate(), false, deadline)));
+        Objects.requireNonNull(
+            client.fetchPage(url, endpoint.getPathTemplate(), false, transmissions, deadline)));
   }
 
   private Page parsePage(ServiceClient.Page response) {

@@ -60,6 +60,7 @@ final class ServiceClient implements AutoCloseable {
   private static final Pattern UNESCAPED_CHARACTERS =
       Pattern.compile("[^\\w.~:/?#@!$&'()*+,;=%-]+|%(?!\\p{XDigit}{2})");
   private static final int NOT_FOUND = 404;
+  private static final int TOO_MANY_REQUESTS = 429;
   private static final int MAX_BODY_BYTES = 32 << 20;
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long SLOT_POLL_MILLIS = 50;
@@ -162,11 +163,16 @@ final class ServiceClient implements AutoCloseable {
    *
    * @param pathTemplate replaces the URL's path, which may hold an id, in the errors that clients
    *     get
+   * @param transmissions counts the request's transmissions in all attempts, unless it is null
    */
   @Nullable Page fetchPage(
-      URI url, String pathTemplate, boolean allowsNotFound, Deadline deadline) {
+      URI url,
+      String pathTemplate,
+      boolean allowsNotFound,
+      @Nullable TransmissionCounter transmissions,
+      Deadline deadline) {
     for (int attempt = 1; ; attempt++) {
-      Outcome outcome = send(url, deadline);
+      Outcome outcome = send(url, transmissions, deadline);
       HttpResponse<byte[]> response = outcome.response();
       int status = response == null ? 0 : response.statusCode();
       if (response != null) {
@@ -174,6 +180,9 @@ final class ServiceClient implements AutoCloseable {
           return status == NOT_FOUND && allowsNotFound
               ? null
               : parsePage(url, pathTemplate, response);
+        }
+        if (status == TOO_MANY_REQUESTS && transmissions != null) {
+          transmissions.recordRefusal();
         }
         response
             .headers()
@@ -225,12 +234,15 @@ final class ServiceClient implements AutoCloseable {
     client.shutdownNow();
   }
 
-  private Outcome send(URI url, Deadline deadline) {
+  private Outcome send(URI url, @Nullable TransmissionCounter transmissions, Deadline deadline) {
     acquireSlot(deadline);
     try {
       schedule.awaitSlot(deadline);
       HttpRequest.Builder request = HttpRequest.newBuilder(url);
       headers.forEach(request::header);
+      if (transmissions != null) {
+        request.method("GET", transmissions);
+      }
       AtomicBoolean hasHeaders = new AtomicBoolean();
       CompletableFuture<HttpResponse<byte[]>> exchange =
           client.sendAsync(
