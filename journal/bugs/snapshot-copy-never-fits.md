@@ -14,4 +14,4 @@ In the tester's case, the member was ready after 271 s on a loaded machine, and 
 
 **Test.** `DiskSpaceTest.memberDeletesItsOutdatedDataIfTheSnapshotDoesNotFit`, seen to fail with the monitor disabled, and `startCompletesAnInterruptedDeletionOfOutdatedData`.
 
-**Cost.** The first, partial copy is wasted, because the leader's request does not state the snapshot's size. After the deletion, the member again needs an answer from both others.
+**Cost.** The first, partial copy is wasted, because the leader's request does not state the snapshot's size. After the deletion, the member again needed an answer from both others, until [a later fix](snapshot-deletion-forgets-answers.md).

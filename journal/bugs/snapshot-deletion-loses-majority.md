@@ -14,4 +14,4 @@ In two runs of that case, the member finished its copy and caught up. With a dis
 
 **Test.** `SnapshotCopyMonitorTest.copyContinuesWhileAnotherMemberIsUnreachable`, seen to fail with the condition disabled. Only the run above covers the deletion after a failed write.
 
-**Cost.** While a member is unreachable, a copy can fill the disk for a moment. A member that fails between its answer and the emptied member's restart, about a second later, still leaves the leader without a majority.
+**Cost.** While a member is unreachable, a copy can fill the disk for a moment. A member that fails between its answer and the emptied member's restart, about a second later, still left the leader without a majority, until [a later fix](snapshot-deletion-forgets-answers.md).

@@ -102,7 +102,9 @@ public final class RunningNode implements AutoCloseable {
         CommitLogSupervisor log =
             new CommitLogSupervisor(
                 path,
-                () -> CommitLogNode.start(config.getTopology(), node.getName(), credentials, path));
+                gate ->
+                    CommitLogNode.start(
+                        config.getTopology(), node.getName(), credentials, path, gate));
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {

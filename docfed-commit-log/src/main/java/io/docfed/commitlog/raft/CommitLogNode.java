@@ -69,6 +69,8 @@ public final class CommitLogNode implements AutoCloseable {
   private final CountDownLatch constructed = new CountDownLatch(1);
   private final RaftStorage storage = new RaftStorage(this::stopOnFailure);
   private final NodeImpl node;
+  private final RecoveryGate gate;
+  private final RaftStateMachine stateMachine;
   private final MemberDisks disks;
   private final LogMember member;
   private volatile @Nullable SnapshotCopyMonitor copyMonitor;
@@ -82,7 +84,19 @@ public final class CommitLogNode implements AutoCloseable {
   public static CommitLogNode start(
       Topology topology, String nodeName, Credentials credentials, Path directory)
       throws IOException {
-    return new CommitLogNode(topology, nodeName, credentials, directory, SNAPSHOT_INTERVAL_BYTES);
+    return start(topology, nodeName, credentials, directory, new RecoveryGate());
+  }
+
+  /** Starts a node with the gate that a {@link CommitLogSupervisor} provides. */
+  public static CommitLogNode start(
+      Topology topology,
+      String nodeName,
+      Credentials credentials,
+      Path directory,
+      RecoveryGate gate)
+      throws IOException {
+    return new CommitLogNode(
+        topology, nodeName, credentials, directory, gate, SNAPSHOT_INTERVAL_BYTES);
   }
 
   CommitLogNode(
@@ -90,9 +104,11 @@ public final class CommitLogNode implements AutoCloseable {
       String nodeName,
       Credentials credentials,
       Path directory,
+      RecoveryGate gate,
       long snapshotIntervalBytes)
       throws IOException {
     this.directory = directory;
+    this.gate = gate;
     List<String> memberNames =
         topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(Topology.Node::name).toList();
     checkArgument(memberNames.contains(nodeName), "%s is not a commit-log node", nodeName);
@@ -115,7 +131,6 @@ public final class CommitLogNode implements AutoCloseable {
       closers.push(
           Thread.ofPlatform().daemon().name("compaction-throttle").start(throttle)::interrupt);
 
-      RecoveryGate gate = new RecoveryGate();
       RaftNetwork network =
           new RaftNetwork(
               peers,
@@ -123,7 +138,7 @@ public final class CommitLogNode implements AutoCloseable {
               storage.getDiskMonitor(),
               storage.getElectionHold(),
               this::verifySnapshot);
-      RaftStateMachine stateMachine =
+      stateMachine =
           new RaftStateMachine(
               store, snapshotIntervalBytes, storage.getDiskMonitor(), createOwner(network));
       MemberOptions options = new MemberOptions(memberNames, directory, network);
@@ -208,6 +223,12 @@ public final class CommitLogNode implements AutoCloseable {
   /** Returns a future that completes once a full or corrupt disk has stopped the node. */
   public CompletableFuture<IOException> getFailure() {
     return failure;
+  }
+
+  /** Returns the gate for the node that replaces this one. Call it after {@link #close}. */
+  RecoveryGate createSuccessorGate() {
+    return gate.createSuccessor(
+        storage.getTerm(), storage.getMaxAppendedEnd().max(stateMachine.getSnapshotEnd()));
   }
 
   @VisibleForTesting

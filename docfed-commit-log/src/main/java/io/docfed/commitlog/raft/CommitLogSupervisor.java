@@ -15,7 +15,7 @@ public final class CommitLogSupervisor implements AutoCloseable {
 
   /** Starts the node in its directory. */
   public interface NodeStarter {
-    CommitLogNode startNode() throws IOException;
+    CommitLogNode startNode(RecoveryGate gate) throws IOException;
   }
 
   private final Path directory;
@@ -27,7 +27,7 @@ public final class CommitLogSupervisor implements AutoCloseable {
   public CommitLogSupervisor(Path directory, NodeStarter starter) throws IOException {
     this.directory = directory;
     this.starter = starter;
-    node = starter.startNode();
+    node = starter.startNode(new RecoveryGate());
     superviseNode();
   }
 
@@ -59,7 +59,7 @@ public final class CommitLogSupervisor implements AutoCloseable {
       node.close();
       LOG.warn("Deleting the outdated data in {}, and starting again", directory);
       LogDirectory.deleteData(directory);
-      node = starter.startNode();
+      node = starter.startNode(node.createSuccessorGate());
       superviseNode();
     } catch (IOException | RuntimeException e) {
       failure.complete(new IOException(cause.getMessage() + ", and " + e.getMessage(), e));

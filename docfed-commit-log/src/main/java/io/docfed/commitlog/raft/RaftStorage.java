@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -37,6 +39,8 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
   private final Consumer<Throwable> failureListener;
   private final DiskMonitor monitor = new DiskMonitor(System::nanoTime);
   private final ElectionHold electionHold = new ElectionHold(System::nanoTime);
+  private final AtomicReference<RecoveryGate.LogEnd> maxAppendedEnd =
+      new AtomicReference<>(RecoveryGate.LogEnd.EMPTY);
   private volatile long term;
   private volatile boolean isLogOpen;
   private @Nullable LogStorage log;
@@ -72,6 +76,11 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
           ErrorCode.COMMIT_LOG_UNAVAILABLE, "Raft entry " + index + " is being replaced");
     }
     return RecoveryGate.LogEnd.EMPTY;
+  }
+
+  /** Returns the greatest entry appended since the start, also after the log has been closed. */
+  RecoveryGate.LogEnd getMaxAppendedEnd() {
+    return requireNonNull(maxAppendedEnd.get());
   }
 
   /** Returns null if the entry is not on disk. */
@@ -125,6 +134,10 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
                 sizes.recordAppend(entry.getId().getIndex(), entry.getData().remaining());
               }
             }
+            LogId lastId = entries.getLast().getId();
+            maxAppendedEnd.accumulateAndGet(
+                new RecoveryGate.LogEnd(lastId.getTerm(), lastId.getIndex()),
+                RecoveryGate.LogEnd::max);
             monitor.beginAppend(entries.getFirst().getId().getIndex());
             try {
               return super.appendEntries(entries);

@@ -73,6 +73,20 @@ public final class RecoveryGate {
             : new Probe(previous.term(), Collections.min(List.of(previous.logEnd(), logEnd)));
   }
 
+  /**
+   * Returns the gate for a member that has stopped and deletes its data, given its last term and
+   * the greatest log end that it has held since its start. With this floor, they bound all that it
+   * has promised, so the result is open if this gate is.
+   */
+  RecoveryGate createSuccessor(long term, LogEnd maxLogEnd) {
+    RecoveryGate successor = new RecoveryGate();
+    Probe current = floor;
+    if (current != null) {
+      successor.acceptProbes(List.of(current, new Probe(term, maxLogEnd)));
+    }
+    return successor;
+  }
+
   /** Returns whether all other members have answered. */
   public boolean isOpen() {
     return floor != null;

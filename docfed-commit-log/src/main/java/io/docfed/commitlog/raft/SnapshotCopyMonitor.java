@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 /**
  * Detects that the copy of a leader's snapshot does not fit beside the data that it replaces.
  *
- * <p>An emptied member needs an answer from every other one. While one is unreachable, the copy
- * therefore continues until it fails: if it fits, this member completes the majority.
+ * <p>While another member is unreachable, the majority waits for this one. The copy then continues
+ * until it fails, because it may still fit.
  */
 final class SnapshotCopyMonitor {
   private final LongSupplier freeBytesSupplier;

@@ -156,8 +156,10 @@ class DiskSpaceTest {
     assertCompactionAwaitsFreeSpace(archive);
   }
 
-  @Test
-  void memberDeletesItsOutdatedDataIfTheSnapshotDoesNotFit() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberDeletesItsOutdatedDataIfTheSnapshotDoesNotFit(boolean stopsOtherFollower)
+      throws IOException {
     waitUntil(() -> cluster.getNode(2).getStatus().raftEntryCount() > 0);
     cluster.stopNode(2);
     // The Raft log is truncated at the second snapshot.
@@ -174,11 +176,14 @@ class DiskSpaceTest {
     cluster.stopNode(1);
     AtomicInteger startCount = new AtomicInteger();
     CommitLogSupervisor.NodeStarter starter =
-        () -> {
+        gate -> {
           if (startCount.incrementAndGet() > 1) {
             assertThat(cluster.getDirectory(2).resolve("archive")).doesNotExist();
+            if (stopsOtherFollower) {
+              cluster.stopNode(1 - cluster.waitForLeader());
+            }
           }
-          cluster.startNode(2);
+          cluster.startNode(2, gate);
           return cluster.getNode(2);
         };
 
@@ -188,6 +193,7 @@ class DiskSpaceTest {
       cluster.startNode(1);
 
       waitUntil(supervisor::isReady);
+      assertThat(TestAmendments.commitUpdate(log, "next", 1, "east")).isEqualTo(2);
       assertThat(startCount).hasValue(2);
       assertThat(supervisor.getFailure()).isNotDone();
     }

@@ -86,9 +86,18 @@ final class TestLogCluster implements AutoCloseable {
   }
 
   void startNode(int index) throws IOException {
+    startNode(index, new RecoveryGate());
+  }
+
+  void startNode(int index, RecoveryGate gate) throws IOException {
     nodes[index] =
         new CommitLogNode(
-            topology, "log-" + index, CREDENTIALS, getDirectory(index), snapshotIntervalBytes);
+            topology,
+            "log-" + index,
+            CREDENTIALS,
+            getDirectory(index),
+            gate,
+            snapshotIntervalBytes);
   }
 
   void startAll() throws IOException {
