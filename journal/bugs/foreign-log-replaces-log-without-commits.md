@@ -16,4 +16,4 @@ Rejected without building them: letting the compacted member exit as foreign, wh
 
 **Test.** The three `LogIntegrityTest.compacted...` tests, which failed without the fix.
 
-**Cost.** Two such old directories of the same cluster now need an operator. A format 1 directory that holds its cluster's first amendment, uncommitted, counts as foreign once the others have an id; it holds no committed data that they lack. A foreign directory that has no commit itself can still go undetected if it or the others have compacted their first command. That follows from the code, and was not run.
+**Cost.** Two such old directories of the same cluster now need an operator. A format 1 directory that holds its cluster's first amendment, uncommitted, counts as foreign once the others have an id; it holds no committed data that they lack. A foreign directory that has no commit itself still went undetected if it or the others had compacted their first command, until [a later fix](foreign-log-without-commits.md).

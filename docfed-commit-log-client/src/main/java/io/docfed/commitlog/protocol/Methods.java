@@ -23,6 +23,9 @@ public final class Methods {
   /** Nothing in, a member's free space and applied Raft index out. Any member answers. */
   public static final int DISK_REPORT = 7;
 
+  /** A Raft index in, that entry's term and hash out. Any member answers. */
+  public static final int ENTRY_DIGEST = 8;
+
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
@@ -76,6 +77,9 @@ final class LogMember {
         .addBlocking(
             Methods.DISK_REPORT,
             _ -> new DiskReport(disks.readOwnFreeBytes(), node.getLastAppliedLogIndex()).encode())
+        .addBlocking(
+            Methods.ENTRY_DIGEST,
+            call -> readEntryDigest(Longs.fromByteArray(call.getPayload())).encode())
         .addBlocking(Methods.STATUS, _ -> getStatus().encode());
   }
 
@@ -121,6 +125,10 @@ final class LogMember {
             RaftLogSummary.hashFirstCommand(storage),
             state.getAppliedIndex(),
             createProbe().logEnd()));
+  }
+
+  EntryDigest readEntryDigest(long index) {
+    return EntryDigest.of(storage.findEntry(index));
   }
 
   private static boolean isUnidentified(LogState state) {

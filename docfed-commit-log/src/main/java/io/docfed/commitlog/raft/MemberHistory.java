@@ -51,6 +51,21 @@ record MemberHistory(
     return position.number() > 0 && raftLog.firstCommandHash() == 0;
   }
 
+  /** Returns whether no id, first command or commit can be compared with the other's. */
+  boolean lacksCommonIdentifier(MemberHistory other) {
+    return !hasId()
+        && (raftLog.startsWithoutId() || raftLog.isCompacted())
+        && (raftLog.isCompacted() || other.raftLog.isCompacted())
+        && (position.number() == 0 || other.position.number() == 0);
+  }
+
+  /** Returns whether the other's snapshot could replace this history without any comparison. */
+  boolean precedesUnidentifiedSnapshot(MemberHistory other) {
+    return lacksCommonIdentifier(other)
+        && other.raftLog.isCompacted()
+        && raftLog.logEnd().index() < other.raftLog.appliedIndex();
+  }
+
   private boolean isEmpty() {
     return !hasJoined() && identity.origin() == 0 && position.number() == 0;
   }

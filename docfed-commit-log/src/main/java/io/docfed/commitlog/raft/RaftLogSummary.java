@@ -2,7 +2,6 @@ package io.docfed.commitlog.raft;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
-import com.google.common.hash.Hashing;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.raft.RecoveryGate.LogEnd;
@@ -11,6 +10,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.MemoryKeyValueStore;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -34,7 +34,7 @@ record RaftLogSummary(long firstCommandHash, long appliedIndex, LogEnd logEnd) {
             entry ->
                 CommandEntry.decode(entry.getData()).command() instanceof Command.AssignLogId
                     ? ID_COMMAND_HASH
-                    : Hashing.farmHashFingerprint64().hashBytes(entry.sliceData()).asLong() | 1)
+                    : EntryDigest.of(entry).commandHash())
         .orElse(0L);
   }
 
@@ -82,6 +82,38 @@ record RaftLogSummary(long firstCommandHash, long appliedIndex, LogEnd logEnd) {
             && logEnd.index() < other.appliedIndex
             && other.appliedIndex <= other.logEnd.index();
     return startsDifferently || hasSkippedId || lacksCommittedEntries;
+  }
+
+  /** Returns whether a snapshot has replaced the first command. */
+  boolean isCompacted() {
+    return firstCommandHash == 0 && appliedIndex > 0;
+  }
+
+  /**
+   * Returns whether the entries that both Raft logs hold prove that their histories differ. It
+   * reads them from the last one backwards. In one history, only an uncommitted suffix can differ.
+   */
+  boolean hasConflictingEntry(
+      RaftLogSummary other,
+      LongFunction<EntryDigest> reader,
+      LongFunction<EntryDigest> otherReader) {
+    // Up to this index, both entries are committed, or one is and the other would win an election.
+    long maxCommittedIndex = logEnd.compareTo(other.logEnd) > 0 ? other.appliedIndex : appliedIndex;
+    for (long index = Math.min(logEnd.index(), other.logEnd.index()); index > 0; index--) {
+      EntryDigest entry = reader.apply(index);
+      EntryDigest otherEntry = otherReader.apply(index);
+      if (entry.term() == 0 || otherEntry.term() == 0) {
+        return false;
+      }
+      if (!entry.equals(otherEntry)) {
+        if (entry.term() == otherEntry.term() || index <= maxCommittedIndex) {
+          return true;
+        }
+      } else if (entry.commandHash() != 0) {
+        return false;
+      }
+    }
+    return false;
   }
 
   void write(ByteWriter output) {

@@ -1,6 +1,9 @@
 package io.docfed.commitlog.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -111,13 +114,15 @@ final class Recovery implements Runnable {
         !isMajority(histories.stream().filter(MemberHistory::hasJoined).toList());
     Map<String, ProbeAnswer> conflicts =
         Map.copyOf(
-            Maps.filterValues(
+            Maps.filterEntries(
                 answers,
-                answer -> {
+                entry -> {
+                  ProbeAnswer answer = entry.getValue();
                   MemberHistory other = answer.history();
                   return own.contradicts(other)
                       || answer.hasDiverged()
                       || member.hasDivergedFrom(other.position())
+                      || hasConflictingEntry(own, entry.getKey(), other)
                       || (isIdOutdated
                           && ((own.hasId() && other.isNewlyRestored())
                               || (other.hasId() && own.isNewlyRestored())));
@@ -134,8 +139,27 @@ final class Recovery implements Runnable {
         .formatted(String.join(", ", names));
   }
 
+  /** Compares entries only while the closed gate keeps this member's Raft log unchanged. */
+  private boolean hasConflictingEntry(MemberHistory own, String otherName, MemberHistory other) {
+    Peer peer = requireNonNull(peers.get(otherName));
+    return !gate.isOpen()
+        && own.lacksCommonIdentifier(other)
+        && own.raftLog()
+            .hasConflictingEntry(
+                other.raftLog(), member::readEntryDigest, index -> fetchEntryDigest(peer, index));
+  }
+
+  private static EntryDigest fetchEntryDigest(Peer peer, long index) {
+    return EntryDigest.decode(
+        peer.call(
+            Lane.INTERACTIVE,
+            Methods.ENTRY_DIGEST,
+            Longs.toByteArray(index),
+            Deadline.after(PROBE_TIMEOUT)));
+  }
+
   /**
-   * Returns an empty string unless a majority has nothing to compare with another member's commits.
+   * Returns an empty string unless a majority has nothing to compare with another member's log.
    * Either side may then be the only copy of this cluster's data, so no member exits.
    */
   private String describeIncomparableHistories(MemberHistory own, List<MemberHistory> histories) {
@@ -145,7 +169,22 @@ final class Recovery implements Runnable {
         ? ("its last commit is %d, and only one member has any commits: empty that member's"
                 + " directory if it is from another cluster, and otherwise the others' directories")
             .formatted(own.position().number())
-        : "";
+        : describeUnidentifiedSnapshot(own, histories);
+  }
+
+  /** In one history, a majority holds every applied entry unless its directories are outdated. */
+  private String describeUnidentifiedSnapshot(MemberHistory own, List<MemberHistory> histories) {
+    for (MemberHistory longer : histories) {
+      if (isMajority(
+          histories.stream()
+              .filter(history -> history.precedesUnidentifiedSnapshot(longer))
+              .toList())) {
+        return ("its Raft log ends at entry %d, and only one member has a longer history: empty that"
+                + " member's directory if it is from another cluster, and otherwise the others' directories")
+            .formatted(own.raftLog().logEnd().index());
+      }
+    }
+    return "";
   }
 
   private boolean isMajority(Collection<?> members) {

@@ -35,10 +35,15 @@ import java.util.List;
 
 /**
  * The directory that a killed node of format 1 leaves before its first flush: a Raft log of one
- * term, with a metadata entry and commitCount amendments, and neither an archive nor an id.
+ * term, with metadataCount metadata entries and commitCount amendments, and neither an archive nor
+ * an id.
  */
-record FormatOneLog(String clusterName, long term, int commitCount) {
+record FormatOneLog(String clusterName, long term, int metadataCount, int commitCount) {
   private static final List<String> MEMBER_NAMES = List.of("log-0", "log-1", "log-2");
+
+  FormatOneLog(String clusterName, long term, int commitCount) {
+    this(clusterName, term, 1, commitCount);
+  }
 
   void writeTo(TestLogCluster cluster, int memberIndex) throws IOException {
     writeDirectory(cluster.getDirectory(memberIndex), memberIndex, false);
@@ -106,7 +111,9 @@ record FormatOneLog(String clusterName, long term, int commitCount) {
     LogEntry configuration = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     configuration.setPeers(Lists.transform(MEMBER_NAMES, MemberOptions::createPeerId));
     List<LogEntry> entries = new ArrayList<>(List.of(configuration));
-    entries.add(createEntry(new Command.PutMetadata(clusterName, new byte[1])));
+    for (int i = 0; i < metadataCount; i++) {
+      entries.add(createEntry(new Command.PutMetadata(clusterName, new byte[1])));
+    }
     for (int number = 1; number <= commitCount; number++) {
       String amendmentId = clusterName + "-" + number;
       ChangePart part = ChangePart.encode(TestAmendments.createChange("east", number, amendmentId));

@@ -150,11 +150,61 @@ class LogIntegrityTest {
     recoverFromEmptyDirectory(2);
   }
 
-  /** Returns once all members report that they cannot tell which directory is wrong. */
-  private void startWithTwoLogsWithoutCommits(FormatOneLog compacted) throws IOException {
+  /** With term 1, Raft takes the foreign entries for its own. With term 2, their holder leads. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void foreignDirectoryWithoutCommitsStopsBesideCompactedLogsAndAnOldOneCatchesUp(
+      long foreignTerm, boolean isCompacted) throws Exception {
     moveAllAway("original");
-    new FormatOneLog("own", 1, 0).writeTo(cluster, 0);
-    new FormatOneLog("own", 1, 0).writeTo(cluster, 1);
+    new FormatOneLog("own", 1, 3).writeCompactedTo(cluster, 0);
+    new FormatOneLog("own", 1, 3).writeCompactedTo(cluster, 1);
+    if (isCompacted) {
+      new FormatOneLog("foreign", foreignTerm, 4, 0).writeCompactedTo(cluster, 2);
+    } else {
+      new FormatOneLog("foreign", foreignTerm, 10, 0).writeTo(cluster, 2);
+    }
+    for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
+      cluster.startNode(i);
+    }
+    assertStopsAsForeign(2);
+
+    cluster.stopNode(2);
+    cluster.eraseNode(2);
+    new FormatOneLog("own", 1, 0).writeTo(cluster, 2);
+    cluster.startNode(2);
+    waitUntilAllHave(3);
+  }
+
+  @Test
+  void compactedLogWithoutCommitsJoinsUncompactedOnesOfItsCluster() throws Exception {
+    moveAllAway("original");
+    new FormatOneLog("own", 1, 3, 0).writeTo(cluster, 0);
+    new FormatOneLog("own", 1, 10, 0).writeTo(cluster, 1);
+    new FormatOneLog("own", 1, 10, 0).writeCompactedTo(cluster, 2);
+
+    startAll();
+
+    assertThat(commitUpdate(log, "own", 1, "east")).isEqualTo(1);
+  }
+
+  @Test
+  void compactedForeignDirectoryWithoutCommitsCannotReplaceShorterLogs() throws Exception {
+    startWithIncomparableLogs(new FormatOneLog("own", 1, 2), new FormatOneLog("foreign", 1, 10, 0));
+
+    recoverFromEmptyDirectory(2);
+    waitUntilAllHave(2);
+  }
+
+  private void startWithTwoLogsWithoutCommits(FormatOneLog compacted) throws IOException {
+    startWithIncomparableLogs(new FormatOneLog("own", 1, 0), compacted);
+  }
+
+  /** Returns once all members report that they cannot tell which directory is wrong. */
+  private void startWithIncomparableLogs(FormatOneLog majority, FormatOneLog compacted)
+      throws IOException {
+    moveAllAway("original");
+    majority.writeTo(cluster, 0);
+    majority.writeTo(cluster, 1);
     compacted.writeCompactedTo(cluster, 2);
     for (int i = 0; i < TestLogCluster.MEMBER_COUNT; i++) {
       cluster.startNode(i);
