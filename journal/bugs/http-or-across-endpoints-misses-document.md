@@ -12,7 +12,7 @@
 
 - `FindAnyScan` reads the fragments in the order A, B, A. All are then read before any single update, or all after it.
 - `SelectionScan` tests a conjunction in the same order.
-- `RepeatedFetch` reads a document until two reads agree. A field such as a signed URL differs in every response, so three reads in which only one fragment differs are accepted too: the others were the same before and after the second. Ten reads without agreement are a `SOURCE_ERROR`.
+- `RepeatedFetch` reads a document until two reads agree. A field such as a signed URL differs in every response, so three reads in which only one fragment differs are accepted too: the others were the same before and after the second. [Too many reads](snapshotless-busy-document-fails.md) without agreement are a `SOURCE_ERROR`.
 
 **What remains** is [a change that is undone between the reads](snapshotless-change-undone-between-reads.md).
 

@@ -35,6 +35,18 @@ public interface RowScanner extends AutoCloseable {
     return true;
   }
 
+  /** Returns how many of a scan's ids are read at the same time, if {@link #canSelectIds}. */
+  default int getConcurrentIdCount(Fragment fragment) {
+    return Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns how often a fetch reads a document that keeps changing, unless {@link #readsOneState}.
+   */
+  default int getMaxDocumentReadCount() {
+    return 25;
+  }
+
   /** Returns null if separate scans read one state, or if the system cannot combine them. */
   default @Nullable RecordScanner findRecordScanner() {
     return null;

@@ -78,6 +78,11 @@ final class HttpScanner implements RowScanner {
   }
 
   @Override
+  public int getConcurrentIdCount(Fragment fragment) {
+    return getEndpoint(fragment).getPlanner().getIdsPerRequest() * client.getMaxConcurrency();
+  }
+
+  @Override
   public StatisticsResult.FragmentSample sampleRows(FragmentView view, int sampleSize) {
     return new StatisticsResult.FragmentSample(
         view.fragment().index(), getEndpoint(view.fragment()).getEstimatedRowCount(), List.of());

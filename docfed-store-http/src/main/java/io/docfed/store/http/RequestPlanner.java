@@ -142,6 +142,10 @@ final class RequestPlanner {
     return hasIdInPath() || idParameter != null;
   }
 
+  int getIdsPerRequest() {
+    return hasIdInPath() ? 1 : maxIds;
+  }
+
   boolean isImmutable(Field field) {
     return immutableFields.contains(field);
   }

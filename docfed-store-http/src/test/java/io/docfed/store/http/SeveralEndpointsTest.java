@@ -19,6 +19,8 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.TestCatalog;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The owner changes the header and the item of order 2 at once. Orders 1 and 3 keep revision 9. */
@@ -112,6 +115,58 @@ class SeveralEndpointsTest {
   }
 
   @Test
+  void fetchReturnsOneStateAfterABurstOfUpdates() {
+    IntUnaryOperator revisions = index -> Math.min(index, 31);
+    try (Store store = openStore(revisions, revisions)) {
+      assertThat(fetchRevisions(store)).containsExactly("9/9", "31/31", "9/9");
+    }
+  }
+
+  /** From request 20, the revision alternates in step with the reads, so that they agree on 0/1. */
+  @Test
+  void fetchFailsBeforeRecurringValuesAgreeByCoincidence() {
+    IntUnaryOperator revisions = index -> index % (index < 20 ? 6 : 2);
+    try (Store store = openStore(revisions, revisions)) {
+      assertThatThrownBy(() -> fetchRevisions(store)).hasMessageContaining("kept changing");
+    }
+  }
+
+  /** Every order changes during each read of all 40, like a URL whose signature has a timestamp. */
+  @ParameterizedTest
+  @CsvSource({"1, 71, 600", "1, 11, 1500", "5, 11, 250"})
+  void fetchReadsSmallerGroupsOfDocumentsThatKeepChanging(
+      int maxIds, int requestsPerRevision, int maxRequestCount) {
+    try (Store store = openStoreWithIdParameters(maxIds, requestsPerRevision)) {
+      assertThat(formatRevisions(fetchOrders(store, 40, 100_000)))
+          .hasSize(40)
+          .allMatch(revisions -> revisions.matches("(\\d+)/\\1"));
+      assertThat(service.listCalls().size()).isLessThan(maxRequestCount);
+    }
+  }
+
+  @Test
+  void groupedFetchObeysMaxBytes() {
+    try (Store store = openStoreWithIdParameters(1, 11)) {
+      FetchResult result = fetchOrders(store, 40, 60);
+      assertThat(result.getByteCount()).isBetween(60, 70);
+      assertThat(IntStream.range(0, 80).map(block -> result.getRowCount(block / 2, block % 2)))
+          .contains(0, 1)
+          .isSortedAccordingTo(Comparator.reverseOrder());
+      assertThat(IntStream.range(0, 80).map(block -> result.getTotalCount(block / 2, block % 2)))
+          .containsOnly(1);
+    }
+  }
+
+  @Test
+  void groupedFetchFailsAtTheFirstDocumentThatChangesInEveryResponse() {
+    try (Store store = openStoreWithIdParameters(1, 1)) {
+      assertThatThrownBy(() -> fetchOrders(store, 40, 100_000))
+          .hasMessageContaining("kept changing");
+      assertThat(service.listCalls().size()).isLessThan(500);
+    }
+  }
+
+  @Test
   void conjunctionReadsAListWithoutIdParameterTwice() {
     int orderCount = 3500;
     AtomicInteger listCount = new AtomicInteger();
@@ -144,13 +199,21 @@ class SeveralEndpointsTest {
   }
 
   private FetchResult fetchOrders(Store store, int maxBytes) {
+    return fetchOrders(store, 4, maxBytes);
+  }
+
+  private FetchResult fetchOrders(Store store, int orderCount, int maxBytes) {
     IdList ids =
-        IdList.copyOf(LongStream.rangeClosed(1, 4).<DocumentId>mapToObj(DocumentId::of).toList());
+        IdList.copyOf(
+            LongStream.rangeClosed(1, orderCount).<DocumentId>mapToObj(DocumentId::of).toList());
     return store.fetch(new Subquery.Fetch(ids, projections, null, maxBytes), LATEST);
   }
 
   private List<String> fetchRevisions(Store store) {
-    FetchResult result = fetchOrders(store, 1000);
+    return formatRevisions(fetchOrders(store, 1000));
+  }
+
+  private List<String> formatRevisions(FetchResult result) {
     return IntStream.range(0, result.getIds().size())
         .mapToObj(
             index ->
@@ -174,7 +237,31 @@ class SeveralEndpointsTest {
     return openStoreWithParcels(LIST_ENDPOINT);
   }
 
+  private Store openStoreWithIdParameters(int maxIds, int requestsPerRevision) {
+    AtomicInteger requestCount = new AtomicInteger();
+    service.setHandler(
+        call -> {
+          int current = requestCount.getAndIncrement() / requestsPerRevision;
+          return FakeService.Reply.of(
+              call.parameters().getOrDefault("id", List.of()).stream()
+                  .map(
+                      id ->
+                          "{\"id\": %s, \"revision\": %d, \"number\": %d}"
+                              .formatted(id, current, current))
+                  .toList()
+                  .toString());
+        });
+    Map<String, Object> endpoint = new HashMap<>(LIST_ENDPOINT);
+    endpoint.putAll(Map.of("id_parameter", "id", "max_ids", maxIds));
+    return openStoreWithEndpoints(endpoint, endpoint);
+  }
+
   private Store openStoreWithParcels(Map<String, Object> parcelEndpoint) {
+    return openStoreWithEndpoints(LIST_ENDPOINT, parcelEndpoint);
+  }
+
+  private Store openStoreWithEndpoints(
+      Map<String, Object> orderEndpoint, Map<String, Object> parcelEndpoint) {
     return new HttpStore(
         federation.getSchema(),
         TestCatalog.createShard(
@@ -186,6 +273,6 @@ class SeveralEndpointsTest {
                 "requests_per_second",
                 10_000,
                 "endpoints",
-                Map.of("orders", LIST_ENDPOINT, "parcels", parcelEndpoint))));
+                Map.of("orders", orderEndpoint, "parcels", parcelEndpoint))));
   }
 }

@@ -49,6 +49,12 @@ final class SnapshotlessScanner extends ReadOnlyScanner implements RecordScanner
     return false;
   }
 
+  /** Unlike a service's requests, a database's lookups have no rate limit. */
+  @Override
+  public int getMaxDocumentReadCount() {
+    return 500;
+  }
+
   @Override
   public RecordScanner findRecordScanner() {
     return this;

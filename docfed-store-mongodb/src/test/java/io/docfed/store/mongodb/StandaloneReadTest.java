@@ -2,6 +2,7 @@ package io.docfed.store.mongodb;
 
 import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.mongodb.MongoExecutionTimeoutException;
@@ -209,6 +210,29 @@ class StandaloneReadTest {
                 Map.of("mapping", Map.of("parcels", Map.of("name", "orders"))),
                 store -> store.fetch(fetch, LATEST).getTotalCount(0, 0)))
         .containsOnly(2);
+  }
+
+  @Test
+  void fetchFailsAfter500ReadsOfCollectionsThatAlwaysChange() {
+    String randomValue = "{$toString: {$toLong: {$multiply: [{$rand: {}}, 1e18]}}}";
+    List<BsonDocument> pipeline =
+        List.of(
+            BsonDocument.parse(
+                "{$set: {number: 1, status: %s, state: %s}}".formatted(randomValue, randomValue)));
+    database.createView("order_view", "orders", pipeline);
+    database.createView("parcels", "orders", pipeline);
+    Subquery.Fetch fetch =
+        new Subquery.Fetch(
+            IdList.of(DocumentId.of(1)),
+            List.of(
+                RowProjection.of(header, List.of(header.getField("status"))),
+                RowProjection.of(parcels, parcels.fields())),
+            null,
+            1000);
+    try (Store store =
+        openStore(Map.of("mapping", Map.of("orders", Map.of("name", "order_view"))))) {
+      assertThatThrownBy(() -> store.fetch(fetch, LATEST)).hasMessageContaining("in 500 reads");
+    }
   }
 
   @Test
