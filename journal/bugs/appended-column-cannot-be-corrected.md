@@ -10,9 +10,9 @@
 
 **Fix.** `ChecksumSignature` records each column's field. While all tables still have their earlier columns, the sum is verified over those, and `DefinitionCheck` decides whether the edited mapping keeps the values. A withdrawn field's column is no longer part of the layout that is compared.
 
-**Failed attempt.** Without the record of the mapping in the database, this change let a PostgreSQL copy from before a remapping be served with a stale column (`operator/old-copy-after-remapping`). So it depends on that record, and a signature of an earlier release, whose database has none, is still verified over the current columns.
+**Failed attempt.** Without the record of the mapping in the database, this change let a PostgreSQL copy from before a remapping be served with a stale column (`operator/old-copy-after-remapping`). So it depends on that record, and a signature of an earlier release, whose mapping the node does not know, is still verified over the current columns.
 
-**Not fixed.** A table that was rewritten while the node was down, and whose withdrawn column is also gone, cannot be verified. A correction that also changes the field to a type that the earlier column cannot hold still needs going back first.
+**Not fixed.** A table that was rewritten while the node was down, and whose withdrawn column is also gone, cannot be verified. The correction to another type was [fixed later](withdrawn-rename-is-refused.md).
 
 **Test.** `AppendedFieldTest.opensAfterTheColumnOfAnAppendedFieldIsCorrected` and `opensAfterTheColumnOfAWithdrawnFieldIsDropped`, which failed without the fix. `refusesOtherValuesIfAColumnOfAnotherTableIsRenamedToo` keeps the case in which the node cannot compare the mappings.
 

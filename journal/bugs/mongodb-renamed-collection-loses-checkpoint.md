@@ -12,6 +12,6 @@
 
 **Test.** `OwnerDocumentTest.savesCheckpointAfterACollectionIsReplacedByARecentCopy`, seen to fail without the fix.
 
-**Cost.** One property in the checkpoint, and one in the state for each such collection. Start this release once before such an edit, as for any edit.
+**Cost.** One property in the checkpoint, and one in the state for each such collection.
 
 **Later find.** A model tester of the operator area showed `operator/mongodb-out-copy-blocks-edit`: with a copy that `$out` had just made, the node stayed `recovering`, because "another client wrote". `$out` renames a temporary collection, and the event was compared with the time of that name. A rename of an unwatched collection now counts for its destination. `OwnerDocumentTest.acceptsARecentCopyThatAnAggregationHasMade` was seen to fail without that.

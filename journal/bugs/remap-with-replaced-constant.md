@@ -8,7 +8,7 @@
 
 **Cause.** If a name had changed, `TableChecksums` matched the stored sum's columns by position, which the former constant had shifted.
 
-**Fix.** `ChecksumSignature` matches them by field. A signature of an earlier release has no fields, so the node must first have started once with the unedited file.
+**Fix.** `ChecksumSignature` matches them by field. A signature of an earlier release has no fields, and gets them from [that release's mapping](earlier-database-has-no-mapping.md).
 
 **Test.** `AppendedFieldTest.opensAfterAConstantIsReplacedAndALaterFieldIsRemapped`, for a copied and a renamed column. Both failed without the fix.
 

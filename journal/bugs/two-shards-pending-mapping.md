@@ -16,4 +16,4 @@
 
 **Cost.** After a forced mapping with other names, two passes over the shard's commits, and a history read, a fetch and a trial for each amended document. Not measured.
 
-**Limits.** Without the force, both files are still refused, so the script passes only with `--force`. As after forced rows, imports are not repeated. PostgreSQL does not open a table with other rows, or a column with NULL for a required field, and MongoDB no collection with another document count. The stores check that when they open, and do not know of the force; the first tests of this fix failed on it. That is the known issue `known/forced-table-needs-release`. After a release, a forced PostgreSQL table got the amendments. A database that has never run with this release has no `StoredMapping`, so nothing is written there.
+**Limits.** Without the force, both files are still refused, so the script passes only with `--force`. As after forced rows, imports are not repeated. The first tests of this fix failed on [forced-table-needs-release](forced-table-needs-release.md). Databases of earlier releases needed [another fix](earlier-database-has-no-mapping.md).

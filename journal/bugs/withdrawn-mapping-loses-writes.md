@@ -17,8 +17,8 @@
 
 **First attempt.** The node stored its pending definition in the log's metadata and in its directory. Neither follows a restored database, which gave cases 3 and 4. The comparison opened that whole definition, and took a failure to open it for a rename, which gave case 2.
 
-**Fix.** `StoredMapping` is a record in the store's journal, so every dump has it. A node, a replica copy and a restore write it before any row. Each opening of the store first reads it, and if it is another mapping, compares the rows under both, in the recorded fields only. So going back works while no amendment has changed the remapped values, and is refused after one has. If the written column is gone and a field was withdrawn too, no checksum can replace the comparison, and the node refuses. A later forced mapping supersedes the record.
+**Fix.** `StoredMapping` is a record in the store's journal, so every dump has it. A node, a replica copy and a restore write it before any row. Each opening of the store first reads it, and if it is another mapping, compares the rows under both, in the recorded fields only. So going back works while no amendment has changed the remapped values, and is refused after one has. If the written column is gone, [the table's checksum decides](withdrawn-rename-is-refused.md). A later forced mapping supersedes the record.
 
 **Tests.** In `WithdrawnEditTest`, each seen to fail without its fix: `keepsAmendmentsThatAPendingMappingHasWritten`, `refusesTheEarlierMappingAfterTheOwnerDropsNewColumns`, `servesThePendingMappingAfterAnEmptiedNodeWasRefused` and `comparesARestoredDatabaseWithTheMappingThatWroteIt`.
 
-**Cost.** One journal record, and one more connection before each opening. Changing a pending mapping, going back, or restoring a dump from before a remapping takes a scan. Speed was not measured. A dump of an earlier release has no record, and is taken to have the log's mapping.
+**Cost.** One journal record, and one more connection before each opening. Changing a pending mapping, going back, or restoring a dump from before a remapping takes a scan. Speed was not measured. A dump of an earlier release [has no record](earlier-database-has-no-mapping.md).

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Used by one thread.
  */
 final class Adoption {
-  private static final String JOURNAL_KEY = "adopted-checksum";
+  static final String JOURNAL_KEY = "adopted-checksum";
   private static final String EMPTY_CHECKSUM = "empty";
 
   /** The journal's value after a copy, which continues from the recorded rows. */
@@ -199,6 +199,7 @@ final class Adoption {
     if (!fields.isEmpty()) {
       new ForcedReplay(storage, log, data.versions.getPosition(), lifetime)
           .rewriteFields(data, fields);
+      fields.checkValues();
       fields.markWritten();
     }
   }

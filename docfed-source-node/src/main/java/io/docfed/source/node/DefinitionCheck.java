@@ -14,13 +14,16 @@ import io.docfed.model.config.FederationChange;
 import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,17 +84,25 @@ final class DefinitionCheck {
   boolean tryVerify(Map<String, byte[]> metadata, Deadline deadline) throws IOException {
     DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
     // The views can be decoded only with the field types that encoded them.
+    SourceDefinition earlier = null;
     if (entry == null) {
-      verifyUnconfirmed(metadata, deadline);
+      earlier = verifyUnconfirmed(metadata);
     } else {
       entry.definition().checkSharedFields(federation.getSchema());
     }
     if (!ViewRegistry.areViewsKnown(federation, shard.source(), metadata)) {
       throw new ConfigException("its federation file is outdated: restart it with the current one");
     }
+    if (earlier != null && MappingChange.exists(earlier, own)) {
+      recordEarlierMapping(earlier, metadata, deadline);
+      return false;
+    }
     if (entry != null) {
       SourceDefinition recorded = entry.definition();
       recorded.checkFits(federation);
+      if (tryRecordInitialMapping(recorded, metadata, deadline)) {
+        return false;
+      }
       boolean isEdited = MappingChange.exists(recorded, own);
       if (Files.exists(file.getForceAdoptionFile())
           && (isEdited || isOtherMapping(readStoredMapping(metadata)))) {
@@ -118,24 +129,50 @@ final class DefinitionCheck {
    * Throws unless the node's mapping gives the rows that the database was written with. An opened
    * store takes the node's columns for current, and the owner may restore a dump at any time.
    */
-  void checkStoredMapping() {
-    if (isOpenPending) {
-      isOpenPending = false;
-      return;
-    }
-    if (!isOtherMapping(StoredMapping.read(federation.getSchema(), shard))) {
-      return;
+  Remapping checkStoredMapping() {
+    boolean isCompared = isOpenPending;
+    isOpenPending = false;
+    StoredMapping stored = StoredMapping.read(federation.getSchema(), shard);
+    if (stored == null
+        ? hasEarlierReleaseMapping() || !StoredMapping.isAdopted(federation.getSchema(), shard)
+        : !isOtherMapping(stored)) {
+      return Remapping.NONE;
     }
     isOpenPending = verifiedMetadata == null;
     Map<String, byte[]> metadata = getVerifiedMetadata();
+    if (stored == null) {
+      stored = StoredMapping.findInitial(shard, metadata);
+    }
+    if (stored == null || !isOtherMapping(stored)) {
+      return Remapping.NONE;
+    }
     DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
     try {
-      if (entry != null && !entry.definition().source().readOnly()) {
+      if (!isCompared && entry != null && !entry.definition().source().readOnly()) {
         compareMappings(entry.definition(), metadata, Deadline.createUnlimited());
       }
     } catch (ConfigException e) {
       throw new DocfedException(ErrorCode.SOURCE_ERROR, String.valueOf(e.getMessage()));
     }
+    return stored.toRemapping(findForcedSnapshot(shard.source(), metadata));
+  }
+
+  /**
+   * Returns whether an earlier release last ran in the node's directory with the node's mapping.
+   */
+  private boolean hasEarlierReleaseMapping() {
+    try {
+      SourceDefinition earlier = readEarlierManagedDefinition();
+      return earlier != null && !MappingChange.exists(earlier, own);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable SourceDefinition readEarlierManagedDefinition() throws IOException {
+    SourceDefinition earlier =
+        StoredMapping.hasManagedDatabase(shard) ? file.readUnconfirmed(shard.source()) : null;
+    return earlier == null || earlier.source().readOnly() ? null : earlier;
   }
 
   boolean isOpenPending() {
@@ -148,7 +185,7 @@ final class DefinitionCheck {
 
   /** Returns null if the database has no record, or the operator has forced a mapping since. */
   private @Nullable StoredMapping readStoredMapping(Map<String, byte[]> metadata) {
-    StoredMapping stored = StoredMapping.read(federation.getSchema(), shard);
+    StoredMapping stored = StoredMapping.readOrInitial(federation.getSchema(), shard, metadata);
     return stored == null || stored.snapshot() < findForcedSnapshot(shard.source(), metadata)
         ? null
         : stored;
@@ -160,15 +197,18 @@ final class DefinitionCheck {
         .checkKeepsValues(readStoredMapping(metadata), file.getForceAdoptionFile());
   }
 
-  /** Uses an earlier release's copy of the federation file, as far as the log confirms it. */
-  private void verifyUnconfirmed(Map<String, byte[]> metadata, Deadline deadline)
+  /**
+   * Checks the fields and views against an earlier release's copy of the federation file. Returns
+   * that definition as far as the log confirms it, or null.
+   */
+  private @Nullable SourceDefinition verifyUnconfirmed(Map<String, byte[]> metadata)
       throws IOException {
     Source source = shard.source();
     SourceDefinition earlier = file.readUnconfirmed(source);
     SourceViews registered =
         earlier == null ? null : ViewRegistry.findViews(earlier.schema(), source, metadata);
     if (earlier == null || registered == null) {
-      return;
+      return null;
     }
     boolean isUnadopted =
         earlier.source().store().getProperties().hasExternalDatabase()
@@ -177,9 +217,53 @@ final class DefinitionCheck {
         earlier.withViews(registered.views(), earlier.source().readOnly() || isUnadopted);
     FederationChange.checkSource(
         confirmed.schema(), confirmed.source(), federation, FederationChange.Nullability.WIDENED);
-    if (!Files.exists(file.getForceAdoptionFile())) {
-      checkMapping(confirmed, metadata, deadline);
+    return confirmed;
+  }
+
+  /** Creates the source's entry with the mapping of earlier, which makes the node's own an edit. */
+  private void recordEarlierMapping(
+      SourceDefinition earlier, Map<String, byte[]> metadata, Deadline deadline) {
+    // Only the first shard's directory is certain to know the shard count of the stored data.
+    if (shard.number() != 0) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_UNREACHABLE,
+          "it waits until the source's first shard has recorded the earlier mapping");
     }
+    SourceViews registered =
+        Objects.requireNonNull(ViewRegistry.findViews(own.schema(), shard.source(), metadata));
+    SourceDefinition inEffect = own.withViews(registered.views(), false);
+    Map<String, Object> options =
+        new StoredMapping(earlier, -1).restrictTo(inEffect).getMappingOptions();
+    DefinitionRegistry.replaceEntry(
+        log,
+        metadata,
+        new DefinitionRegistry.Entry(inEffect.withOptions(options), 0, 0, false),
+        deadline);
+  }
+
+  /**
+   * Writes the definition for {@link StoredMapping#findInitial}, once the node has another mapping.
+   * Returns whether it has changed the metadata.
+   */
+  private boolean tryRecordInitialMapping(
+      SourceDefinition recorded, Map<String, byte[]> metadata, Deadline deadline)
+      throws IOException {
+    String key = StoredMapping.formatInitialKey(shard);
+    if (verifiedMetadata != null
+        || recorded.source().readOnly()
+        || !StoredMapping.hasManagedDatabase(shard)
+        || metadata.containsKey(key)) {
+      return false;
+    }
+    // A node with an empty directory may have recorded the edit as the source's first entry.
+    SourceDefinition earlier = readEarlierManagedDefinition();
+    SourceDefinition initial =
+        earlier == null ? recorded : new StoredMapping(earlier, -1).restrictTo(recorded);
+    if (!MappingChange.exists(initial, own)) {
+      return false;
+    }
+    log.putMetadata(key, initial.encode(), deadline);
+    return true;
   }
 
   private void checkMapping(

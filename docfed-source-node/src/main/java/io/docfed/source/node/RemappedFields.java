@@ -13,8 +13,8 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
-import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.wire.SourceDefinition;
@@ -46,35 +46,13 @@ final class RemappedFields {
     data.store.scanJournal(KEY_PREFIX, (key, _) -> journalKeys.add(key));
   }
 
-  /** Returns the journal keys for a database that was written with the definition earlier. */
-  static List<String> listJournalKeys(SourceDefinition earlier, SourceDefinition forced) {
+  static List<String> listJournalKeys(Remapping remapping, SourceDefinition current) {
     List<String> keys = new ArrayList<>();
-    for (FragmentMapping before : MappingChange.readFragments(earlier)) {
-      for (FragmentMapping after : MappingChange.readFragments(forced)) {
-        // After another id translation, the log's ids belong to other rows.
-        if (before.getFragment().name().equals(after.getFragment().name())
-            && before.ids().equals(after.ids())) {
-          keys.addAll(listJournalKeys(before, after));
-        }
+    for (FragmentMapping mapping : MappingChange.readFragments(current)) {
+      if (remapping.forcesTable(mapping)) {
+        keys.add(formatKey(mapping.getFragment()));
       }
-    }
-    return keys;
-  }
-
-  private static List<String> listJournalKeys(FragmentMapping before, FragmentMapping after) {
-    if (!before.name().equals(after.name())) {
-      return List.of(formatKey(after.getFragment()));
-    }
-    List<String> keys = new ArrayList<>();
-    for (FieldMapping earlier : before.fields()) {
-      // Like the identity, an item's key selects the row to write.
-      boolean isKey = !earlier.getField().isHeaderField() && earlier.getField().index() == 0;
-      if (!isKey && !earlier.isConstant() && after.view().fields().contains(earlier.getField())) {
-        FieldMapping forced = after.getField(earlier.getField());
-        if (!forced.isConstant() && !forced.getName().equals(earlier.getName())) {
-          keys.add(formatKey(forced.getField()));
-        }
-      }
+      remapping.listForcedFields(mapping).forEach(field -> keys.add(formatKey(field)));
     }
     return keys;
   }
@@ -89,6 +67,19 @@ final class RemappedFields {
 
   boolean isEmpty() {
     return journalKeys.isEmpty();
+  }
+
+  /** Throws SOURCE_ERROR if a remapped column has a value that does not fit its view. */
+  void checkValues() {
+    for (FragmentView view : source.views()) {
+      if (!listFields(view).isEmpty()) {
+        data.store.checkForcedValues(view.fragment());
+      }
+    }
+  }
+
+  private List<Field> listFields(FragmentView view) {
+    return view.fields().stream().filter(field -> journalKeys.contains(formatKey(field))).toList();
   }
 
   void markWritten() {
@@ -113,8 +104,7 @@ final class RemappedFields {
 
   /** Returns updates of the existing rows that set only remapped fields. */
   private List<RowChange> listUpdates(FragmentView view, DocumentId id, List<RowChange> rows) {
-    List<Field> remapped =
-        view.fields().stream().filter(field -> journalKeys.contains(formatKey(field))).toList();
+    List<Field> remapped = listFields(view);
     boolean isHeader = view.fragment().isHeader();
     Map<Object, RowChange> pendingByKey = new HashMap<>();
     for (RowChange row : rows) {

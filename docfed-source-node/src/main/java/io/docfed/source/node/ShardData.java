@@ -10,6 +10,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
@@ -45,8 +46,9 @@ final class ShardData implements AutoCloseable {
     documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
   }
 
-  static ShardData open(Schema schema, Shard shard, Path directory) {
-    Store store = StoreProvider.forSource(shard.source()).open(schema, shard, directory, true);
+  static ShardData open(Schema schema, Shard shard, Path directory, Remapping remapping) {
+    Store store =
+        StoreProvider.forSource(shard.source()).openRemapped(schema, shard, directory, remapping);
     try {
       ShardData data = new ShardData(schema, shard, directory, store);
       if (!shard.source().readOnly()) {

@@ -11,6 +11,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.client.DefinitionRegistry;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -31,6 +32,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The data directory of a source node. Its store is never closed or replaced while in use. */
@@ -48,7 +50,7 @@ public final class ShardStorage implements AutoCloseable {
   private final Path transferDirectory;
   private final StampedLock gate = new StampedLock();
   private volatile @Nullable ShardData data;
-  private Runnable openCheck = () -> {};
+  private Supplier<Remapping> openCheck = () -> Remapping.NONE;
 
   /** Uses {@code directory}, which the caller has locked, without opening the store yet. */
   public ShardStorage(Schema schema, Shard shard, Path directory) {
@@ -104,7 +106,7 @@ public final class ShardStorage implements AutoCloseable {
   }
 
   /** Sets the check that precedes each opening of the store, and throws to prevent it. */
-  void setOpenCheck(Runnable openCheck) {
+  void setOpenCheck(Supplier<Remapping> openCheck) {
     this.openCheck = openCheck;
   }
 
@@ -114,20 +116,21 @@ public final class ShardStorage implements AutoCloseable {
     DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
     // Until a managed definition is recorded, the operator can correct the mapping.
     if (entry != null && !entry.definition().source().readOnly()) {
-      run(current -> StoredMapping.write(current, schema, shard, snapshot));
+      StoredMapping initial = StoredMapping.findInitial(shard, metadata);
+      run(current -> StoredMapping.write(current, schema, shard, snapshot, initial));
     }
   }
 
   /** Opens the store, after closing it if it is open. */
   void reopen() {
     closeStore();
-    openCheck.run();
+    Remapping remapping = openCheck.get();
     try {
       Files.createDirectories(storeDirectory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    data = ShardData.open(schema, shard, storeDirectory);
+    data = ShardData.open(schema, shard, storeDirectory, remapping);
     if (!shard.source().readOnly()) {
       run(ShardStorage::finishInterruptedCopy);
     }
@@ -260,7 +263,7 @@ public final class ShardStorage implements AutoCloseable {
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.createUnlimited())) {
       throw createNotEmptyError(shard);
     }
-    StoredMapping.write(current, schema, shard, position.number());
+    StoredMapping.write(current, schema, shard, position.number(), null);
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {

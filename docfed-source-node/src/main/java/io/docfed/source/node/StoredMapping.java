@@ -2,12 +2,14 @@ package io.docfed.source.node;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.wire.SourceDefinition;
@@ -30,11 +32,42 @@ record StoredMapping(SourceDefinition definition, long snapshot) {
 
   /** Reads the record without opening the store. Returns null if there is none. */
   static @Nullable StoredMapping read(Schema schema, Shard shard) {
-    byte[] encoded =
-        hasManagedDatabase(shard)
-            ? StoreProvider.forSource(shard.source()).readJournalRecord(schema, shard, JOURNAL_KEY)
-            : null;
+    byte[] encoded = readJournalRecord(schema, shard, JOURNAL_KEY);
     return encoded == null ? null : decode(encoded);
+  }
+
+  /**
+   * Like {@link #read}, but returns the initial mapping for an adopted database without a record.
+   */
+  static @Nullable StoredMapping readOrInitial(
+      Schema schema, Shard shard, Map<String, byte[]> metadata) {
+    StoredMapping stored = read(schema, shard);
+    return stored == null && isAdopted(schema, shard) ? findInitial(shard, metadata) : stored;
+  }
+
+  /** Returns false for a new or released database, which replays the whole log. */
+  static boolean isAdopted(Schema schema, Shard shard) {
+    return readJournalRecord(schema, shard, Adoption.JOURNAL_KEY) != null;
+  }
+
+  private static byte @Nullable [] readJournalRecord(Schema schema, Shard shard, String key) {
+    return hasManagedDatabase(shard)
+        ? StoreProvider.forSource(shard.source()).readJournalRecord(schema, shard, key)
+        : null;
+  }
+
+  /**
+   * Returns the shard's mapping from before its first edit, or null. It stands in for the record
+   * that the databases and dumps of an earlier release lack.
+   */
+  static @Nullable StoredMapping findInitial(Shard shard, Map<String, byte[]> metadata) {
+    byte[] encoded = metadata.get(formatInitialKey(shard));
+    return encoded == null ? null : new StoredMapping(SourceDefinition.decode(encoded), -1);
+  }
+
+  /** Returns the key, in the log's metadata, of the definition for {@link #findInitial}. */
+  static String formatInitialKey(Shard shard) {
+    return CommitLog.WRITE_ONCE_PREFIX + "initial-mapping/" + shard.getName();
   }
 
   private static StoredMapping decode(byte[] encoded) {
@@ -45,8 +78,11 @@ record StoredMapping(SourceDefinition definition, long snapshot) {
   /**
    * Must precede the first write of rows to the opened store. If a mapping was forced since the
    * previous record, it also lists the {@link RemappedFields}.
+   *
+   * @param initial the result of {@link #findInitial}
    */
-  static void write(ShardData data, Schema schema, Shard shard, long snapshot) {
+  static void write(
+      ShardData data, Schema schema, Shard shard, long snapshot, @Nullable StoredMapping initial) {
     if (!hasManagedDatabase(shard)) {
       return;
     }
@@ -61,15 +97,21 @@ record StoredMapping(SourceDefinition definition, long snapshot) {
     if (Arrays.equals(previous, encoded)) {
       return;
     }
-    StoredMapping earlier = previous == null ? null : decode(previous);
-    if (earlier != null && earlier.snapshot() < snapshot) {
-      RemappedFields.listJournalKeys(earlier.definition(), definition)
+    StoredMapping earlier = previous == null ? initial : decode(previous);
+    if (earlier != null
+        && (previous != null || data.readJournalText(Adoption.JOURNAL_KEY) != null)) {
+      RemappedFields.listJournalKeys(earlier.toRemapping(snapshot), definition)
           .forEach(key -> records.put(key, new byte[1]));
     }
     data.versions.writeJournal(new JournalUpdate(records, List.of()));
   }
 
-  private static boolean hasManagedDatabase(Shard shard) {
+  /** The forcedSnapshot is that of {@link DefinitionCheck#findForcedSnapshot}. */
+  Remapping toRemapping(long forcedSnapshot) {
+    return new Remapping(MappingChange.readFragments(definition), snapshot < forcedSnapshot);
+  }
+
+  static boolean hasManagedDatabase(Shard shard) {
     return !shard.source().readOnly()
         && shard.source().store().getProperties().hasExternalDatabase();
   }

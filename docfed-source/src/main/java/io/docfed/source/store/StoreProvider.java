@@ -7,6 +7,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.Remapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,11 @@ public interface StoreProvider {
    * @param durable false if the data can be recomputed, so that nothing needs a log or an fsync
    */
   Store open(Schema schema, Shard shard, Path directory, boolean durable);
+
+  /** Opens a shard's durable store, whose external database another mapping may have written. */
+  default Store openRemapped(Schema schema, Shard shard, Path directory, Remapping remapping) {
+    return open(schema, shard, directory, true);
+  }
 
   /** Returns the keys of {@code store.options} that a read-only source must not have. */
   default List<String> listManagedOptions() {

@@ -9,11 +9,13 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConcurrentTrialStore;
@@ -21,6 +23,7 @@ import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
+import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import io.docfed.store.jdbc.table.SqlField;
 import java.nio.file.Path;
@@ -79,12 +82,13 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
     importPosition = state.importPosition();
   }
 
-  static Store open(PostgresSettings settings, Path directory) {
+  static Store open(PostgresSettings settings, Path directory, Remapping remapping) {
     WriterSession writer = WriterSession.open(settings);
     try {
       AdoptedRows adoptedRows = new AdoptedRows(settings, directory);
       State state =
-          writer.commit(connection -> loadState(connection, settings, writer, adoptedRows));
+          writer.commit(
+              connection -> loadState(connection, settings, writer, adoptedRows, remapping));
       if (state.adoptedChecksum() != null) {
         adoptedRows.saveChecksum(state.adoptedChecksum());
       }
@@ -99,11 +103,12 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
       Connection connection,
       PostgresSettings settings,
       WriterSession writer,
-      AdoptedRows adoptedRows)
+      AdoptedRows adoptedRows,
+      Remapping remapping)
       throws SQLException {
     Sql.of("SET LOCAL synchronous_commit = on").execute(connection);
     boolean isNew = !SideTables.checkState(connection, settings);
-    ManagedTables tables = new ManagedTables(settings, writer, connection);
+    ManagedTables tables = new ManagedTables(settings, writer, connection, remapping);
     String checksum = isNew ? adoptedRows.verifyChecksum(connection, tables.list()) : null;
     new StagedLoads(settings).dropUnfinished(connection);
     // The update makes this commit flush whatever an earlier session left unflushed.
@@ -576,6 +581,19 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
   @Override
   public BulkLoad beginLoad(String importId) {
     return new CopyLoad(settings, database, tables.list(), importId);
+  }
+
+  @Override
+  public void checkForcedValues(Fragment fragment) {
+    writer.commit(
+        connection -> {
+          for (MappedTable table : tables.list()) {
+            if (table.getMapping().getFragment().equals(fragment)) {
+              table.checkValues(connection);
+            }
+          }
+          return true;
+        });
   }
 
   /** Uses the pool, because a lock timeout would end the writer's session. */

@@ -3,6 +3,7 @@ package io.docfed.store.jdbc;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.store.jdbc.table.CatalogVersion;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
@@ -48,7 +49,8 @@ final class ManagedTables {
   private volatile Binding binding;
 
   /** Installs the side tables and the guard, and verifies the rows, in the writer's transaction. */
-  ManagedTables(PostgresSettings settings, WriterSession writer, Connection connection)
+  ManagedTables(
+      PostgresSettings settings, WriterSession writer, Connection connection, Remapping remapping)
       throws SQLException {
     this.settings = settings;
     this.writer = writer;
@@ -61,10 +63,11 @@ final class ManagedTables {
     binding = bindTables(connection);
     boolean hasEarlierColumns = true;
     for (MappedTable table : binding.tables()) {
-      hasEarlierColumns &= new TableChecksums(settings, table).hasEarlierColumns(connection);
+      hasEarlierColumns &=
+          new TableChecksums(settings, table, remapping).hasEarlierColumns(connection);
     }
     for (MappedTable table : binding.tables()) {
-      new TableChecksums(settings, table).verifyRows(connection, hasEarlierColumns);
+      new TableChecksums(settings, table, remapping).verifyRows(connection, hasEarlierColumns);
     }
   }
 

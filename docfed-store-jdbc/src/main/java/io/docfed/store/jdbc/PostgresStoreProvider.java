@@ -3,6 +3,7 @@ package io.docfed.store.jdbc;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.store.jdbc.table.CatalogTable;
@@ -26,10 +27,15 @@ public final class PostgresStoreProvider implements StoreProvider {
 
   @Override
   public Store open(Schema schema, Shard shard, Path directory, boolean durable) {
+    return openRemapped(schema, shard, directory, Remapping.NONE);
+  }
+
+  @Override
+  public Store openRemapped(Schema schema, Shard shard, Path directory, Remapping remapping) {
     PostgresSettings settings = PostgresSettings.read(schema, shard);
     return shard.source().readOnly()
         ? ReadOnlyStore.open(settings)
-        : ManagedStore.open(settings, directory);
+        : ManagedStore.open(settings, directory, remapping);
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Values;
 import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.RowScanner;
 import io.docfed.source.scan.ScannedRow;
@@ -70,12 +71,13 @@ final class ManagedMongoStore extends MongoStore {
   /** Once set, the store must be opened again. See {@link #callTransaction}. */
   private volatile @Nullable DocfedException transactionFailure;
 
-  ManagedMongoStore(Shard shard, Database database, List<MappedFragment> fragments) {
+  ManagedMongoStore(
+      Shard shard, Database database, List<MappedFragment> fragments, Remapping remapping) {
     super(shard, database, fragments, false);
     side = new SideCollections(shard.source());
     staging = new ImportStaging(database, fragments, side);
     writeModels = new WriteModels(fragments, side);
-    BsonDocument state = ManagedSetup.prepare(database, fragments, side);
+    BsonDocument state = ManagedSetup.prepare(database, fragments, side, remapping);
     RowCounts.checkCounts(database, fragments, state);
     position = SideCollections.readNumber(state, SideCollections.POSITION);
     writeCount = SideCollections.readNumber(state, SideCollections.WRITE_COUNT);

@@ -5,6 +5,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
+import io.docfed.source.mapping.Remapping;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,10 @@ final class ManagedSetup {
    * existing document fits the view.
    */
   static BsonDocument prepare(
-      Database database, List<MappedFragment> fragments, SideCollections side) {
+      Database database,
+      List<MappedFragment> fragments,
+      SideCollections side,
+      Remapping remapping) {
     checkDeployment(database, fragments);
     database.abortEarlierTransactions();
     MongoCollection<BsonDocument> states = database.getCollection(side.getStateName());
@@ -46,12 +50,18 @@ final class ManagedSetup {
               + ", but this version reads "
               + SideCollections.FORMAT_VERSION);
     }
-    WriteMonitor.checkReplacedCollections(database, fragments, side);
+    WriteMonitor.addCollectionNames(database, remapping.earlierMappings(), side);
+    WriteMonitor.checkReplacedCollections(
+        database,
+        fragments.stream().filter(fragment -> !remapping.forcesTable(fragment.mapping())).toList(),
+        side);
     PropertyCheck properties = PropertyCheck.fromState(state);
     List<MappedFragment> newFragments =
-        fragments.stream().filter(fragment -> isNew(fragment, state)).toList();
+        fragments.stream()
+            .filter(fragment -> isNew(fragment, state) || remapping.forcesTable(fragment.mapping()))
+            .toList();
     for (MappedFragment fragment : fragments) {
-      if (newFragments.contains(fragment)) {
+      if (isNew(fragment, state)) {
         createIfAbsent(database, fragment.collectionName());
       }
       if (newFragments.contains(fragment) || hasNewField(fragment, state)) {
@@ -68,9 +78,17 @@ final class ManagedSetup {
     }
     List<BsonString> names =
         fragments.stream().map(fragment -> new BsonString(fragment.collectionName())).toList();
+    List<BsonString> earlierNames =
+        remapping.earlierMappings().stream()
+            .map(mapping -> new BsonString(mapping.name()))
+            .toList();
     BsonDocument guardTimes = new BsonDocument();
-    if (state != null
-        && state.get(SideCollections.GUARDED_COLLECTIONS) instanceof BsonArray guarded) {
+    if (state != null) {
+      // An earlier release guarded the collections of its mapping, and did not list them.
+      BsonArray guarded =
+          state.getArray(
+              SideCollections.GUARDED_COLLECTIONS,
+              new BsonArray(earlierNames.isEmpty() ? names : earlierNames));
       for (BsonString name : names) {
         if (!guarded.contains(name)) {
           guardTimes.put(

@@ -4,6 +4,7 @@ import com.mongodb.client.model.Filters;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
@@ -22,6 +23,11 @@ public final class MongoStoreProvider implements StoreProvider {
 
   @Override
   public Store open(Schema schema, Shard shard, Path directory, boolean durable) {
+    return openRemapped(schema, shard, directory, Remapping.NONE);
+  }
+
+  @Override
+  public Store openRemapped(Schema schema, Shard shard, Path directory, Remapping remapping) {
     Source source = shard.source();
     List<MappedFragment> fragments = MappedFragment.readAll(schema, source);
     Database database = new Database(source);
@@ -29,7 +35,7 @@ public final class MongoStoreProvider implements StoreProvider {
       return database.call(
           () -> {
             if (!source.readOnly()) {
-              return new ManagedMongoStore(shard, database, fragments);
+              return new ManagedMongoStore(shard, database, fragments, remapping);
             }
             fragments.forEach(fragment -> MongoScanner.checkExists(database, fragment));
             return new MongoStore(

@@ -9,6 +9,7 @@ import com.mongodb.client.model.changestream.OperationType;
 import com.mongodb.client.model.changestream.UpdateDescription;
 import io.docfed.model.DocfedException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,9 +64,13 @@ final class WriteClassifier {
 
   /** Returns the collections on which answers depend. */
   List<String> listCollectionNames() {
+    return listCollectionNames(side, fragmentsByCollection.keySet());
+  }
+
+  static List<String> listCollectionNames(SideCollections side, Collection<String> mappedNames) {
     return Stream.concat(
             Stream.of(side.getStateName(), side.getJournalName(), side.getVersionsName()),
-            fragmentsByCollection.keySet().stream())
+            mappedNames.stream())
         .toList();
   }
 

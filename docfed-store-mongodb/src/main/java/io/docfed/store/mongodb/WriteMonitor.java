@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
@@ -8,6 +9,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.Updates;
 import io.docfed.model.Deadline;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.mongodb.WriteClassifier.Checkpoint;
 import java.time.Duration;
 import java.util.Collections;
@@ -116,6 +118,32 @@ final class WriteMonitor implements AutoCloseable {
     var _ =
         poller.scheduleWithFixedDelay(
             this::pollFeed, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Completes the checkpoint of an earlier release, which has only the UUIDs of earlierMappings.
+   */
+  static void addCollectionNames(
+      Database database, List<FragmentMapping> earlierMappings, SideCollections side) {
+    if (earlierMappings.isEmpty()) {
+      return;
+    }
+    List<String> names =
+        WriteClassifier.listCollectionNames(
+            side, Lists.transform(earlierMappings, FragmentMapping::name));
+    database
+        .getCollection(side.getCheckpointName())
+        .updateOne(
+            Filters.and(
+                Filters.exists(COLLECTION_NAMES, false),
+                Filters.size(COLLECTION_IDS, names.size())),
+            Updates.combine(
+                Updates.set(COLLECTION_NAMES, names),
+                Updates.set(
+                    FRAGMENT_INDEXES,
+                    earlierMappings.stream()
+                        .map(mapping -> mapping.getFragment().index())
+                        .toList())));
   }
 
   /**
