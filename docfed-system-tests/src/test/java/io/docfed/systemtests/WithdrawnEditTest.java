@@ -75,6 +75,24 @@ class WithdrawnEditTest {
   }
 
   @Test
+  void returnsFromAnEditThatFollowedARenameAndAppendedAField() throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    edited.withObject(MAPPING + "/orders/fields").put("reference", "renamed");
+    server.execute("north", "UPDATE orders SET clerk = 'c'");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.stopNode(FIRST);
+      server.execute("north", "ALTER TABLE orders RENAME reference TO renamed");
+      federation.restartNodes(edited, FIRST);
+      amendFirstReference(federation);
+
+      federation.stopNode(FIRST);
+      server.execute("north", "ALTER TABLE orders RENAME renamed TO reference");
+      federation.restartNodes(original, FIRST);
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+    }
+  }
+
+  @Test
   void servesThePendingMappingAfterAnEmptiedNodeWasRefused() throws Exception {
     ObjectNode edited = createRemappingEdit();
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {

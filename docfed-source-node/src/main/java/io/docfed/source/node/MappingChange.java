@@ -73,7 +73,7 @@ public final class MappingChange {
     SourceDefinition edited = SourceDefinition.of(schema, shard.source());
     if (exists(stored.definition(), edited) && change.compareEntries().needsScan()) {
       throwIfDifferent(
-          change.compareDatabases(edited.covers(stored.definition())),
+          change.compareDatabases(),
           !exists(recorded, stored.definition())
               ? ""
               : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields, unless another node refuses it. If the database is from an earlier dump, restore a later one.",
@@ -97,7 +97,7 @@ public final class MappingChange {
   public @Nullable String findDifference() {
     EntryComparison entries = compareEntries();
     return entries.difference() == null && entries.needsScan()
-        ? compareDatabases(true)
+        ? compareDatabases()
         : entries.difference();
   }
 
@@ -209,20 +209,13 @@ public final class MappingChange {
     return new Shard(shard.index(), definition.withOptions(options).source(), shard.number());
   }
 
-  /**
-   * Reads the recorded views' rows under both mappings.
-   *
-   * @param keepsFields whether the edit has every field with which the store was last opened
-   */
-  private @Nullable String compareDatabases(boolean keepsFields) {
+  /** Reads the recorded views' rows under both mappings. */
+  private @Nullable String compareDatabases() {
     Store before = openRecordedStore();
     if (before != null) {
       return compareRows(() -> before);
     }
     // The owner has renamed a column, and the store verifies its fields' checksum after such DDL.
-    if (!keepsFields) {
-      return "a column that no longer exists";
-    }
     if (hasTimeZone() && !hasSameOption("time_zone")) {
       return "time_zone together with a name";
     }

@@ -2,8 +2,11 @@ package io.docfed.store.jdbc;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
+import io.docfed.store.jdbc.table.Sql;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +14,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +29,27 @@ record ChecksumSignature(
   private static final int IDENTITY_INDEX = -1;
 
   static ChecksumSignature of(MappedTable table) {
-    List<MappedColumn> columns = table.listColumns();
+    return of(table.getMapping());
+  }
+
+  private static ChecksumSignature of(FragmentMapping mapping) {
+    List<FieldMapping> fields =
+        mapping.fields().stream().filter(field -> !field.isConstant()).toList();
     return new ChecksumSignature(
         Stream.concat(
-                Stream.of(IDENTITY_INDEX),
-                columns.stream().skip(1).map(column -> column.getMapping().getField().index()))
+                Stream.of(IDENTITY_INDEX), fields.stream().map(field -> field.getField().index()))
             .toList(),
-        columns.stream().map(column -> column.getMapping().getName()).toList(),
-        table.getMapping().identity().getTimeZone());
+        Stream.concat(Stream.of(mapping.identity()), fields.stream())
+            .map(FieldMapping::getName)
+            .toList(),
+        mapping.identity().getTimeZone());
+  }
+
+  /** Adds the fields to a signature of an earlier release, if mapping has exactly its columns. */
+  ChecksumSignature withFieldsOf(@Nullable FragmentMapping mapping) {
+    return fieldIndexes.isEmpty() && mapping != null && hasSameHashes(of(mapping))
+        ? of(mapping)
+        : this;
   }
 
   static ChecksumSignature parse(String text) {
@@ -75,33 +92,52 @@ record ChecksumSignature(
         .toList();
   }
 
-  /** Returns the columns that now hold this signature's fields. */
-  List<MappedColumn> listCurrentColumns(MappedTable table) {
-    return IntStream.of(matchColumns(table))
-        .filter(index -> index >= 0)
-        .mapToObj(table.listColumns()::get)
-        .toList();
-  }
-
-  /** Returns this signature's columns, except withdrawn ones, or null if one cannot be bound. */
-  @Nullable List<MappedColumn> findEarlierColumns(MappedTable table) {
-    // A database of an earlier release has no record of its mapping for the node to compare.
+  /**
+   * Returns whether the table has this signature's columns, except withdrawn ones, in types that
+   * their fields could be read from.
+   *
+   * @param isUnchanged tests whether the named column has the type that it was summed with
+   */
+  boolean hasEarlierColumns(MappedTable table, Predicate<String> isUnchanged) {
+    // The node does not know the mapping of this earlier release, and so has not compared it.
     if (fieldIndexes.isEmpty()) {
-      return null;
+      return false;
     }
     int[] indexes = matchColumns(table);
-    List<MappedColumn> current = table.listColumns();
-    List<MappedColumn> earlier = new ArrayList<>();
+    return IntStream.range(0, indexes.length)
+        .allMatch(
+            i ->
+                indexes[i] < 0
+                    || isUnchanged.test(columnNames.get(i))
+                    || table.tryRebindColumn(
+                            table.listColumns().get(indexes[i]), columnNames.get(i))
+                        != null);
+  }
+
+  /**
+   * Returns the values of a row {@code t} that this signature hashes.
+   *
+   * @param readsEarlierColumns false to read each mapped field from its current column
+   */
+  List<Sql> listValues(MappedTable table, boolean readsEarlierColumns) {
+    int[] indexes = matchColumns(table);
+    List<Sql> values = new ArrayList<>();
     for (int i = 0; i < indexes.length; i++) {
+      String name = columnNames.get(i);
+      MappedColumn column = null;
       if (indexes[i] >= 0) {
-        MappedColumn column = table.tryRebindColumn(current.get(indexes[i]), columnNames.get(i));
-        if (column == null) {
-          return null;
-        }
-        earlier.add(column);
+        MappedColumn current = table.listColumns().get(indexes[i]);
+        name = readsEarlierColumns ? name : current.getMapping().getName();
+        column = table.tryRebindColumn(current, name);
       }
+      // A pending field may have been withdrawn, or corrected to another type.
+      values.add(
+          column != null
+              ? column.getCanonicalValue("t", zone)
+              : MappedColumn.formatCanonicalValue(
+                  table.getCatalog().columns().get(name), "t", zone));
     }
-    return earlier;
+    return values;
   }
 
   /** Returns each column's index in {@link MappedTable#listColumns}, or -1 if it is withdrawn. */

@@ -2,8 +2,9 @@ package io.docfed.store.jdbc;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.store.jdbc.table.CatalogTable;
-import io.docfed.store.jdbc.table.MappedColumn;
 import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
@@ -82,8 +83,7 @@ final class TableChecksums {
                   column ->
                       parseId(column) > MAX_COLUMN_NUMBER
                           ? ids.contains(parseId(column))
-                          : !columnNames.contains(
-                              Splitter.on(' ').limit(3).splitToList(column).getLast()))
+                          : !columnNames.contains(parseName(column)))
               .toList(),
           files,
           guardVersions.stream()
@@ -94,6 +94,20 @@ final class TableChecksums {
     /** Returns the number of a column, or the OID of an enum label. */
     private static long parseId(String column) {
       return Long.parseLong(column.substring(0, column.indexOf(' ')));
+    }
+
+    private static String parseName(String column) {
+      return Splitter.on(' ').limit(3).splitToList(column).getLast();
+    }
+
+    /** Returns whether the named column has the number and type that it had in earlier. */
+    boolean keepsColumnOf(Layout earlier, String name) {
+      return earlier.columns.stream()
+          .anyMatch(
+              column ->
+                  parseId(column) <= MAX_COLUMN_NUMBER
+                      && parseName(column).equals(name)
+                      && columns.contains(column));
     }
 
     private static String parseTriggerId(String guardVersion) {
@@ -114,9 +128,15 @@ final class TableChecksums {
 
   private final PostgresSettings settings;
   private final MappedTable table;
+  private final Remapping remapping;
   private final String sideTable;
 
   TableChecksums(PostgresSettings settings, MappedTable table) {
+    this(settings, table, Remapping.NONE);
+  }
+
+  TableChecksums(PostgresSettings settings, MappedTable table, Remapping remapping) {
+    this.remapping = remapping;
     this.settings = settings;
     this.table = table;
     sideTable = settings.getSideTable(SideTables.CHECKSUMS);
@@ -158,18 +178,20 @@ final class TableChecksums {
   }
 
   private Sql sumHashes(Sql rows) {
-    return sumHashes(rows, table.listColumns(), table.getMapping().identity().getTimeZone());
+    ZoneId zone = table.getMapping().identity().getTimeZone();
+    return sumHashes(
+        rows, Lists.transform(table.listColumns(), column -> column.getCanonicalValue("t", zone)));
   }
 
   /** A row's hash does not depend on the columns' types. */
-  private static Sql sumHashes(Sql rows, List<MappedColumn> columns, @Nullable ZoneId zone) {
+  private static Sql sumHashes(Sql rows, List<Sql> values) {
     List<Sql> hashes =
-        IntStream.range(0, columns.size())
+        IntStream.range(0, values.size())
             .mapToObj(
                 i ->
                     Sql.of(
                         "coalesce(hashtextextended(({})::text COLLATE \"C\", {}), 0)",
-                        columns.get(i).getCanonicalValue("t", zone),
+                        values.get(i),
                         i))
             .toList();
     return Sql.of("SELECT coalesce(sum({}), 0) FROM {}", Sql.join(" # ", hashes), rows);
@@ -180,15 +202,13 @@ final class TableChecksums {
    */
   boolean hasEarlierColumns(Connection connection) throws SQLException {
     Entry entry = readEntry(connection);
-    return entry == null || entry.signature().findEarlierColumns(table) != null;
-  }
-
-  private Sql sumHashesAsOf(ChecksumSignature signature, boolean readsEarlierColumns) {
-    List<MappedColumn> earlier = readsEarlierColumns ? signature.findEarlierColumns(table) : null;
-    return sumHashes(
-        selectAllRows(),
-        earlier != null ? earlier : signature.listCurrentColumns(table),
-        signature.zone());
+    if (entry == null) {
+      return true;
+    }
+    Layout layout = readLayout(connection, Sql.TRUE);
+    return entry
+        .signature()
+        .hasEarlierColumns(table, name -> layout.keepsColumnOf(entry.layout(), name));
   }
 
   private Sql selectAllRows() {
@@ -225,26 +245,32 @@ final class TableChecksums {
     if (entry != null
         && mayHaveChanged(
             connection,
-            // The node has replaced the row trigger, and cannot sum a withdrawn field's column.
-            withdrawnNames.isEmpty()
+            // The node has replaced the row trigger, and a withdrawn field's column may be gone.
+            withdrawnNames.isEmpty() || !readsEarlierColumns
                 ? entry.layout()
                 : entry.layout().withdrawColumns(withdrawnNames, layout))) {
       LOG.info("Verifying the rows of table {}", table.getSqlName());
-      if (!sumHashesAsOf(entry.signature(), readsEarlierColumns)
+      if (!sumHashes(selectAllRows(), entry.signature().listValues(table, readsEarlierColumns))
           .queryStrings(connection)
           .contains(entry.checksum())) {
         throw Database.createUnreachable(
             settings,
-            "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database"
-                .formatted(table.getSqlName()));
+            "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database%s"
+                .formatted(
+                    table.getSqlName(),
+                    withdrawnNames.isEmpty()
+                        ? ""
+                        : ". It was written with the mapping of an unfinished edit, which also had the columns "
+                            + withdrawnNames));
       }
     }
     String checksum;
     if (entry != null && entry.signature().hasSameHashes(signature)) {
       checksum = entry.checksum();
     } else {
-      if (entry != null) {
-        // The mapping has gained a column, or reads one differently.
+      // The mapping has gained a column or a table, or reads a column differently.
+      if ((entry != null && remapping.listForcedFields(table.getMapping()).isEmpty())
+          || remapping.forcesTable(table.getMapping())) {
         table.checkValues(connection);
       }
       LOG.info("Computing the checksum of table {}", table.getSqlName());
@@ -310,7 +336,12 @@ final class TableChecksums {
         .getFirst();
   }
 
+  /** Returns null if the fragment has no sum yet, or that of a table that is replaced by force. */
   private @Nullable Entry readEntry(Connection connection) throws SQLException {
+    if (remapping.forcesTable(table.getMapping())) {
+      return null;
+    }
+    FragmentMapping earlierMapping = remapping.findEarlierMapping(table.getMapping());
     List<Entry> entries =
         Sql.of(
                 "SELECT relation_ids, columns, files, column_versions, signature, checksum FROM {} WHERE fragment = {}",
@@ -321,7 +352,7 @@ final class TableChecksums {
                 row ->
                     new Entry(
                         Layout.read(row),
-                        ChecksumSignature.parse(row.getString(5)),
+                        ChecksumSignature.parse(row.getString(5)).withFieldsOf(earlierMapping),
                         row.getString(6)));
     return entries.isEmpty() ? null : entries.getFirst();
   }

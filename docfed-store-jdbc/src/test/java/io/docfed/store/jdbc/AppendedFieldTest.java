@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values that a write leaves alone, and a mapping that gains a column. */
@@ -149,6 +150,56 @@ class AppendedFieldTest extends ManagedFixture {
     source.execute("ALTER TABLE orders ALTER total TYPE numeric USING total / 2");
     try (Store store = wider.openManaged("", directory)) {
       assertThat(wider.readValues(store, "memo")).containsExactly("kept");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "text; a; VARCHAR",
+        "numeric; 1.50; DECIMAL(5,2)",
+        "real; 9e9; BIGINT",
+        "timestamp; 2026-01-01; TIMESTAMP",
+        "date; 2026-01-01; DATE"
+      })
+  void opensAfterARenameAndAFieldAreWithdrawn(String columnType, String value, String fieldType) {
+    source.execute(
+        "ALTER TABLE orders ADD extra %s DEFAULT '%s'; ALTER TABLE orders RENAME total TO amount"
+            .formatted(columnType, value));
+    appendField("extra", fieldType)
+        .openManaged("time_zone: CET, mapping: {orders: {fields: {total: amount}}}", directory)
+        .close();
+    source.execute("ALTER TABLE orders RENAME amount TO total");
+    try (Store store = source.openManaged("time_zone: CET", directory)) {
+      assertThat(source.readValues(store, "total")).containsExactly("1.50");
+    }
+  }
+
+  @Test
+  void refusesOtherValuesIfAFieldAndARenameInAnotherTableAreWithdrawn() {
+    source.execute(
+        "ALTER TABLE orders ADD amount numeric DEFAULT 9; ALTER TABLE lines RENAME n TO line_number");
+    appendField("memo", "VARCHAR")
+        .openManaged(
+            "mapping: {orders: {fields: {total: amount}}, lines: {fields: {n: line_number}}}",
+            directory)
+        .close();
+    source.execute("ALTER TABLE lines RENAME line_number TO n");
+    assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+  }
+
+  @Test
+  void verifiesTheTableAfterAnAppendedFieldIsCorrectedToAnotherType() {
+    source.execute("ALTER TABLE orders ADD weight numeric DEFAULT 2.50");
+    appendField("weight", "VARCHAR")
+        .openManaged("mapping: {orders: {fields: {weight: memo}}}", directory)
+        .close();
+    TestSource corrected = appendField("weight", "DECIMAL(10,2)");
+    corrected.openManaged("", directory).close();
+    source.execute("VACUUM FULL orders");
+    try (Store store = corrected.openManaged("", directory)) {
+      assertThat(corrected.readValues(store, "weight")).containsExactly("2.50");
     }
   }
 

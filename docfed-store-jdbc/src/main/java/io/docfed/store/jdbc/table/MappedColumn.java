@@ -108,6 +108,25 @@ public abstract class MappedColumn implements SqlField {
     return getCanonicalValue(alias);
   }
 
+  /**
+   * Like {@link #getCanonicalValue(String, ZoneId)}, for a column that no field is bound to.
+   *
+   * @param column null for a dropped column, which gives NULL
+   */
+  public static Sql formatCanonicalValue(
+      @Nullable CatalogColumn column, String alias, @Nullable ZoneId timeZone) {
+    if (column == null) {
+      return Sql.of("NULL");
+    }
+    String reference = alias + "." + Sql.quoteName(column.name());
+    if (column.hasType("numeric", "float4", "float8")) {
+      return NumberColumn.formatCanonicalNumber(column, reference);
+    }
+    return column.hasType("timestamp") && timeZone != null
+        ? TemporalColumn.convertLocalTime(reference, timeZone.normalized())
+        : Sql.of("{}", reference);
+  }
+
   /** Returns whether a written literal is read back unchanged. */
   boolean isWritable() {
     return true;

@@ -40,20 +40,28 @@ final class NumberColumn extends MappedColumn {
 
   @Override
   public String getValue(String alias) {
-    if (!isFloat) {
-      return getReference(alias);
+    return formatNumber(column, getReference(alias));
+  }
+
+  private static String formatNumber(CatalogColumn column, String reference) {
+    if (!column.hasType("float4", "float8")) {
+      return reference;
     }
     // The cast to numeric rounds to 6 or 15 digits. The text form has enough digits, but is never
     // halfway between two floats, so 9e9 prints as 8.999999e9. Above 1e38, where no field has
     // values, the cast back could overflow.
     return ("(CASE WHEN abs(%1$s) > 1e38 THEN %1$s::numeric WHEN %1$s::numeric::%2$s = %1$s THEN %1$s::numeric"
             + " ELSE %1$s::text::numeric END)")
-        .formatted(getReference(alias), column.typeName());
+        .formatted(reference, column.typeName());
   }
 
   @Override
   Sql getCanonicalValue(String alias) {
-    return Sql.of(isInteger ? "{}" : "trim_scale({})", getValue(alias));
+    return formatCanonicalNumber(column, getReference(alias));
+  }
+
+  static Sql formatCanonicalNumber(CatalogColumn column, String reference) {
+    return Sql.of(column.isInteger() ? "{}" : "trim_scale({})", formatNumber(column, reference));
   }
 
   @Override

@@ -122,11 +122,13 @@ final class TemporalColumn extends MappedColumn {
     if (!column.hasType("timestamp")) {
       return getCanonicalValue(alias);
     }
-    ZoneId valueZone = timeZone == null ? zone : timeZone.normalized();
+    return convertLocalTime(getValue(alias), timeZone == null ? zone : timeZone.normalized());
+  }
 
+  static Sql convertLocalTime(String reference, ZoneId valueZone) {
     return Sql.of(
         "{} AT TIME ZONE {}",
-        getValue(alias),
+        reference,
         valueZone instanceof ZoneOffset offset
             ? Sql.bind(offset.getTotalSeconds() + " seconds", "interval")
             : Sql.bind(valueZone.getId(), "text"));
