@@ -1,5 +1,6 @@
 package io.docfed.mediator.admission;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A user may hold only a multiple of what stays free, so the share of each shrinks as more users
  * compete, and no user can take all of it. Bulk work also leaves a quarter to interactive work.
+ *
+ * <p>Responses arrive before a request can wait for a reservation. They may use what is free, and a
+ * headroom of three eighths of the budget.
  */
 final class MemoryBudget {
   private static final int INTERACTIVE_MULTIPLE_OF_FREE = 8;
@@ -19,6 +23,8 @@ final class MemoryBudget {
   private final Map<String, Long> reservedBytesByUser = new HashMap<>();
   private long reservedBytes;
   private long waitingBytes;
+  private final Map<String, Long> responseBytesByUser = new HashMap<>();
+  private long responseBytes;
 
   MemoryBudget(long totalBytes) {
     this.totalBytes = totalBytes;
@@ -33,6 +39,9 @@ final class MemoryBudget {
   }
 
   synchronized boolean tryReserve(String user, long byteCount, boolean bulk) {
+    if (byteCount > getFreeBytesWithHeadroom()) {
+      return false;
+    }
     long freeBytes = totalBytes - reservedBytes - byteCount;
     long userBytes = reservedBytesByUser.getOrDefault(user, 0L) + byteCount;
     boolean fits =
@@ -85,8 +94,40 @@ final class MemoryBudget {
       return;
     }
     reservedBytes += deltaBytes;
-    reservedBytesByUser.merge(
-        user, deltaBytes, (old, delta) -> old + delta == 0 ? null : old + delta);
+    adjustUserBytes(reservedBytesByUser, user, deltaBytes);
+  }
+
+  /**
+   * Accounts for a response if it fits. One of a large round leaves room for the waiting
+   * reservations, for other users, and a sixteenth of the budget for small rounds.
+   */
+  synchronized boolean tryReserveResponse(String user, long byteCount, boolean isLargeRound) {
+    long freeBytes = getFreeBytesWithHeadroom() - byteCount;
+    if (isLargeRound) {
+      long userBytes =
+          reservedBytesByUser.getOrDefault(user, 0L) + responseBytesByUser.getOrDefault(user, 0L);
+      freeBytes -= Math.min(waitingBytes, totalBytes / 4) + (totalBytes + userBytes) / 16;
+    }
+    if (freeBytes >= 0) {
+      adjustResponseBytes(user, byteCount);
+    }
+    return freeBytes >= 0;
+  }
+
+  synchronized void adjustResponseBytes(String user, long deltaBytes) {
+    if (deltaBytes != 0) {
+      responseBytes += deltaBytes;
+      adjustUserBytes(responseBytesByUser, user, deltaBytes);
+    }
+  }
+
+  private synchronized long getFreeBytesWithHeadroom() {
+    return LongMath.saturatedAdd(totalBytes - reservedBytes - responseBytes, totalBytes / 8 * 3);
+  }
+
+  private synchronized void adjustUserBytes(
+      Map<String, Long> bytesByUser, String user, long deltaBytes) {
+    bytesByUser.merge(user, deltaBytes, (old, delta) -> old + delta == 0 ? null : old + delta);
     if (deltaBytes < 0) {
       notifyAll();
     }

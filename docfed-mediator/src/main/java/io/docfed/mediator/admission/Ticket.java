@@ -26,6 +26,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   static final long BULK_SUBQUERIES = 2000;
   static final long BULK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_QUEUE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_SMALL_ROUND_BYTES = 1 << 20;
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(2);
 
   private final String user;
@@ -36,6 +37,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   private boolean bulk;
   private boolean finished;
   private long reservedBytes;
+  private long responseBytes;
   private long outputBytes;
 
   Ticket(String user, FairLane firstLane, FairLane bulkLane, MemoryBudget memory) {
@@ -145,10 +147,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     synchronized (this) {
       isBulk = bulk;
       if (reservedBytes + byteCount > memory.getMaxRequestBytes()) {
-        throw new DocfedException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the request needs more than its memory limit of %d bytes"
-                .formatted(memory.getMaxRequestBytes()));
+        throw createLimitExceeded();
       }
     }
     if (!memory.reserve(user, byteCount, isBulk, timeout)) {
@@ -172,10 +171,34 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     }
   }
 
+  @Override
+  public synchronized void reserveResponseMemory(long byteCount) {
+    if (finished) {
+      return;
+    }
+    long roundBytes = responseBytes + byteCount;
+    if (!memory.tryReserveResponse(user, byteCount, roundBytes > MAX_SMALL_ROUND_BYTES)) {
+      // A retry cannot succeed if this request alone exceeds the whole budget.
+      throw (reservedBytes + roundBytes) / 2 > memory.getMaxRequestBytes()
+          ? createLimitExceeded()
+          : createOverloaded(
+              "the mediator's memory budget is exhausted: a response of %d bytes for user %s does not fit"
+                  .formatted(byteCount, user));
+    }
+    responseBytes = roundBytes;
+  }
+
+  @Override
+  public synchronized void releaseResponseMemory() {
+    memory.adjustResponseBytes(user, -responseBytes);
+    responseBytes = 0;
+  }
+
   /** Frees the slot, and all memory but the bytes that the client has yet to read. */
   public synchronized void finishWork(long unsentBytes) {
     finished = true;
     suspend();
+    releaseResponseMemory();
     setReservedBytes(unsentBytes);
   }
 
@@ -200,6 +223,13 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread this is a scheduling point.
   private static void yieldCarrier() {
     Thread.yield();
+  }
+
+  private DocfedException createLimitExceeded() {
+    return new DocfedException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the request needs more than its memory limit of %d bytes"
+            .formatted(memory.getMaxRequestBytes()));
   }
 
   private static DocfedException createOverloaded(String reason) {

@@ -1,6 +1,7 @@
 package io.docfed.mediator.fetch;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
@@ -8,6 +9,7 @@ import io.docfed.model.subquery.RowProjection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Fetches all the targets that one view holds, in one call to each of its shards. */
@@ -70,8 +72,9 @@ final class CopyFetch {
         copy.startFetch(batch.createFetch(batch.getIds(), projections, targets.size()));
     return () -> {
       RowCopies.Rows rows = pending.get();
+      Set<byte[]> arrays = Sets.newIdentityHashSet();
       for (FetchResult result : rows.results()) {
-        batch.addByteCount(result);
+        batch.addByteCount(result, arrays.add(result.getArray()) ? result.getArray().length : 0);
         int firstProjectionIndex = 0;
         for (TargetFetch target : targets) {
           target.addCopiedRows(copy, result, firstProjectionIndex, batch);

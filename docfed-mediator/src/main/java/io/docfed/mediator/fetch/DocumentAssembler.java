@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -214,13 +215,16 @@ public final class DocumentAssembler {
         requests.add(new Request(target, ids, batches.get(i)));
       }
     }
-    fetchFromSources(requests);
-    checkSharedIds(ids, batches);
+    try (var _ = bindJoin.getRunner().getContext().getResponseMemory().openScope()) {
+      fetchFromSources(requests);
+      checkSharedIds(ids, batches);
+    }
     ResourceGovernor governor = bindJoin.getRunner().getContext().getGovernor();
     governor.releaseMemory(singleDocumentBytes);
     singleDocumentBytes = 0;
-    governor.reserveMemory(countBytes(batches));
-    singleDocumentBytes = countBytes(batches);
+    long heapBytes = countBytes(batches, TargetFetch.Batch::getHeapBytes);
+    governor.reserveMemory(heapBytes);
+    singleDocumentBytes = heapBytes;
     return selectParts(batches, 0);
   }
 
@@ -236,10 +240,11 @@ public final class DocumentAssembler {
     return batches;
   }
 
-  private static long countBytes(List<TargetFetch.Batch> batches) {
+  private static long countBytes(
+      List<TargetFetch.Batch> batches, ToLongFunction<TargetFetch.Batch> counter) {
     long byteCount = 0;
     for (TargetFetch.Batch batch : batches) {
-      byteCount += batch.getByteCount();
+      byteCount += counter.applyAsLong(batch);
     }
     return byteCount;
   }
@@ -250,10 +255,14 @@ public final class DocumentAssembler {
             ids,
             TARGET_BYTES / Math.max(MIN_BUDGETED_BATCH_SIZE, ids.size()),
             RowBlock.MAX_BATCHED_ROWS);
-    fetchTargets(ids, batches);
-    checkSharedIds(ids, batches);
-    long byteCount = countBytes(batches);
-    long heapBytes = byteCount + (long) BYTES_PER_DOCUMENT * ids.size() * plans.size();
+    try (var _ = bindJoin.getRunner().getContext().getResponseMemory().openScope()) {
+      fetchTargets(ids, batches);
+      checkSharedIds(ids, batches);
+    }
+    long byteCount = countBytes(batches, TargetFetch.Batch::getByteCount);
+    long heapBytes =
+        countBytes(batches, TargetFetch.Batch::getHeapBytes)
+            + (long) BYTES_PER_DOCUMENT * ids.size() * plans.size();
     bindJoin.getRunner().getContext().getGovernor().reserveMemory(heapBytes);
     reservedBytes = heapBytes;
     if (ids.size() >= WIDE_BATCH_SIZE) {

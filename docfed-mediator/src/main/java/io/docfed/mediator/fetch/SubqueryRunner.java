@@ -260,13 +260,14 @@ public final class SubqueryRunner {
     SourceClient.CallOptions callOptions =
         new SourceClient.CallOptions(
                 snapshot, deadline, context.getGovernor().admitWork(context), context.queryId())
-            .withIdConflicts(options.hasRowFilter());
+            .withIdConflicts(options.hasRowFilter())
+            .withResponseBudget(context.getResponseMemory()::addResponse);
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
     List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     AtomicInteger pendingCount = new AtomicInteger(calls.size());
-    try {
+    try (var _ = context.getResponseMemory().openScope()) {
       for (Call<?> call : calls) {
         int index = futures.size();
         CompletableFuture<? extends Response<?>> future = send(call, callOptions);

@@ -1,6 +1,7 @@
 package io.docfed.mediator.fetch;
 
 import com.google.common.primitives.Ints;
+import io.docfed.mediator.read.HeapRegions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -39,6 +40,7 @@ final class TargetFetch {
     private final int bytesPerDocument;
     private final int maxRows;
     private long byteCount;
+    private long heapBytes;
 
     Batch(IdList ids, List<FetchedParts> partsByDocument, int bytesPerDocument, int maxRows) {
       this.maxRows = maxRows;
@@ -51,6 +53,10 @@ final class TargetFetch {
       return byteCount;
     }
 
+    long getHeapBytes() {
+      return heapBytes;
+    }
+
     IdList getIds() {
       return ids;
     }
@@ -59,7 +65,8 @@ final class TargetFetch {
       return partsByDocument.get(documentIndex);
     }
 
-    void addByteCount(FetchResult result) {
+    void addByteCount(FetchResult result, int arrayLength) {
+      heapBytes += HeapRegions.estimateArrayBytes(arrayLength);
       byteCount += result.getByteCount();
     }
 
@@ -183,7 +190,7 @@ final class TargetFetch {
       if (!reply.result().getIds().isEmpty()) {
         List<RowProjection> projections =
             target.getProjections(reply.shard().source(), batch.maxRows);
-        batch.addByteCount(reply.result());
+        batch.addByteCount(reply.result(), reply.result().getByteCount());
         if (reply.shard().source().readOnly()) {
           bindJoin.getLocator().record(reply.shard().source(), reply.getReturnedIds());
         }

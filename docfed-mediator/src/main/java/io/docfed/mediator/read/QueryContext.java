@@ -17,6 +17,7 @@ public final class QueryContext {
   private final long queryId;
   private final Deadline deadline;
   private final ResourceGovernor governor;
+  private final ResponseMemory responseMemory;
   private final Set<String> sourcesContacted = new TreeSet<>();
   private final Set<String> unreachableSources = new TreeSet<>();
   private final Set<String> unversionedSources = new TreeSet<>();
@@ -39,6 +40,7 @@ public final class QueryContext {
     this.queryId = queryId;
     this.deadline = deadline;
     this.governor = governor;
+    responseMemory = new ResponseMemory(governor);
   }
 
   /** Returns a context without admission control, for internal reads and tests. */
@@ -57,6 +59,10 @@ public final class QueryContext {
 
   public ResourceGovernor getGovernor() {
     return governor;
+  }
+
+  public ResponseMemory getResponseMemory() {
+    return responseMemory;
   }
 
   /** Returns a meter that obeys the deadline and the lanes, and reserves from the governor. */

@@ -29,6 +29,12 @@ public interface ResourceGovernor {
 
   void releaseMemory(long byteCount);
 
+  /** Accounts for responses that have just arrived. Never blocks, and may throw. */
+  default void reserveResponseMemory(long byteCount) {}
+
+  /** Releases all bytes of {@link #reserveResponseMemory}. */
+  default void releaseResponseMemory() {}
+
   /** Reserves a positive count, and releases a negative one. */
   default void changeMemory(long byteCount) {
     if (byteCount > 0) {

@@ -23,6 +23,20 @@ class MemoryBudgetTest {
     assertThat(third.get()).isFalse();
   }
 
+  @Test
+  void largeRoundsLeaveRoomForOtherUsersAndSmallRounds() {
+    while (budget.tryReserveResponse("heavy", 10, true)) {
+      assertThat(budget.tryReserve("light", 0, false)).isTrue();
+    }
+
+    assertThat(budget.tryReserveResponse("other", 70, true)).isTrue();
+    assertThat(budget.tryReserveResponse("light", 50, true)).isFalse();
+    assertThat(budget.tryReserveResponse("light", 50, false)).isTrue();
+    assertThat(budget.tryReserve("light", 50, false)).isFalse();
+    budget.adjustResponseBytes("light", -50);
+    assertThat(budget.tryReserve("light", 50, false)).isTrue();
+  }
+
   /** Returns once the reservation waits or has ended. */
   private FutureTask<Boolean> startReservation(long byteCount) throws InterruptedException {
     FutureTask<Boolean> result =

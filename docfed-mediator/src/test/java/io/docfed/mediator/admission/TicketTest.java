@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.ResponseMemory;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -35,6 +36,32 @@ class TicketTest {
     assertThat(heavy.admitWork(context)).isTrue();
     assertThat(light.isQueued()).isFalse();
     assertThat(admission.getLaneLoads().get("bulk").running()).isEqualTo(1);
+  }
+
+  @Test
+  void responsesCountUntilTheOutermostScopeOrTheTicketCloses() {
+    int budgetBytes = 256 << 20;
+    int responseBytes = 200 << 20;
+    AdmissionController controller =
+        new AdmissionController(new AdmissionLimits(1, 1, 1, budgetBytes));
+    Ticket secondTicket = controller.createQueryTicket("b");
+    ResponseMemory first =
+        new QueryContext(1, deadline, controller.createQueryTicket("a")).getResponseMemory();
+    ResponseMemory second = new QueryContext(2, deadline, secondTicket).getResponseMemory();
+
+    try (var _ = first.openScope()) {
+      try (var _ = first.openScope()) {
+        first.addResponse(responseBytes);
+      }
+      assertThatThrownBy(() -> second.addResponse(responseBytes))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      assertThatThrownBy(() -> first.addResponse(responseBytes))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+    second.addResponse(responseBytes);
+    secondTicket.close();
+    second.addResponse(responseBytes);
+    first.addResponse(responseBytes);
   }
 
   @Test

@@ -51,6 +51,11 @@ public final class FetchResult {
                 .anyMatch(index -> getTotalCount(documentIndex, index) > 0));
   }
 
+  /** Returns the array that holds the blocks, which may be longer and shared with other results. */
+  public byte[] getArray() {
+    return data;
+  }
+
   public int getByteCount() {
     return getBlockStart(ids.size() * projectionCount);
   }

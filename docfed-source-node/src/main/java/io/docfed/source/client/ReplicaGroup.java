@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** Nodes that give the same answers, and the policy for choosing among them and for hedging. */
 public class ReplicaGroup {
@@ -51,9 +52,21 @@ public class ReplicaGroup {
   /** Sends a read-only call without blocking. Cancelling the future cancels it at the nodes. */
   public CompletableFuture<byte[]> send(
       int method, byte[] request, boolean bulk, Deadline deadline, long queryId) {
+    return send(method, request, bulk, deadline, queryId, _ -> {});
+  }
+
+  /** Sends a call with a {@link SourceClient.CallOptions#responseBudget}. */
+  public CompletableFuture<byte[]> send(
+      int method,
+      byte[] request,
+      boolean bulk,
+      Deadline deadline,
+      long queryId,
+      IntConsumer responseBudget) {
     ReplicatedCall<byte[]> call =
         new ReplicatedCall<>(
-            this, new ReplicatedCall.Request(method, request, bulk, deadline, queryId)) {
+            this,
+            new ReplicatedCall.Request(method, request, bulk, deadline, queryId, responseBudget)) {
           @Override
           byte[] decodeResponse(byte[] payload, long latencyNanos) {
             return payload;

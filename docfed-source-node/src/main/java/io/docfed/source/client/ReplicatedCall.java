@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,13 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   private long triedMask;
   private @Nullable Timeout hedgeTimeout;
 
-  record Request(int method, byte[] payload, boolean bulk, Deadline deadline, long queryId) {}
+  record Request(
+      int method,
+      byte[] payload,
+      boolean bulk,
+      Deadline deadline,
+      long queryId,
+      IntConsumer responseBudget) {}
 
   ReplicatedCall(ReplicaGroup group, Request request) {
     this.group = group;
@@ -181,13 +188,25 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
       if (isReplicated()) {
         group.recordLatency(latencyNanos);
       }
+      if (!isDone()) {
+        completeWithPayload(payload, latencyNanos);
+      }
+      cancelAttempts(this);
+    }
+
+    private void completeWithPayload(byte[] payload, long latencyNanos) {
+      try {
+        request.responseBudget().accept(payload.length);
+      } catch (DocfedException refusal) {
+        completeExceptionally(refusal);
+        return;
+      }
       try {
         complete(decodeResponse(payload, latencyNanos));
       } catch (RuntimeException malformed) {
         String message = "node " + replica.peer.getNode().name() + " sent a malformed result";
         completeExceptionally(new DocfedException(ErrorCode.INTERNAL, message, malformed));
       }
-      cancelAttempts(this);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.source.wire.IdConflict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** Sends subqueries to shards, choosing among their replicas. Thread-safe. */
 public interface SourceClient {
@@ -49,6 +50,8 @@ public interface SourceClient {
    *     its views and capabilities
    * @param reportsIdConflicts whether a read-only source returns rows whose id another partition
    *     holds, instead of failing
+   * @param responseBudget receives a response's size on an event loop, and may throw a
+   *     DocfedException, which discards the response and fails the call
    */
   record CallOptions(
       Snapshot snapshot,
@@ -56,17 +59,25 @@ public interface SourceClient {
       boolean bulk,
       long queryId,
       boolean includesHiddenRows,
-      boolean reportsIdConflicts) {
+      boolean reportsIdConflicts,
+      IntConsumer responseBudget) {
     public CallOptions(Snapshot snapshot, Deadline deadline, boolean bulk, long queryId) {
-      this(snapshot, deadline, bulk, queryId, false, false);
+      this(snapshot, deadline, bulk, queryId, false, false, _ -> {});
     }
 
     public CallOptions withHiddenRows() {
-      return new CallOptions(snapshot, deadline, bulk, queryId, true, reportsIdConflicts);
+      return new CallOptions(
+          snapshot, deadline, bulk, queryId, true, reportsIdConflicts, responseBudget);
     }
 
     public CallOptions withIdConflicts(boolean isReported) {
-      return new CallOptions(snapshot, deadline, bulk, queryId, includesHiddenRows, isReported);
+      return new CallOptions(
+          snapshot, deadline, bulk, queryId, includesHiddenRows, isReported, responseBudget);
+    }
+
+    public CallOptions withResponseBudget(IntConsumer budget) {
+      return new CallOptions(
+          snapshot, deadline, bulk, queryId, includesHiddenRows, reportsIdConflicts, budget);
     }
   }
 }

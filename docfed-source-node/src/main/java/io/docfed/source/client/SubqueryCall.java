@@ -23,7 +23,8 @@ final class SubqueryCall<R> extends ReplicatedCall<SourceClient.Response<R>> {
                 options.snapshot(), replicaSet.shard, options.bulk(), subquery),
             options.bulk(),
             options.deadline(),
-            options.queryId()));
+            options.queryId(),
+            options.responseBudget()));
     this.replicaSet = replicaSet;
     this.subquery = subquery;
   }

@@ -11,6 +11,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
@@ -112,7 +113,7 @@ final class ViewClient {
           new Call<>(view, shard, request, operationFactory.apply(shard.range()), bulk, round));
     }
     return () -> {
-      try {
+      try (var _ = context.getResponseMemory().openScope()) {
         List<ViewResponse<R>> responses = new ArrayList<>(calls.size());
         calls.forEach(call -> responses.add(call.awaitResponse()));
         return responses;
@@ -156,13 +157,19 @@ final class ViewClient {
                           operation),
                       bulk,
                       context.getDeadline(),
-                      context.queryId());
+                      context.queryId(),
+                      context.getResponseMemory()::addResponse);
     }
 
     ViewResponse<R> awaitResponse() {
       ViewResponse<R> response = isLocal ? evaluateLocally() : awaitRemoteResponse();
       if (response.result() instanceof List<?> elements) {
         context.recordProcessedIds(elements.size());
+        if (isLocal && operation instanceof ViewOperation.Fetch) {
+          elements.forEach(
+              rows ->
+                  context.getResponseMemory().addResponse(((FetchResult) rows).getArray().length));
+        }
       }
       if (trace != null) {
         trace.add(
