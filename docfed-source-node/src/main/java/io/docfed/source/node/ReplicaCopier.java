@@ -1,5 +1,9 @@
 package io.docfed.source.node;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogPosition;
@@ -14,6 +18,7 @@ import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +36,32 @@ final class ReplicaCopier {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Each request makes a replica write a checkpoint, so a known size is reused for this long. */
+  private static final Duration COPY_SIZE_LIFETIME = Duration.ofSeconds(30);
+
   private final Shard shard;
   private final CommitLog log;
   private final ShardStorage storage;
   private final List<Peer> replicas;
   private final Deadline lifetime;
+  private final LongSupplier freeBytesSupplier;
+  private final Cache<Peer, Long> copyBytesByReplica =
+      CacheBuilder.newBuilder().expireAfterWrite(COPY_SIZE_LIFETIME).build();
 
   ReplicaCopier(
       Shard shard, CommitLog log, ShardStorage storage, List<Peer> replicas, Deadline lifetime) {
+    this(shard, log, storage, replicas, lifetime, storage.getDirectory().toFile()::getUsableSpace);
+  }
+
+  @VisibleForTesting
+  ReplicaCopier(
+      Shard shard,
+      CommitLog log,
+      ShardStorage storage,
+      List<Peer> replicas,
+      Deadline lifetime,
+      LongSupplier freeBytesSupplier) {
+    this.freeBytesSupplier = freeBytesSupplier;
     this.shard = shard;
     this.log = log;
     this.storage = storage;
@@ -87,7 +111,9 @@ final class ReplicaCopier {
         return null;
       } catch (DocfedException e) {
         boolean isPermanent =
-            e.getCode() == ErrorCode.INVALID_REQUEST || e.getCode() == ErrorCode.SOURCE_ERROR;
+            e.getCode() == ErrorCode.INVALID_REQUEST
+                || e.getCode() == ErrorCode.SOURCE_ERROR
+                || e.getCode() == ErrorCode.LIMIT_EXCEEDED;
         failures.add(name + (isPermanent ? " (" + e.getMessage() + ")" : ""));
         LOG.debug("Copying node {} failed: {}", name, e.getMessage());
       }
@@ -97,16 +123,31 @@ final class ReplicaCopier {
         : "cannot copy them from " + String.join(", ", failures);
   }
 
-  private void copyFiles(Peer replica, long minCommit, Runnable startListener)
+  @VisibleForTesting
+  void copyFiles(Peer replica, long minCommit, Runnable startListener)
       throws IOException, InterruptedException {
+    Long knownBytes = copyBytesByReplica.getIfPresent(replica);
+    if (knownBytes != null) {
+      var _ = checkSpaceForCopy(knownBytes);
+    }
     ByteWriter request = new ByteWriter();
     request.writeVarLong(minCommit);
     try (ResponseStream stream =
         replica.openStream(
             Lane.FILE_COPY, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
-      // An empty first item says that the replica is ready.
-      var _ = stream.readItem();
+      // The first item also says that the replica is ready.
+      byte[] header = stream.readItem();
+      boolean mustDeleteStore = false;
+      if (header != null && header.length > 0) {
+        long copyBytes = Longs.fromByteArray(header);
+        copyBytesByReplica.put(replica, copyBytes);
+        mustDeleteStore = checkSpaceForCopy(copyBytes);
+      }
       startListener.run();
+      if (mustDeleteStore) {
+        LOG.warn("Deleting the outdated store, because the copy does not fit beside it");
+        storage.deleteStore();
+      }
       storage.replaceWithFiles(stream);
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_ERROR) {
@@ -119,6 +160,48 @@ final class ReplicaCopier {
             ResponseListener.createCompleting(new CompletableFuture<>()));
       }
       throw e;
+    }
+  }
+
+  /**
+   * Returns whether the store must be deleted before a copy of copyBytes. Throws LIMIT_EXCEEDED if
+   * the copy cannot fit.
+   */
+  private boolean checkSpaceForCopy(long copyBytes) {
+    long freeBytes = freeBytesSupplier.getAsLong();
+    if (freeBytes >= copyBytes + ShardStorage.MIN_FREE_BYTES) {
+      return false;
+    }
+    long storeBytes = DirectoryTransfer.sumFileBytes(storage.getDirectory());
+    if (freeBytes + storeBytes >= copyBytes && isStoreRedundant()) {
+      return true;
+    }
+    if (freeBytes < copyBytes) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the copy starts once this node's disk has %d MiB free, and it has %d MiB"
+              .formatted(Math.ceilDiv(copyBytes, 1 << 20), freeBytes >> 20));
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a majority of the shard's replicas, without this node, has applied its last
+   * commit. An import that the log lacks is acknowledged with as many copies.
+   */
+  private boolean isStoreRedundant() {
+    long lastCommit = log.readSnapshot(lifetime).getLastCommit(shard);
+    return replicas.stream().filter(replica -> hasApplied(replica, lastCommit)).count()
+        > (replicas.size() + 1) / 2;
+  }
+
+  private static boolean hasApplied(Peer replica, long commitNumber) {
+    try {
+      SourceNodeStatus status = SourceNodeStatus.fetch(replica, Deadline.after(STATUS_TIMEOUT));
+      return status.state() == SourceNodeStatus.State.READY
+          && status.appliedCommit() >= commitNumber;
+    } catch (DocfedException _) {
+      return false;
     }
   }
 

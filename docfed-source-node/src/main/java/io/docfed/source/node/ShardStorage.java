@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The data directory of a source node. Its store is never closed or replaced while in use. */
 public final class ShardStorage implements AutoCloseable {
-  private static final long MIN_FREE_BYTES = 64 << 20;
+  static final long MIN_FREE_BYTES = 64 << 20;
 
   /** The journal record, with its log position, of a copy that is staged and being attached. */
   private static final String ATTACHING_COPY_KEY = "attaching-copy";
@@ -224,6 +224,12 @@ public final class ShardStorage implements AutoCloseable {
     } finally {
       DurableFiles.deleteDirectory(copy);
     }
+  }
+
+  /** Closes the store and deletes its files. The next {@link #reopen} creates an empty one. */
+  void deleteStore() throws IOException {
+    moveStoreToPreviousDirectory();
+    discardDirectory(previousDirectory);
   }
 
   private void moveStoreToPreviousDirectory() throws IOException {

@@ -253,7 +253,7 @@ final class TransferService implements AutoCloseable {
     Path links = storage.createTransferPath();
     try {
       storage.run(data -> data.store.linkFiles(links));
-      call.sendItem(new byte[0]);
+      sendNumber(call, DirectoryTransfer.sumFileBytes(links));
       DirectoryTransfer.sendFiles(links, call);
     } finally {
       DurableFiles.deleteDirectory(links);

@@ -8,6 +8,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.ServerCall;
 import io.docfed.storage.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -39,6 +40,14 @@ public final class DirectoryTransfer {
   }
 
   private DirectoryTransfer() {}
+
+  /** Returns the bytes of the files below path. One that is deleted meanwhile counts as empty. */
+  public static long sumFileBytes(Path path) {
+    File[] children = path.toFile().listFiles();
+    return children == null
+        ? path.toFile().length()
+        : Stream.of(children).mapToLong(child -> sumFileBytes(child.toPath())).sum();
+  }
 
   /** Sends every file below the directory, none of which may change meanwhile. */
   public static void sendFiles(Path directory, ServerCall call)

@@ -50,8 +50,9 @@ public final class SourceMethods {
   public static final int PREPARE_UPLOADED = 120;
 
   /**
-   * Request: a commit to wait for. The stream is an empty item, and then a {@link
-   * DirectoryTransfer} of an embedded store.
+   * Request: a commit to wait for. The stream is the byte count of an embedded store's files, and
+   * then their {@link DirectoryTransfer}. The previous release sends an empty item instead of the
+   * count.
    */
   public static final int COPY_FILES = 121;
 

@@ -28,7 +28,11 @@ import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.StoreWrite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -315,6 +319,15 @@ public final class MemoryStore implements ConcurrentTrialStore {
       @Override
       public void close() {}
     };
+  }
+
+  @Override
+  public void linkFiles(Path target) {
+    try {
+      MemoryStoreProvider.setStore(Files.createDirectories(target), copy());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
