@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.Deadline;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,16 +25,21 @@ import org.jspecify.annotations.Nullable;
  * using no processor, so its slot passes to the next request while it keeps running. The number of
  * such overdue requests is bounded too, and under overload, when all requests are slow, it does not
  * grow.
+ *
+ * <p>Requests that share the slots in slices all time out if there are too many. So those beyond a
+ * few for each user are deferred: they join the round-robin queue in order, as others leave it.
  */
 final class FairLane {
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final int MAX_QUEUE_LENGTH = 8192;
   static final int MAX_OVERDUE_PER_SLOT = 7;
+  private static final int MAX_UNDEFERRED_PER_SLOT = 3;
 
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
   private enum State {
+    DEFERRED,
     QUEUED,
     RUNNING,
     OVERDUE,
@@ -46,6 +52,7 @@ final class FairLane {
   private final OverloadDetector detector;
   private final SequencedSet<Claim> runningOldestFirst = new LinkedHashSet<>();
   private final SequencedMap<String, SequencedSet<Claim>> roundRobinQueues = new LinkedHashMap<>();
+  private final Map<String, SequencedSet<Claim>> deferredClaimsByUser = new HashMap<>();
   private int overdueCount;
   private int queueLength;
   private boolean overloaded;
@@ -91,10 +98,39 @@ final class FairLane {
     return claim;
   }
 
+  /**
+   * Like {@link #claim}, but defers the request while the user's queue is full. Returns null if the
+   * user's oldest deferred request has waited for more than maxBacklogNanos.
+   */
+  synchronized @Nullable Claim tryClaimDeferrable(String user, long maxBacklogNanos) {
+    SequencedSet<Claim> own = roundRobinQueues.get(user);
+    if (own == null || !isQueueFull(own)) {
+      return claim(user);
+    }
+    long nowNanos = nanoClock.getAsLong();
+    SequencedSet<Claim> deferred =
+        deferredClaimsByUser.computeIfAbsent(user, _ -> new LinkedHashSet<>());
+    if (!deferred.isEmpty() && nowNanos - deferred.getFirst().deferralNanos > maxBacklogNanos) {
+      return null;
+    }
+    Claim claim = new Claim(user);
+    claim.state = State.DEFERRED;
+    claim.deferralNanos = nowNanos;
+    deferred.add(claim);
+    return claim;
+  }
+
+  private boolean isQueueFull(SequencedSet<Claim> queue) {
+    return queue.size() >= slots.getLimit() * MAX_UNDEFERRED_PER_SLOT;
+  }
+
   synchronized AdmissionController.LaneLoad getLoad() {
     dispatch();
     return new AdmissionController.LaneLoad(
-        runningOldestFirst.size() + overdueCount, queueLength, slots.getLimit(), overloaded);
+        runningOldestFirst.size() + overdueCount,
+        queueLength + deferredClaimsByUser.values().stream().mapToInt(SequencedSet::size).sum(),
+        slots.getLimit(),
+        overloaded);
   }
 
   /** Past the queue's limit only users with less than an equal share of it may still join. */
@@ -113,6 +149,7 @@ final class FairLane {
     while (queueLength > 0 && (hasFreeSlot() || expireLease(nowNanos))) {
       Map.Entry<String, SequencedSet<Claim>> next = roundRobinQueues.pollFirstEntry();
       Claim claim = next.getValue().removeFirst();
+      enqueueDeferredClaims(next.getKey(), next.getValue());
       if (!next.getValue().isEmpty()) {
         roundRobinQueues.put(next.getKey(), next.getValue());
       }
@@ -125,6 +162,17 @@ final class FairLane {
     if (overloaded && !wasOverloaded) {
       detector.recordRefusal(nowNanos);
       shedBacklog();
+    }
+  }
+
+  private void enqueueDeferredClaims(String user, SequencedSet<Claim> queue) {
+    SequencedSet<Claim> deferred = deferredClaimsByUser.get(user);
+    while (deferred != null && !deferred.isEmpty() && !isQueueFull(queue)) {
+      Claim claim = deferred.getFirst();
+      claim.removeDeferredClaim();
+      claim.state = State.QUEUED;
+      queue.add(claim);
+      queueLength++;
     }
   }
 
@@ -165,6 +213,7 @@ final class FairLane {
     private final String user;
     private final CountDownLatch leftQueue = new CountDownLatch(1);
     private State state = State.QUEUED;
+    private long deferralNanos;
     private long grantNanos;
     private boolean refusable;
     private volatile boolean refused;
@@ -178,6 +227,12 @@ final class FairLane {
       grantNanos = nowNanos;
       runningOldestFirst.add(this);
       leftQueue.countDown();
+    }
+
+    boolean isDeferred() {
+      synchronized (FairLane.this) {
+        return state == State.DEFERRED;
+      }
     }
 
     boolean isQueued() {
@@ -229,6 +284,10 @@ final class FairLane {
     void release() {
       synchronized (FairLane.this) {
         switch (state) {
+          case DEFERRED -> {
+            removeDeferredClaim();
+            leftQueue.countDown();
+          }
           case QUEUED -> dequeueClaim();
           case RUNNING -> {
             recordCompletion();
@@ -250,9 +309,18 @@ final class FairLane {
       slots.recordCompletion(runningOldestFirst.size(), queueLength > 0, nanoClock.getAsLong());
     }
 
+    private void removeDeferredClaim() {
+      SequencedSet<Claim> deferred = requireNonNull(deferredClaimsByUser.get(user));
+      deferred.remove(this);
+      if (deferred.isEmpty()) {
+        deferredClaimsByUser.remove(user);
+      }
+    }
+
     private void dequeueClaim() {
       SequencedSet<Claim> own = requireNonNull(roundRobinQueues.get(user));
       own.remove(this);
+      enqueueDeferredClaims(user, own);
       if (own.isEmpty()) {
         roundRobinQueues.remove(user);
       }

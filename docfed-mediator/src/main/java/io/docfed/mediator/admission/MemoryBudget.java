@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  * headroom of three eighths of the budget.
  */
 final class MemoryBudget {
+  private static final int RETAINED_MULTIPLE_OF_FREE = 16;
   private static final int INTERACTIVE_MULTIPLE_OF_FREE = 8;
   private static final int BULK_MULTIPLE_OF_FREE = 3;
 
@@ -38,20 +39,29 @@ final class MemoryBudget {
     return reservedBytes;
   }
 
-  synchronized boolean tryReserve(String user, long byteCount, boolean bulk) {
+  boolean tryReserve(String user, long byteCount, boolean bulk) {
+    return bulk
+        ? tryReserve(user, byteCount, totalBytes / 4, BULK_MULTIPLE_OF_FREE)
+        : tryReserve(user, byteCount, 0, INTERACTIVE_MULTIPLE_OF_FREE);
+  }
+
+  private synchronized boolean tryReserve(
+      String user, long byteCount, long minFreeBytes, int multipleOfFree) {
     if (byteCount > getFreeBytesWithHeadroom()) {
       return false;
     }
     long freeBytes = totalBytes - reservedBytes - byteCount;
     long userBytes = reservedBytesByUser.getOrDefault(user, 0L) + byteCount;
-    boolean fits =
-        bulk
-            ? freeBytes >= totalBytes / 4 && userBytes / BULK_MULTIPLE_OF_FREE <= freeBytes
-            : freeBytes >= 0 && userBytes / INTERACTIVE_MULTIPLE_OF_FREE <= freeBytes;
+    boolean fits = freeBytes >= minFreeBytes && userBytes / multipleOfFree <= freeBytes;
     if (fits) {
       adjust(user, byteCount);
     }
     return fits;
+  }
+
+  /** Lets a response that has started grow into memory that new requests must leave free. */
+  boolean tryExtendRetained(String user, long byteCount) {
+    return byteCount == 0 || tryReserve(user, byteCount, 0, RETAINED_MULTIPLE_OF_FREE);
   }
 
   /**

@@ -35,9 +35,16 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   private FairLane lane;
   private FairLane.@Nullable Claim claim;
   private boolean bulk;
+  private boolean isEnteringBulkLane;
   private boolean finished;
   private long reservedBytes;
+  private long usedBytes;
+  private long retainedBytes;
   private long responseBytes;
+
+  /** The part of responseBytes that retained memory does not cover. */
+  private long chargedResponseBytes;
+
   private long outputBytes;
 
   Ticket(String user, FairLane firstLane, FairLane bulkLane, MemoryBudget memory) {
@@ -113,15 +120,28 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       if (finished) {
         return;
       }
-      if (bulk && claim != null && claim.shouldYield(BULK_SLICE_NANOS)) {
-        suspend();
-      }
-      if (claim == null) {
+      FairLane.Claim previous = claim;
+      if (previous == null) {
+        claim =
+            isEnteringBulkLane && outputBytes == 0
+                ? lane.tryClaimDeferrable(user, deadline.getRemainingNanos() / 3)
+                : lane.claim(user);
+      } else if (bulk && previous.shouldYield(BULK_SLICE_NANOS)) {
+        // In this order, no deferred request takes this one's position in the queue.
         claim = lane.claim(user);
+        previous.release();
       }
       current = claim;
+      isEnteringBulkLane = current == null;
     }
-    current.awaitSlot(deadline, Long.MAX_VALUE);
+    if (current == null
+        || !current.awaitSlot(
+            deadline,
+            current.isDeferred() ? deadline.getRemainingNanos() / 3 * 2 : Long.MAX_VALUE)) {
+      throw createOverloaded(
+          "the mediator is overloaded: too many heavy queries of user %s are waiting"
+              .formatted(user));
+    }
   }
 
   public synchronized boolean isBulk() {
@@ -144,31 +164,37 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
 
   private void reserveMemory(long byteCount, Duration timeout) {
     boolean isBulk;
+    long missingBytes;
+    boolean isNearRetained;
     synchronized (this) {
       isBulk = bulk;
-      if (reservedBytes + byteCount > memory.getMaxRequestBytes()) {
+      missingBytes = Math.max(0, usedBytes + byteCount - reservedBytes);
+      isNearRetained = usedBytes + byteCount < retainedBytes + retainedBytes / 2;
+      if (usedBytes + byteCount > memory.getMaxRequestBytes()) {
         throw createLimitExceeded();
       }
     }
-    if (!memory.reserve(user, byteCount, isBulk, timeout)) {
+    if (!(isNearRetained && memory.tryExtendRetained(user, missingBytes))
+        && !memory.reserve(user, missingBytes, isBulk, timeout)) {
       throw createOverloaded(
           "the mediator's memory budget is exhausted: user %s could not reserve memory within %d ms"
               .formatted(user, timeout.toMillis()));
     }
     synchronized (this) {
       if (finished) {
-        memory.adjust(user, -byteCount);
+        memory.adjust(user, -missingBytes);
       } else {
-        reservedBytes += byteCount;
+        reservedBytes += missingBytes;
+        usedBytes += byteCount;
+        updateReservedBytes();
       }
     }
   }
 
   @Override
   public synchronized void releaseMemory(long byteCount) {
-    if (!finished) {
-      setReservedBytes(Math.max(0, reservedBytes - byteCount));
-    }
+    usedBytes = Math.max(0, usedBytes - byteCount);
+    updateReservedBytes();
   }
 
   @Override
@@ -177,21 +203,40 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       return;
     }
     long roundBytes = responseBytes + byteCount;
-    if (!memory.tryReserveResponse(user, byteCount, roundBytes > MAX_SMALL_ROUND_BYTES)) {
+    long uncoveredBytes = Math.max(chargedResponseBytes, roundBytes - (reservedBytes - usedBytes));
+    if (uncoveredBytes > chargedResponseBytes
+        && !memory.tryReserveResponse(
+            user, uncoveredBytes - chargedResponseBytes, uncoveredBytes > MAX_SMALL_ROUND_BYTES)) {
       // A retry cannot succeed if this request alone exceeds the whole budget.
-      throw (reservedBytes + roundBytes) / 2 > memory.getMaxRequestBytes()
+      throw (usedBytes + roundBytes) / 2 > memory.getMaxRequestBytes()
           ? createLimitExceeded()
           : createOverloaded(
               "the mediator's memory budget is exhausted: a response of %d bytes for user %s does not fit"
                   .formatted(byteCount, user));
     }
     responseBytes = roundBytes;
+    chargedResponseBytes = uncoveredBytes;
   }
 
   @Override
   public synchronized void releaseResponseMemory() {
-    memory.adjustResponseBytes(user, -responseBytes);
+    memory.adjustResponseBytes(user, -chargedResponseBytes);
+    chargedResponseBytes = 0;
     responseBytes = 0;
+  }
+
+  /**
+   * Keeps the memory in use reserved after its release, so that new requests cannot take it between
+   * two batches of a response that has started. Replaces the previous call's amount.
+   */
+  public synchronized void retainMemory() {
+    retainedBytes = usedBytes;
+    updateReservedBytes();
+  }
+
+  public synchronized void releaseRetainedMemory() {
+    retainedBytes = 0;
+    updateReservedBytes();
   }
 
   /** Frees the slot, and all memory but the bytes that the client has yet to read. */
@@ -211,7 +256,14 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     if (!bulk) {
       suspend();
       bulk = true;
+      isEnteringBulkLane = true;
       lane = bulkLane;
+    }
+  }
+
+  private void updateReservedBytes() {
+    if (!finished) {
+      setReservedBytes(Math.max(usedBytes, retainedBytes));
     }
   }
 

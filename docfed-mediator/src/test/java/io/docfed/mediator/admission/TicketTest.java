@@ -65,6 +65,26 @@ class TicketTest {
   }
 
   @Test
+  void newQueriesCannotTakeTheMemoryOfAStartedResponse() {
+    Ticket streaming = enqueueQuery("a");
+    streaming.reserveMemoryNow(100);
+    streaming.recordOutput(Ticket.BULK_OUTPUT_BYTES + 1);
+    streaming.retainMemory();
+    streaming.releaseMemory(80);
+    Ticket other = enqueueQuery("a");
+    enqueueQuery("a").reserveMemoryNow(400);
+    other.reserveMemoryNow(385);
+    assertThatThrownBy(() -> other.reserveMemoryNow(20)).isInstanceOf(DocfedException.class);
+
+    streaming.reserveMemoryNow(100);
+
+    assertThat(admission.getReservedBytes()).isEqualTo(905);
+    streaming.releaseMemory(120);
+    streaming.releaseRetainedMemory();
+    assertThat(admission.getReservedBytes()).isEqualTo(785);
+  }
+
+  @Test
   void aSuspendedRequestHoldsNoSlot() {
     Ticket slowReader = enqueueQuery("a");
     Ticket other = enqueueQuery("a");

@@ -86,6 +86,7 @@ public final class ClientOutput {
       ticket.reserveMemory(neededBytes - reservedBytes);
       reservedBytes = neededBytes;
     }
+    ticket.retainMemory();
     if (chunkInFlight != null) {
       if (!chunkInFlight.isDone()) {
         ticket.suspend();
@@ -105,6 +106,7 @@ public final class ClientOutput {
   public void releaseMemory(Ticket ticket) {
     if (reservedBytes > 0) {
       ticket.releaseMemory(reservedBytes);
+      ticket.releaseRetainedMemory();
       reservedBytes = 0;
     }
   }

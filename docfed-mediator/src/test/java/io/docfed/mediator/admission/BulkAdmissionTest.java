@@ -1,0 +1,91 @@
+package io.docfed.mediator.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.Deadline;
+import io.docfed.model.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BulkAdmissionTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** One query runs, three are in the round-robin queue, and the last is deferred. */
+  private static final int QUERY_COUNT = 5;
+
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final AdmissionController admission =
+      new AdmissionController(new AdmissionLimits(1, 1, 1, 1000), () -> false, nowNanos::get);
+  private final Deadline deadline = Deadline.after(TIMEOUT);
+  private final List<Ticket> tickets = new ArrayList<>();
+  private final List<FutureTask<Boolean>> admissions = new ArrayList<>();
+
+  @BeforeEach
+  void fillLane() throws InterruptedException {
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      tickets.add(admission.createQueryTicket("a"));
+      admissions.add(startBulkWork(tickets.getLast()));
+    }
+  }
+
+  @AfterEach
+  void cancelQueries() {
+    deadline.cancel();
+  }
+
+  @Test
+  void deferredQueryGetsNoSliceUntilAnotherEnds() throws Exception {
+    for (Ticket ticket : tickets.subList(0, QUERY_COUNT - 1)) {
+      assertThat(ticket.isQueued()).isFalse();
+      nowNanos.addAndGet(Ticket.BULK_SLICE_NANOS);
+      admissions.add(startBulkWork(ticket));
+    }
+    assertThat(tickets.getLast().isQueued()).isTrue();
+
+    tickets.subList(0, QUERY_COUNT - 1).forEach(Ticket::close);
+
+    assertThat(tickets.getLast().isQueued()).isFalse();
+  }
+
+  @Test
+  void standingBacklogRefusesOnlyThatUsersQueriesWithoutOutput() throws Exception {
+    // Slots pass on when their leases expire, so the backlog must outlast that.
+    for (int i = 0; i < FairLane.MAX_OVERDUE_PER_SLOT; i++) {
+      admissions.add(startBulkWork(admission.createQueryTicket("a")));
+    }
+    nowNanos.addAndGet(TIMEOUT.toNanos() / 3);
+    Ticket streaming = admission.createQueryTicket("a");
+    streaming.recordOutput(1);
+
+    FutureTask<Boolean> refused = startBulkWork(admission.createQueryTicket("a"));
+
+    assertThat(refused.isDone()).isTrue();
+    assertThatThrownBy(refused::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(startBulkWork(streaming).state()).isNotEqualTo(Future.State.FAILED);
+    assertThat(startBulkWork(admission.createQueryTicket("b")).state())
+        .isNotEqualTo(Future.State.FAILED);
+  }
+
+  /** Returns once the query waits, holds a slot or has failed. */
+  private FutureTask<Boolean> startBulkWork(Ticket ticket) throws InterruptedException {
+    QueryContext context = new QueryContext(1, deadline, ticket);
+    context.recordProcessedIds((int) Ticket.BULK_PROCESSED_IDS + 1);
+    FutureTask<Boolean> result = new FutureTask<>(() -> ticket.admitWork(context));
+    Thread thread = Thread.ofPlatform().daemon().start(result);
+    while (!result.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    return result;
+  }
+}
