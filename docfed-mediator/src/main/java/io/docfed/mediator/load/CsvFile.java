@@ -52,7 +52,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile {
   private static final int MAX_PREAMBLE_CHARACTERS = 1 << 16;
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
-  private static final List<String> OFTEN_UNQUOTED_DELIMITERS = List.of("\t", "|");
   private static final Pattern NEEDLESS_QUOTES = Pattern.compile("(?<!\")\"[\\w.-]++\"(?!\")");
   private static final Pattern NUMERIC_ID = Pattern.compile("[\\s\"]*+\\d[\\d.,'E+\\h\"]*+");
   private static final Pattern QUOTED_ROW =
@@ -115,7 +114,7 @@ final class CsvFile {
           Fragment fragment = CsvFragments.findFragment(file, headerLocation, schema, names);
           CsvValues values =
               new CsvValues(
-                  delimiter.equals(";"),
+                  delimiter,
                   numbers,
                   options.dates(),
                   options.dialect(),
@@ -233,7 +232,7 @@ final class CsvFile {
   /** In a file without quoting, two stray quotes would make one value of all rows between them. */
   private void checkMultilineRow(List<@Nullable String> cells) {
     if (values.dialect().isExport()
-        || !OFTEN_UNQUOTED_DELIMITERS.contains(format.getDelimiterString())
+        || !values.mayBeUnquoted()
         || cells.stream()
             .noneMatch(cell -> cell != null && (cell.contains("\n") || cell.contains("\r")))) {
       return;
@@ -327,7 +326,7 @@ final class CsvFile {
                 : ValueParser.parseId(
                     schema,
                     schema.identityType().isText()
-                        ? values.dialect().unescapeText(name, cell)
+                        ? values.parseText(name, cell)
                         : values.normalizeNumber(name, DataType.BIGINT, cell));
       } else if (hasValue(cell)) {
         throw new DocfedException(

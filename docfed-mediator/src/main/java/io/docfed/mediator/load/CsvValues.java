@@ -5,21 +5,21 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.ValueParser;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts cells as spreadsheets write them, and rejects those with two possible meanings.
  *
- * @param mayUseDecimalComma whether the file's delimiter suggests a locale in which 1.000 is a
- *     thousand
+ * @param delimiter a semicolon suggests a locale in which 1.000 is a thousand
  * @param mayBeExport whether the file is quoted like the output of docfed sql or COPY
  */
 record CsvValues(
-    boolean mayUseDecimalComma,
-    CsvNumbers numbers,
-    CsvDates dates,
-    CsvDialect dialect,
-    boolean mayBeExport) {
+    String delimiter, CsvNumbers numbers, CsvDates dates, CsvDialect dialect, boolean mayBeExport) {
+  /** Matches text that has backslashes, all of which are escapes of COPY's text format. */
+  private static final Pattern ESCAPED_TEXT =
+      Pattern.compile("(?:[^\\\\]*+\\\\[\\\\bfnrtv])++[^\\\\]*+");
+
   /** An empty cell is NULL, except that {@code ""} in a VARCHAR column may be the empty string. */
   @Nullable Object parseCell(Field field, @Nullable String cell) {
     DataType type = field.type();
@@ -30,12 +30,28 @@ record CsvValues(
         field.name(),
         type,
         switch (type.kind()) {
-          case VARCHAR -> dialect.unescapeText(field.name(), cell);
+          case VARCHAR -> parseText(field.name(), cell);
           case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
           case DATE, TIMESTAMP -> dates.normalizeDate(field.name(), cell.strip());
           default -> throw type.createNotStoredError();
         });
+  }
+
+  /** Returns whether files with this delimiter often have no quoting. */
+  boolean mayBeUnquoted() {
+    return delimiter.equals("\t") || delimiter.equals("|");
+  }
+
+  String parseText(String name, String cell) {
+    if (dialect == CsvDialect.AUTO
+        && (cell.equals("\\N") || (mayBeUnquoted() && ESCAPED_TEXT.matcher(cell).matches()))) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          name
+              + ": the backslash may be text or an escape of COPY's text format; export the file with FORMAT csv, or run docfed import with --dialect plain to keep the backslash");
+    }
+    return dialect.unescapeText(name, cell);
   }
 
   private boolean isQuotedEmptyNull(Field field) {
@@ -55,6 +71,6 @@ record CsvValues(
   }
 
   String normalizeNumber(String name, DataType type, String cell) {
-    return numbers.normalizeNumber(name, type, cell, mayUseDecimalComma);
+    return numbers.normalizeNumber(name, type, cell, delimiter.equals(";"));
   }
 }

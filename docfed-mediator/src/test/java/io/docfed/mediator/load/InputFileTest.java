@@ -213,6 +213,30 @@ class InputFileTest {
     assertFirstValue("note", "first\nsecond\tpart");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\t\\N", ",\\N", "\tC:\\\\invoices", "|first\\nsecond"})
+  void escapeOfCopyTextFormatNeedsADialect(String delimitedCell) throws IOException {
+    String text = "id" + delimitedCell.charAt(0) + "note\n1" + delimitedCell + "\n";
+    assertRefused(() -> importCsv(text, CsvOptions.DEFAULT), "line 2: note: the backslash may be");
+
+    importCsv(text, new CsvOptions(CsvDates.UNAMBIGUOUS, CsvDialect.PLAIN, DecimalMark.AUTO));
+    assertFirstValue("note", delimitedCell.substring(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\tC:\\temp\\invoices", ",C:\\temp", "\tC:\\New", "\tend\\"})
+  void keepsBackslashesThatCopyWouldNotWrite(String delimitedCell) throws IOException {
+    importCsv(
+        "id" + delimitedCell.charAt(0) + "note\n1" + delimitedCell + "\n", CsvOptions.DEFAULT);
+    assertFirstValue("note", delimitedCell.substring(1));
+  }
+
+  @Test
+  void refusesACellWithManyEscapes() {
+    String text = "id\tnote\n1\t" + "a\\n".repeat(200_000) + "\n";
+    assertRefused(() -> importCsv(text, CsvOptions.DEFAULT), "the backslash may be");
+  }
+
   @Test
   void emptyStringOfCopyNeedsADialect() throws IOException {
     String text = "id,note\n1,\"\"\n2,\n3,\"a \"\"b\"\", c\"\n";
