@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +43,8 @@ public final class ConnectionOptions {
 
   public MediatorClient connect() throws IOException {
     if (url != null) {
-      return new MediatorClient(url, readToken(), authority);
+      return new MediatorClient(
+          url, readToken(), authority == null ? List.of() : List.of(authority));
     }
     ClusterConfig config = ClusterDirectory.open(dataDirectory.getPath()).loadConfig();
     return config.createClient(config.getNodes(Topology.Role.MEDIATOR).getFirst(), readToken());

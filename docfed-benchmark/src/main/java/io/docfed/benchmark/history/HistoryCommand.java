@@ -99,7 +99,7 @@ public final class HistoryCommand implements Callable<Integer> {
   private void recordHistory(RecordingOptions options) throws Exception {
     List<String> jdbcUrls = options.jdbcUrls;
     if (options.authority != null) {
-      SSLContext.setDefault(ClientTrust.createSslContext(options.authority));
+      SSLContext.setDefault(ClientTrust.createSslContext(List.of(options.authority)));
       String parameters =
           "sslmode=verify-full&sslrootcert="
               + URLEncoder.encode(options.authority.toString(), UTF_8);

@@ -62,13 +62,14 @@ final class TargetOptions {
   /** CPU time is measured for the nodes of DIR that run on this machine. */
   Target buildTarget() throws IOException {
     List<URI> mediators = urls;
+    List<Path> authorities = authority == null ? List.of() : List.of(authority);
     Map<String, List<Long>> pidsByRole = new HashMap<>();
     otherPids.forEach((name, pid) -> pidsByRole.put(name, new ArrayList<>(List.of(pid))));
     if (urls.isEmpty() || getDirectory().holdsCluster()) {
       ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
       ClusterConfig config = directory.loadConfig();
-      if (authority == null && config.tls() != null) {
-        authority = config.tls().authority();
+      if (authorities.isEmpty()) {
+        authorities = config.listTrustedCertificates();
       }
       if (urls.isEmpty()) {
         mediators = config.getNodes(Topology.Role.MEDIATOR).stream().map(config::getUrl).toList();
@@ -85,8 +86,8 @@ final class TargetOptions {
                         .add(process.pid()));
       }
     }
-    if (authority != null) {
-      SSLContext.setDefault(ClientTrust.createSslContext(authority));
+    if (!authorities.isEmpty()) {
+      SSLContext.setDefault(ClientTrust.createSslContext(authorities));
     }
     List<String> tokens =
         Files.readAllLines(

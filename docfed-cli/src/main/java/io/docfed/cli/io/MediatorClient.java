@@ -17,7 +17,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A client of one mediator's HTTP API. */
 public final class MediatorClient implements AutoCloseable {
@@ -41,8 +40,10 @@ public final class MediatorClient implements AutoCloseable {
   /** A response whose decompressed body is still arriving. */
   public record StreamedResponse(int statusCode, InputStream body) {}
 
-  /** Trusts the certificates in the PEM file {@code authority}, or the system's if it is null. */
-  public MediatorClient(URI baseUrl, String token, @Nullable Path authority) throws IOException {
+  /**
+   * Trusts the certificates in the PEM files {@code authorities}, or the system's if it is empty.
+   */
+  public MediatorClient(URI baseUrl, String token, List<Path> authorities) throws IOException {
     this.baseUrl = baseUrl;
     this.token = token;
     HttpClient.Builder builder =
@@ -50,7 +51,9 @@ public final class MediatorClient implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(5));
     http =
-        (authority == null ? builder : builder.sslContext(ClientTrust.createSslContext(authority)))
+        (authorities.isEmpty()
+                ? builder
+                : builder.sslContext(ClientTrust.createSslContext(authorities)))
             .build();
   }
 

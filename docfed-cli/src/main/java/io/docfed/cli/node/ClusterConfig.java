@@ -128,6 +128,29 @@ public record ClusterConfig(
         .orElseGet(ServerOptions::createDefault);
   }
 
+  /** Returns the mediators' options, with the nodes' TLS settings unless they have their own. */
+  public ServerOptions resolveServerOptions() {
+    return parseServerOptions()
+        .withClusterTls(
+            tls == null ? null : new ServerOptions.ClientTls(tls.certificate(), tls.privateKey()));
+  }
+
+  /**
+   * Returns the PEM files that a client of the mediators trusts: the nodes' authority, and the
+   * mediators' own certificate chain if this machine has it.
+   */
+  public List<Path> listTrustedCertificates() {
+    List<Path> files = new ArrayList<>();
+    if (tls != null) {
+      files.add(tls.authority());
+    }
+    ServerOptions.ClientTls mediatorTls = parseServerOptions().tls();
+    if (mediatorTls != null && Files.isReadable(mediatorTls.certificate())) {
+      files.add(mediatorTls.certificate());
+    }
+    return files;
+  }
+
   public Topology getTopology() {
     return new Topology(Lists.transform(nodes, NodeConfig::node));
   }
@@ -195,11 +218,12 @@ public record ClusterConfig(
   }
 
   public URI getUrl(NodeConfig mediator) {
-    return URI.create((tls == null ? "http://" : "https://") + mediator.http());
+    return URI.create(
+        (resolveServerOptions().tls() == null ? "http://" : "https://") + mediator.http());
   }
 
   public MediatorClient createClient(NodeConfig mediator, String token) throws IOException {
-    return new MediatorClient(getUrl(mediator), token, tls == null ? null : tls.authority());
+    return new MediatorClient(getUrl(mediator), token, listTrustedCertificates());
   }
 
   private static List<NodeConfig> readNodes(ConfigNode section, Federation federation) {

@@ -12,7 +12,6 @@ import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
 import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
-import io.docfed.server.ServerOptions;
 import io.docfed.source.node.SourceNode;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.node.ViewNode;
@@ -142,19 +141,11 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private static MediatorSettings createMediatorSettings(ClusterConfig config, NodeConfig node) {
-    ClusterConfig.TlsFiles tls = config.tls();
-    ServerOptions options =
-        config
-            .parseServerOptions()
-            .withClusterTls(
-                tls == null
-                    ? null
-                    : new ServerOptions.ClientTls(tls.certificate(), tls.privateKey()));
     return new MediatorSettings(
         toSocketAddress(requireNonNull(node.http())),
         node.postgres() == null ? null : toSocketAddress(node.postgres()),
         config.adminTokenHash(),
-        options);
+        config.resolveServerOptions());
   }
 
   private static InetSocketAddress toSocketAddress(HostAndPort address) {

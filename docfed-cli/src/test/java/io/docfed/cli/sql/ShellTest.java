@@ -66,7 +66,7 @@ class ShellTest {
     server.start();
     client =
         new MediatorClient(
-            URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token", null);
+            URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token", List.of());
   }
 
   @AfterEach
