@@ -84,15 +84,16 @@ final class Database implements AutoCloseable {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
 
   /**
-   * The codes of a shutdown (91, 11600), a lost snapshot (239, 246), a changed primary (189, 10107,
-   * 11602, 13435, 13436), a cursor that a restart or an index drop ended (43, 175, 237), and a
-   * shard that a router cannot reach (6, 7, 89, 133, 202, 9001, 13388). The driver gives a failed
-   * query none of its specific exception types.
+   * The codes of a shutdown (91, 11600), a started member without its signing keys (211), a lost
+   * snapshot (239, 246), a changed primary (189, 10107, 11602, 13435, 13436), a cursor that a
+   * restart or an index drop ended (43, 175, 237), and a shard that a router cannot reach (6, 7,
+   * 89, 133, 202, 9001, 13388). The driver gives a failed query none of its specific exception
+   * types.
    */
   private static final Set<Integer> TRANSIENT_CODES =
       Set.of(
-          91, 11600, 239, 246, 189, 10107, 11602, 13435, 13436, 43, 175, 237, 6, 7, 89, 133, 202,
-          9001, 13388);
+          91, 11600, 211, 239, 246, 189, 10107, 11602, 13435, 13436, 43, 175, 237, 6, 7, 89, 133,
+          202, 9001, 13388);
 
   private static final int SNAPSHOT_WIRE_VERSION = 13;
 

@@ -74,6 +74,26 @@ class ReplicaSetFaultTest extends PaymentsFixture {
         .isTrue();
   }
 
+  /** A restarted member with a key file answers 211 until it has a majority. */
+  @Test
+  void memberThatIsStartingIsUnreachable() {
+    insert("{id: 1, number: 1, status: 'P', amount: {$numberDecimal: '5.00'}}");
+    try (Store store = openStore(true)) {
+      setFailPoint(
+          "failCommand",
+          "'alwaysOn'",
+          "failCommands: ['find'], errorCode: 211, namespace: '%s'"
+              .formatted(payments.getNamespace()));
+      try {
+        assertFails(
+            () -> store.count(large, LATEST), ErrorCode.SOURCE_UNREACHABLE, "does not answer");
+      } finally {
+        setFailPoint("failCommand", "'off'");
+      }
+      assertThat(store.count(large, LATEST)).isEqualTo(1);
+    }
+  }
+
   private static void setFailPoint(String name, String mode) {
     MongoServer.getShared()
         .getClient()
