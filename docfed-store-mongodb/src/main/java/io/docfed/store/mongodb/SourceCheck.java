@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.mapping.FieldMapping;
@@ -52,10 +53,21 @@ final class SourceCheck {
           fragment,
           fragment.fields());
       if (database.isView(fragment.collectionName())) {
+        checkViewCollation(database, fragment.collectionName());
         continue;
       }
-      List<BsonDocument> indexes =
-          collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
+      List<BsonDocument> indexes;
+      try {
+        indexes = collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
+      } catch (MongoCommandException e) {
+        if (e.getCode() != StableIndexes.UNAUTHORIZED || !source.readOnly()) {
+          throw e;
+        }
+        warnings.add(
+            "the indexes of %s were not checked, because the user lacks the privilege listIndexes"
+                .formatted(fragment.collectionName()));
+        continue;
+      }
       if (!source.readOnly()) {
         indexes.forEach(index -> ManagedSetup.checkIndex(database, fragment, index));
       }
@@ -88,6 +100,16 @@ final class SourceCheck {
           .ifPresent(warnings::add);
     }
     return warnings;
+  }
+
+  /** Every scan needs the simple collation, and MongoDB refuses to override that of a view. */
+  private static void checkViewCollation(Database database, String viewName) {
+    BsonDocument info = database.findCollectionInfo(viewName);
+    if (info != null && info.getDocument("options").containsKey("collation")) {
+      throw database.createError(
+          "the MongoDB view %s has a collation, so it cannot be queried; create it without one"
+              .formatted(viewName));
+    }
   }
 
   /** Throws SOURCE_ERROR if a document does not fit the view. A limit of 0 reads all. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StableIndexes {
   private static final int BAD_VALUE = 2;
-  private static final int UNAUTHORIZED = 13;
+  static final int UNAUTHORIZED = 13;
   private static final int NOT_SUPPORTED_ON_VIEW = 166;
 
   /** Null for a view, whose pipeline decides what its properties are. */

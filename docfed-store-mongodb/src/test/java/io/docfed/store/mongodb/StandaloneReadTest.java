@@ -239,11 +239,39 @@ class StandaloneReadTest {
   void checkAcceptsAView() {
     database.createView("order_view", "orders", List.of());
     updateOrder(STATES.getFirst());
+    assertThat(checkSource("order_view")).isNotEmpty();
+  }
+
+  @Test
+  void checkRefusesAViewWithACollation() {
+    updateOrder(STATES.getFirst());
+    String command =
+        "{create: '%1$s_view', viewOn: 'orders', pipeline: [], collation: {locale: '%1$s'}}";
+    Stream.of("de", "simple")
+        .forEach(locale -> database.runCommand(BsonDocument.parse(command.formatted(locale))));
+    assertThatThrownBy(() -> checkSource("de_view"))
+        .hasMessageContaining("de_view has a collation");
+    assertThat(checkSource("simple_view")).isNotEmpty();
+  }
+
+  @Test
+  void checkWarnsWithoutThePrivilegeListIndexes() {
+    updateOrder(STATES.getFirst());
+    runCommand(
+        "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['listIndexes'], errorCode: 13, namespace: '%s'}}"
+            .formatted(orders.getNamespace()));
+    try {
+      assertThat(checkSource("orders")).anyMatch(warning -> warning.contains("listIndexes"));
+    } finally {
+      runCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
+    }
+  }
+
+  private List<String> checkSource(String collectionName) {
     Shard shard =
         server.createShard(
-            federation.getSources().getFirst(), database, Map.of("collection", "order_view"));
-    assertThat(new MongoStoreProvider().checkSource(federation.getSchema(), shard, false))
-        .isNotEmpty();
+            federation.getSources().getFirst(), database, Map.of("collection", collectionName));
+    return new MongoStoreProvider().checkSource(federation.getSchema(), shard, false);
   }
 
   private static Atom createAtom(Fragment fragment, String fieldName, Object... values) {

@@ -1,0 +1,27 @@
+"""A MongoDB view with a collation can be queried. --control creates the view without one."""
+
+import harness
+
+
+def check_query(environment):
+    server = harness.ReplicaSet(environment, is_standalone=True)
+    database = server.client.shop
+    database.stored.insert_one({"id": 1, "status": "OPEN"})
+    options = {} if harness.IS_CONTROL else {"collation": {"locale": "de"}}
+    database.command("create", "orders", viewOn="stored", pipeline=[], **options)
+    url = server.get_url("shop")
+    federation = f"""
+document: orders
+identity: {{id: BIGINT}}
+fields: {{status: VARCHAR}}
+sources:
+  shop:
+    view: SELECT id, status FROM orders
+    read_only: true
+    store: {{type: mongodb, options: {{url: "{url}"}}}}
+"""
+    status, body = harness.Cluster(environment, federation).run_query("SELECT * FROM orders")
+    return status != 200, harness.describe_response(status, body)
+
+
+harness.run_script(check_query)
