@@ -1,6 +1,6 @@
 # A search's time in a view discloses hidden matches
 
-`known/view-timing-discloses-hidden-matches`. Found by a model tester who reproduced the known issues. **Open.**
+`known/view-timing-discloses-hidden-matches`. Found by a model tester who reproduced the known issues. **Open remainder:** `known/view-timing-under-compound-row-filter`.
 
 **How it showed.** Under the row filter `status <> 'SECRET'`, an empty search for a carrier with 5,000 hidden documents was slower than one for an unused carrier in about 900 of 1,000 pairs, by 3 to 5 ms.
 
@@ -12,4 +12,16 @@
 - Cache each slice's visible ids for each row filter. A slice has a new version after each amendment in it, so the cache needs incremental maintenance and a memory budget. The store would also have to test the user's filters id by id, because an index's time depends on its hidden entries.
 - Omit `elapsed_ms`. A client can measure milliseconds itself, so that would only hide the symptom.
 
-**Attempt.** The first option was built: `needsBarrier` held for any row filter with a residual, and `findByOperators` no longer narrowed the range by the user's filters. With 5,000 hidden matches, the search was slower in 62 of 100 pairs (z = 2.4), against 994 of 1,000 before. So few pairs do not show that the leak is gone, and a run of 500 pairs for each carrier did not end in 150 s. Six sampled searches took 49 to 61 ms on 55,101 documents. Extrapolated, a search would reach the default timeout at about 30 million documents, so the change was dropped. The cache of visible ids is still untried.
+**First attempt.** The first option was built: `needsBarrier` held for any row filter with a residual, and `findByOperators` no longer narrowed the range by the user's filters. With 5,000 hidden matches, the search was slower in 62 of 100 pairs (z = 2.4), against 994 of 1,000 before. So few pairs do not show that the leak is gone, and a run of 500 pairs for each carrier did not end in 150 s. Six sampled searches took 49 to 61 ms on 55,101 documents. Extrapolated, a search would reach the default timeout at about 30 million documents, so the change was dropped.
+
+**Second attempt.** The store tested each candidate's dictionary code, and evaluated the row filter when it first met a code. The difference fell from 4.3 ms to 0.149 ms, but the search was still slower in 819 of 1,000 pairs. Under `status IN ('OPEN')` it was slower in 494, which suggested the fix.
+
+**Fix.** `TextResidual` passes the conjuncts that read one text field to the slice's store. The store evaluates them on each segment's whole dictionary, whatever the search is, and searches with the resulting `IN` list. Recently amended documents are tested one by one within the store. The exact evaluation still follows, so this step can only omit documents, and a document that passed at the snapshot but no longer does is read from its before-image. If the search has an expression of its own, the range that the row filter scans now comes from visible matches alone.
+
+With 5,000 hidden matches, the search was slower in 494 of 1,000 pairs. That is no proof of constant time: as under an `IN` list, an index still passes over hidden entries.
+
+**Test.** `ViewQueryTest.hiddenMatchDoesNotLeaveTheStore` failed without the fix. `ViewFixture.checkPrefilter` failed without the handling of earlier snapshots.
+
+**Cost.** Any search of a view with such a conjunct evaluates it on up to 2,048 values for each call, and builds a list for each segment. That was not timed alone.
+
+**Open.** Hidden matches are still read if a conjunct that the store cannot evaluate reads several fields, computes with a number or passes NULL, or if its field has more than 1,024 values in a segment, or long ones. The script `view-timing-under-compound-row-filter` shows the first case. The first attempt would cover these, at the cost of timeouts on large views. The cache of visible ids is untried.

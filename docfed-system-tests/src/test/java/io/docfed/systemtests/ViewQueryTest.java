@@ -190,6 +190,51 @@ class ViewQueryTest {
     }
   }
 
+  /** Day 15 has only a hidden order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code <> 'c5'",
+        "code NOT IN ('c5', 'c6') AND total >= 0",
+        "upper(code) NOT LIKE '%5'"
+      })
+  void hiddenMatchDoesNotLeaveTheStore(String rowFilter) throws IOException {
+    start();
+    Principal user = new Principal("analyst", Role.ANALYST, new AccessPolicy(rowFilter, Set.of()));
+    for (String sql :
+        List.of(
+            "SELECT id FROM orders WHERE day = 15",
+            "SELECT id FROM orders WHERE day = 15 ORDER BY remark",
+            "SELECT count(*) FROM orders WHERE code LIKE 'c5%'",
+            "SELECT id FROM orders WHERE day = 15 AND day * 2 > total")) {
+      Page page = execute(sql, true, user);
+      assertThat(page.rows()).isEqualTo(execute(sql, false, user).rows());
+      assertThat(getSourcesContacted(page)).isEmpty();
+      assertThat(federation.getViews().foundIdCount).as(sql).hasValue(0);
+    }
+    assertThat(
+            execute(
+                    "SELECT id FROM orders WHERE day IN (14, 15, 17) AND day * 2 > total",
+                    true,
+                    user)
+                .rows())
+        .hasSize(2);
+    assertThat(federation.getViews().foundIdCount).hasPositiveValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code IN ('c1', 'c5') AND code <> 'c5'",
+        "code LIKE 'c1%' AND code <> 'c5'",
+        "day = 7 AND 10 / substr(code, 2)::int = 1"
+      })
+  void textResidualKeepsTheOtherConjuncts(String filter) throws IOException {
+    start();
+    federation.stoppedSources.addAll(List.of("r0", "r1", "r2", "r3"));
+    executeAndCompare("SELECT id FROM orders WHERE " + filter);
+  }
+
   @Test
   void readsPageInOneSearchCallAndOneFetchRound() throws IOException {
     start();

@@ -4,6 +4,8 @@ import io.docfed.model.Deadline;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.source.store.HeaderPrefilter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One id range of a view at one snapshot. It may hold documents that have left the view's filter,
@@ -22,6 +24,12 @@ public interface PinnedSlice extends AutoCloseable {
    * @throws SliceUnavailableException if the slice is damaged, or the snapshot has expired in it
    */
   <R> R execute(Subquery<R> subquery, Deadline deadline);
+
+  /** Like {@link #execute}, but may omit the documents that fail {@code prefilter}. */
+  default <R> R executeWithPrefilter(
+      Subquery<R> subquery, @Nullable HeaderPrefilter prefilter, Deadline deadline) {
+    return execute(subquery, deadline);
+  }
 
   @Override
   void close();

@@ -10,6 +10,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.value.Row;
+import io.docfed.source.store.HeaderPrefilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -103,34 +104,46 @@ final class ChangedDocuments {
 
   /**
    * Returns the documents for which the store's latest state may differ from the snapshot in
-   * whether they match {@code atoms}, or in their value of {@code orderField}.
+   * whether they match {@code atoms} or {@code prefilter}, or in their value of {@code orderField}.
    */
-  IdList findAffected(List<Atom> atoms, @Nullable Field orderField) {
+  IdList findAffected(
+      List<Atom> atoms, @Nullable Field orderField, @Nullable HeaderPrefilter prefilter) {
     IdList.Builder affected = new IdList.Builder(0);
     for (DocumentId id : Sets.union(revisionsById.keySet(), pending.changesById().keySet())) {
-      if (getPendingChanges(id).stream().anyMatch(change -> affects(change, atoms, orderField))
+      if (getPendingChanges(id).stream()
+              .anyMatch(change -> affects(change, atoms, orderField, prefilter))
           || revisionsById.getOrDefault(id, List.of()).stream()
-              .anyMatch(revision -> affects(revision, atoms, orderField))) {
+              .anyMatch(revision -> affects(revision, atoms, orderField, prefilter))) {
         affected.add(id);
       }
     }
     return affected.build();
   }
 
-  private boolean affects(Revision revision, List<Atom> atoms, @Nullable Field orderField) {
+  private boolean affects(
+      Revision revision,
+      List<Atom> atoms,
+      @Nullable Field orderField,
+      @Nullable HeaderPrefilter prefilter) {
     return !revision.written
         || revision.importPosition > snapshot
-        || affects(readRows(revision), atoms, orderField);
+        || affects(readRows(revision), atoms, orderField, prefilter);
   }
 
   private static boolean affects(
-      PendingChange change, List<Atom> atoms, @Nullable Field orderField) {
+      PendingChange change,
+      List<Atom> atoms,
+      @Nullable Field orderField,
+      @Nullable HeaderPrefilter prefilter) {
     List<RowChange> rows = change.findRows();
-    return rows == null || affects(rows, atoms, orderField);
+    return rows == null || affects(rows, atoms, orderField, prefilter);
   }
 
   private static boolean affects(
-      List<RowChange> rows, List<Atom> atoms, @Nullable Field orderField) {
+      List<RowChange> rows,
+      List<Atom> atoms,
+      @Nullable Field orderField,
+      @Nullable HeaderPrefilter prefilter) {
     for (RowChange change : rows) {
       Row before = change.before();
       Row after = change.after();
@@ -142,6 +155,13 @@ final class ChangedDocuments {
           && (before == null
               || after == null
               || !Objects.equals(before.get(orderField), after.get(orderField)))) {
+        return true;
+      }
+      if (prefilter != null
+          && change.fragmentIndex() == Schema.HEADER_INDEX
+          && before != null
+          && prefilter.mayMatch(before::get)
+          && (after == null || !prefilter.mayMatch(after::get))) {
         return true;
       }
       for (Atom atom : atoms) {

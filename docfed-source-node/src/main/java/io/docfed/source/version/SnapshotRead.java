@@ -71,7 +71,8 @@ final class SnapshotRead {
     }
     for (long extraCount = 2; ; extraCount *= 8) {
       int limit = (int) Math.min(find.limit() + extraCount, Integer.MAX_VALUE);
-      IdList affectedIds = changed.findAffected(find.selection().atoms(), orderField);
+      IdList affectedIds =
+          changed.findAffected(find.selection().atoms(), orderField, options.prefilter());
       FindResult stored =
           store.find(
               new Subquery.Find(find.selection(), find.order(), limit, outputs),
@@ -149,7 +150,7 @@ final class SnapshotRead {
 
   long count(Selection selection) {
     changed.refresh();
-    IdList affectedIds = changed.findAffected(selection.atoms(), null);
+    IdList affectedIds = changed.findAffected(selection.atoms(), null, options.prefilter());
     long storedCount = store.count(selection, exclude(affectedIds));
     if (changed.refresh().subtract(affectedIds).isEmpty()) {
       return storedCount + selectMatches(selection, affectedIds).size();
@@ -176,7 +177,7 @@ final class SnapshotRead {
 
   IdRange getBounds(Selection selection) {
     changed.refresh();
-    IdList affectedIds = changed.findAffected(selection.atoms(), null);
+    IdList affectedIds = changed.findAffected(selection.atoms(), null, options.prefilter());
     IdRange stored = store.getBounds(selection, exclude(affectedIds));
     IdList unreliableIds = affectedIds.union(changed.refresh());
     IdList outliers =
@@ -215,7 +216,11 @@ final class SnapshotRead {
     return ids.isEmpty()
         ? options
         : new ReadOptions(
-            options.deadline(), options.maxImportPosition(), ids, options.includesHiddenRows());
+            options.deadline(),
+            options.maxImportPosition(),
+            ids,
+            options.includesHiddenRows(),
+            options.prefilter());
   }
 
   private IdList selectMatches(Selection selection, IdList ids) {

@@ -14,19 +14,24 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.FederationStatistics;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A view as a federation of one source, over which the mediator's operators search one slice. */
 final class SliceFederation {
@@ -77,14 +82,32 @@ final class SliceFederation {
     return federation.getSchema().getHeader();
   }
 
-  DocumentSearch openSearch(PinnedSlice slice, Expression rowFilter, QueryContext context) {
+  IdRange createEmptyRange() {
+    return IdRange.empty(federation.getSchema().identityType());
+  }
+
+  Condition normalizeFilter(Expression filter) {
+    return new FilterNormalizer(federation, new Object[0]).normalize(filter);
+  }
+
+  DocumentSearch openSearch(
+      PinnedSlice slice,
+      Expression rowFilter,
+      @Nullable HeaderPrefilter prefilter,
+      QueryContext context) {
     SourceClient client =
         new SourceClient() {
           @Override
           public <R> CompletableFuture<Response<R>> send(
               Shard shard, Subquery<R> subquery, CallOptions options) {
+            // A subquery for given ids must return every one that exists.
+            boolean isUnbound =
+                subquery instanceof Subquery.Find find && find.selection().ids() == null;
             return CompletableFuture.completedFuture(
-                new Response<>(slice.execute(subquery, options.deadline()), 0));
+                new Response<>(
+                    slice.executeWithPrefilter(
+                        subquery, isUnbound ? prefilter : null, options.deadline()),
+                    0));
           }
 
           @Override

@@ -5,9 +5,11 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Part of a slice's range, so that several cores share one slice. The slice's read closes it. */
 record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
@@ -49,6 +51,12 @@ record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
   @Override
   public <R> R execute(Subquery<R> subquery, Deadline deadline) {
     return slice.execute(subquery, deadline);
+  }
+
+  @Override
+  public <R> R executeWithPrefilter(
+      Subquery<R> subquery, @Nullable HeaderPrefilter prefilter, Deadline deadline) {
+    return slice.executeWithPrefilter(subquery, prefilter, deadline);
   }
 
   @Override

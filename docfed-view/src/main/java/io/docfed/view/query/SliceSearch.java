@@ -14,6 +14,7 @@ import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.Condition;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +35,29 @@ final class SliceSearch {
   /** What the matches of the selections must also satisfy. */
   private final @Nullable HeaderResidual residual;
 
+  private final @Nullable HeaderPrefilter prefilter;
+
   SliceSearch(
       SliceFederation federation, Condition condition, Expression rowFilter, QueryContext context) {
+    // Behind a barrier, the user's expressions must not see the values of hidden documents.
+    this(
+        federation,
+        condition,
+        rowFilter,
+        context,
+        TextResidual.createPrefilter(
+            rowFilter.equals(Expression.TRUE) ? condition : federation.normalizeFilter(rowFilter),
+            federation.getHeader(),
+            context.getDeadline()));
+  }
+
+  private SliceSearch(
+      SliceFederation federation,
+      Condition condition,
+      Expression rowFilter,
+      QueryContext context,
+      @Nullable HeaderPrefilter prefilter) {
+    this.prefilter = prefilter;
     this.federation = federation;
     this.condition = condition;
     this.rowFilter = rowFilter;
@@ -54,7 +76,8 @@ final class SliceSearch {
   }
 
   SliceSearch restrict(Condition restriction) {
-    return new SliceSearch(federation, Conditions.and(condition, restriction), rowFilter, context);
+    return new SliceSearch(
+        federation, Conditions.and(condition, restriction), rowFilter, context, prefilter);
   }
 
   Condition createRangeCondition(Field field, long min, long max) {
@@ -125,8 +148,10 @@ final class SliceSearch {
       Selection selection = Selections.restrict(whole, open);
       if (selection != null) {
         FindResult result =
-            slice.execute(
-                new Subquery.Find(selection, order, limit, outputs), context.getDeadline());
+            slice.executeWithPrefilter(
+                new Subquery.Find(selection, order, limit, outputs),
+                prefilter,
+                context.getDeadline());
         matches = Positions.merge(matches, toPositions(result, order), order, limit);
       }
     }
@@ -155,8 +180,7 @@ final class SliceSearch {
     if (candidates == null) {
       return List.of();
     }
-    IdRange bounds =
-        slice.execute(new Subquery.Bounds(candidates), context.getDeadline()).intersect(range);
+    IdRange bounds = findBounds(slice, candidates).intersect(range);
     if (bounds.isEmpty()) {
       return List.of();
     }
@@ -166,8 +190,26 @@ final class SliceSearch {
             context,
             admitted ->
                 federation
-                    .openSearch(slice, rowFilter, admitted)
+                    .openSearch(slice, rowFilter, prefilter, admitted)
                     .findMatches(new DocumentSearch.Request(bounded, order, after, limit, true))
                     .next(limit, limit));
+  }
+
+  /**
+   * A residual row filter that is a barrier reads every document within the bounds, so they must
+   * not depend on hidden documents, as those of zone maps and dictionaries do.
+   */
+  private IdRange findBounds(PinnedSlice slice, Selection candidates) {
+    if (prefilter == null || rowFilter.equals(Expression.TRUE)) {
+      return slice.execute(new Subquery.Bounds(candidates), context.getDeadline());
+    }
+    IdRange bounds = federation.createEmptyRange();
+    for (Order order : List.of(Order.IDENTITY_ASCENDING, Order.IDENTITY_DESCENDING)) {
+      for (Scan.Position match :
+          findUnion(List.of(candidates), slice, candidates.range(), order, 1)) {
+        bounds = bounds.span(IdRange.closed(match.id(), match.id()));
+      }
+    }
+    return bounds;
   }
 }

@@ -8,15 +8,19 @@ import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.HeaderPrefilter;
+import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
+import io.docfed.source.version.PendingChanges;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -35,6 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -192,7 +197,15 @@ public final class Slice implements AutoCloseable {
 
   /** The caller holds a reference, as for every method that uses the store. */
   public <R> R execute(Subquery<R> subquery, long version, Deadline deadline) {
-    return versions.execute(subquery, version, deadline);
+    return execute(subquery, version, null, deadline);
+  }
+
+  <R> R execute(
+      Subquery<R> subquery, long version, @Nullable HeaderPrefilter prefilter, Deadline deadline) {
+    return versions.executeWithOptions(
+        subquery,
+        new ReadOptions(deadline, version, IdList.EMPTY, false, prefilter),
+        PendingChanges.NONE);
   }
 
   /** Applies changes by version in one atomic write, or only advances if there is nothing. */

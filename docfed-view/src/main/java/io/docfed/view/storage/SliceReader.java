@@ -6,9 +6,11 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.SliceUnavailableException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** A slice at one version, with a reference to it. */
 record SliceReader(Slice slice, IdRange range, long version) implements PinnedSlice {
@@ -24,8 +26,14 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
 
   @Override
   public <R> R execute(Subquery<R> subquery, Deadline deadline) {
+    return executeWithPrefilter(subquery, null, deadline);
+  }
+
+  @Override
+  public <R> R executeWithPrefilter(
+      Subquery<R> subquery, @Nullable HeaderPrefilter prefilter, Deadline deadline) {
     try {
-      return slice.execute(subquery, version, deadline);
+      return slice.execute(subquery, version, prefilter, deadline);
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
         throw e;

@@ -11,6 +11,8 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Order;
@@ -19,6 +21,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.SliceUnavailableException;
 import io.docfed.view.ViewRead;
@@ -32,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -154,7 +158,9 @@ abstract class ViewFixture {
       List<IdRange> uncovered = new ArrayList<>(read.uncoveredRanges());
       for (PinnedSlice slice : read.slices()) {
         try {
-          actual.putAll(readDocuments(view, slice));
+          Map<DocumentId, Document> documents = readDocuments(view, slice);
+          checkPrefilter(view, slice, documents.values());
+          actual.putAll(documents);
         } catch (SliceUnavailableException _) {
           uncovered.add(slice.getRange());
         }
@@ -177,6 +183,34 @@ abstract class ViewFixture {
           .as("%s at snapshot %d", view, snapshot.number())
           .matches(difference -> difference.areEqual());
       return new Coverage(uncovered, read.uncoveredIds(), actual.size());
+    }
+  }
+
+  /** A prefilter must not omit a document that passed it at the slice's snapshot. */
+  private static void checkPrefilter(
+      MaterializedView view, PinnedSlice slice, Collection<Document> documents) {
+    Fragment header = view.schema().getHeader();
+    for (Field field : header.fields()) {
+      if (field.type().isText() && view.holds(field)) {
+        HeaderPrefilter prefilter =
+            new HeaderPrefilter(header, Map.of(field, value -> !"code1".equals(value)));
+        Subquery.Find find =
+            new Subquery.Find(
+                Selection.of().withRange(slice.getRange()),
+                Order.IDENTITY_ASCENDING,
+                Subquery.MAX_IDS,
+                List.of());
+        IdList expectedIds =
+            IdList.copyOf(
+                documents.stream()
+                    .filter(document -> prefilter.mayMatch(document.getHeader()::get))
+                    .map(Document::id)
+                    .toList());
+        assertThat(
+                expectedIds.subtract(
+                    slice.executeWithPrefilter(find, prefilter, Deadline.createUnlimited()).ids()))
+            .isEmpty();
+      }
     }
   }
 

@@ -2,6 +2,8 @@ package io.docfed.store.embedded.search;
 
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.Signature;
@@ -68,6 +70,9 @@ final class DeltaSearch extends SourceSearch {
         return false;
       }
     }
-    return context.isVisible(delta, ordinal);
+    HeaderPrefilter prefilter = context.getPrefilter();
+    return context.isVisible(delta, ordinal)
+        && (prefilter == null
+            || prefilter.mayMatch(delta.getRows(ordinal, Schema.HEADER_INDEX)::getHeaderValue));
   }
 }

@@ -4,9 +4,13 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
+import io.docfed.source.store.HeaderPrefilter;
+import io.docfed.store.embedded.segment.StoredColumn;
+import io.docfed.store.embedded.segment.Table;
 import io.docfed.store.embedded.state.Delta;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.SegmentView;
@@ -85,7 +89,7 @@ final class PreparedSelection {
     SourceSearch search =
         switch (source) {
           case SegmentView segment ->
-              new SegmentSearch(segment, searchedRange, ids, context, atoms);
+              new SegmentSearch(segment, searchedRange, ids, context, addPrefilter(segment));
           case Delta delta ->
               new DeltaSearch(
                   delta,
@@ -96,5 +100,47 @@ final class PreparedSelection {
                   delta.createCondition(selection.atoms()));
         };
     return search.from < search.to ? search : null;
+  }
+
+  /** Returns the atoms, with the prefilter as further filters of the header's atom. */
+  private List<PreparedAtom> addPrefilter(SegmentView view) {
+    HeaderPrefilter prefilter = context.getPrefilter();
+    if (prefilter == null
+        || !(view.segment().findTable(Schema.HEADER_INDEX) instanceof Table table)) {
+      return atoms;
+    }
+    List<FieldFilter> headerFilters = new ArrayList<>();
+    List<PreparedAtom> newAtoms = new ArrayList<>();
+    for (int i = 0; i < atoms.size(); i++) {
+      Atom atom = selection.atoms().get(i);
+      if (atom.fragment().isHeader()) {
+        headerFilters.addAll(atom.filters());
+      } else {
+        newAtoms.add(atoms.get(i));
+      }
+    }
+    prefilter
+        .predicatesByField()
+        .forEach(
+            (field, predicate) -> {
+              StoredColumn column = table.getColumn(field);
+              List<String> strings = column.findDistinctStrings();
+              if (strings != null && !(column.hasNulls() && predicate.test(null))) {
+                List<Object> values = new ArrayList<>(strings);
+                values.removeIf(predicate.negate());
+                for (FieldFilter filter : List.copyOf(headerFilters)) {
+                  if (filter.field().equals(field)) {
+                    values.removeIf(value -> !filter.matches(value));
+                    headerFilters.remove(filter);
+                  }
+                }
+                headerFilters.addFirst(new FieldFilter.In(field, values));
+              }
+            });
+    if (headerFilters.isEmpty()) {
+      return atoms;
+    }
+    newAtoms.addFirst(new PreparedAtom(new Atom(prefilter.header(), headerFilters), context));
+    return newAtoms;
   }
 }

@@ -1,6 +1,7 @@
 package io.docfed.store.embedded.search;
 
 import io.docfed.model.id.IdList;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.store.embedded.segment.Prefetcher;
 import io.docfed.store.embedded.state.DocumentSource;
@@ -26,6 +27,10 @@ public final class ReadContext {
 
   Prefetcher getPrefetcher() {
     return prefetcher;
+  }
+
+  @Nullable HeaderPrefilter getPrefilter() {
+    return options.prefilter();
   }
 
   /** Throws TIMEOUT soon after the deadline ends. */

@@ -63,6 +63,11 @@ final class DictionaryColumn implements StoredColumn {
     return cachesStrings ? getStrings().get(code) : dictionary.getString(code);
   }
 
+  @Override
+  public @Nullable List<String> findDistinctStrings() {
+    return cachesStrings ? getStrings() : null;
+  }
+
   private List<String> getStrings() {
     List<String> decoded = strings;
     if (decoded == null) {

@@ -1,6 +1,7 @@
 package io.docfed.store.embedded.segment;
 
 import io.docfed.model.io.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One field of a table's rows. */
@@ -11,6 +12,13 @@ public sealed interface StoredColumn permits NumberColumn, DictionaryColumn, Tex
 
   /** Returns the stored value. */
   @Nullable Object get(int row);
+
+  /**
+   * Returns the distinct non-null values of a text column, or null unless they are few and short.
+   */
+  default @Nullable List<String> findDistinctStrings() {
+    return null;
+  }
 
   /** Appends the value in the encoding of {@link RowCodec}. */
   void encode(int row, ByteWriter output);

@@ -33,7 +33,7 @@ def test_timing(cluster):
         FEDERATION,
         ({"order_id": index, "status": status, "carrier": carrier} for index, (status, carrier) in enumerate(rows)),
     )
-    token, _ = cluster.create_user("anna", row_filter="status <> 'SECRET'")
+    token, _ = cluster.create_user("anna", row_filter="status <> 'SECRET' OR carrier % 2 = 0")
     connection = cluster.open_connection()
 
     def measure_search(carrier):
