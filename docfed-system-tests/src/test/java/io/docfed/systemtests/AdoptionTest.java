@@ -80,6 +80,9 @@ class AdoptionTest {
   void overrideReplacesTheRowsOfTheFirstReplica(String change) throws Exception {
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
       startOnCopy(federation, FIRST, change);
+      if (change.equals(TRUNCATION)) {
+        startOnCopy(federation, SECOND, TRUNCATION);
+      }
       assertAccepted(federation, FIRST);
       startOnCopy(federation, SECOND, "SELECT");
       assertRefused(federation, SECOND);
@@ -101,12 +104,146 @@ class AdoptionTest {
   }
 
   @Test
+  void emptyReplicaWaitsForRowsThatAwaitAnotherPartition() throws Exception {
+    addSouthPartition();
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      startOnCopy(federation, SECOND, TRUNCATION);
+      assertWaiting(federation, SECOND, FIRST + " does not answer");
+      startOnCopy(federation, FIRST, "SELECT");
+      assertWaiting(federation, SECOND, FIRST + " has rows");
+
+      federation.startNode("south-s0-r0", config);
+      assertAccepted(federation, FIRST);
+      assertAccepted(federation, SECOND);
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      eraseNode(federation, FIRST);
+      assertThat(queryOrders(federation).getColumn("reference")).hasSize(4);
+    }
+  }
+
+  @Test
+  void emptyReplicaOfAnAddedSourceWaitsForTheRows() throws Exception {
+    addSouthPartition();
+    ObjectNode original = config.deepCopy();
+    original.withObject("/sources").remove("north");
+    ObjectNode settings = Json.createObject();
+    settings.putObject("mediator").put("warm_up_ms", 100);
+    try (LocalFederation federation =
+        LocalFederation.startBeforeEdit(original, config, 1, settings)) {
+      federation.restartNodes(config, "south-s0-r0", "mediator-1");
+      startOnCopy(federation, SECOND, TRUNCATION);
+      assertWaiting(federation, SECOND, FIRST + " does not answer");
+
+      startOnCopy(federation, FIRST, "SELECT");
+      assertAccepted(federation, FIRST);
+      assertAccepted(federation, SECOND);
+      eraseNode(federation, FIRST);
+      assertThat(queryOrders(federation).getColumn("reference")).hasSize(4);
+    }
+  }
+
+  @Test
+  void overrideAdoptsAnEmptyDatabaseWithoutTheOtherReplica() throws Exception {
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      startOnCopy(federation, FIRST, TRUNCATION);
+      assertWaiting(federation, FIRST, SECOND + " does not answer");
+      String reason = getStatus(federation, FIRST).get("reason").asText();
+      Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+      assertAccepted(federation, FIRST);
+      startOnCopy(federation, SECOND, TRUNCATION);
+      assertAccepted(federation, SECOND);
+    }
+  }
+
+  @Test
+  void adoptsAnAppendedCollectionFromTheReplicaThatHasItems() throws Exception {
+    server.execute("north", "CREATE TABLE notes (id bigint, n integer, PRIMARY KEY (id, n))");
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      List<String> nodes = List.of(FIRST, SECOND);
+      for (String node : nodes) {
+        startOnCopy(federation, node, "SELECT");
+        assertAccepted(federation, node);
+      }
+      // The replica without items finishes its scan first.
+      server.execute(
+          "copy0", "INSERT INTO notes SELECT 1 + n % 4, n FROM generate_series(1, 200000) n");
+      config.withObject("/collections/notes").put("n", "INTEGER");
+      config
+          .withObject("/sources/north")
+          .put("view", "SELECT id, region, reference, lines, notes FROM orders WHERE region = 'N'");
+      restartWithEdit(federation);
+      Polling.waitUntil(
+          "a replica is refused",
+          () ->
+              nodes.stream()
+                  .anyMatch(node -> getStatus(federation, node).toString().contains("lacks the")));
+      assertThat(getStatus(federation, SECOND).toString()).contains("lacks the values");
+
+      startOnCopy(federation, SECOND, TRUNCATION);
+      assertAccepted(federation, SECOND);
+      eraseNode(federation, FIRST);
+      assertThat(
+              federation.getClient(0).sendQuery("SELECT count(*) AS c FROM notes").getColumn("c"))
+          .containsExactly("200000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editTakesEffectIfNoReplicaHasRows(boolean wasReadOnly) throws Exception {
+    server.execute("north", "TRUNCATE orders; ALTER TABLE orders ADD clerk text");
+    ObjectNode north = config.withObject("/sources/north").put("read_only", wasReadOnly);
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      startOnCopy(federation, FIRST, "SELECT");
+      startOnCopy(federation, SECOND, "SELECT");
+      assertAccepted(federation, FIRST);
+      assertAccepted(federation, SECOND);
+
+      if (!wasReadOnly) {
+        config.withObject("/fields").put("clerk", "VARCHAR?");
+        north.put(
+            "view", "SELECT id, region, reference, clerk, lines FROM orders WHERE region = 'N'");
+      }
+      north.put("read_only", false);
+      restartWithEdit(federation);
+      JsonNode create = Json.parse("{\"create\": {\"region\": \"N\", \"reference\": \"a\"}}");
+      Polling.waitUntil(
+          "the edit takes effect",
+          () -> federation.getClient(0).sendAmendment("orders", 1, create).status() == 200);
+    }
+  }
+
+  /** Restarts both replicas on their first databases, and then the mediator. */
+  private void restartWithEdit(LocalFederation federation) throws Exception {
+    List<String> nodes = List.of(FIRST, SECOND);
+    for (String node : nodes) {
+      Map<String, Object> options = server.getStoreOptions("copy" + nodes.indexOf(node));
+      config.withObject("/sources/north/store").set("options", Json.MAPPER.valueToTree(options));
+      federation.restartNodes(config, node);
+    }
+    federation.restartNodes(config, "mediator-1");
+  }
+
+  private void addSouthPartition() {
+    String view = config.at("/sources/north/view").asText();
+    config.withObject("/sources/south").put("view", view.replace("'N'", "'S'")).put("replicas", 1);
+  }
+
+  private static void assertWaiting(LocalFederation federation, String node, String reason) {
+    Polling.waitUntil(
+        node + " is ready or reports that " + reason,
+        () -> getStatus(federation, node).toString().matches(".*(\"ready\"|" + reason + ").*"));
+    assertThat(getStatus(federation, node).get("state").asText()).isEqualTo("recovering");
+  }
+
+  @Test
   void emptyReplicaCopiesBeforeItReplaysAnAmendment() throws Exception {
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
       for (String node : List.of(FIRST, SECOND)) {
         startOnCopy(federation, node, TRUNCATION);
-        assertAccepted(federation, node);
       }
+      assertAccepted(federation, FIRST);
+      assertAccepted(federation, SECOND);
       federation.getClient(0).waitUntilSourcesAreReachable();
       federation
           .getClient(0)
@@ -136,9 +273,10 @@ class AdoptionTest {
       List<Map<String, Object>> options = new ArrayList<>();
       for (String node : List.of(FIRST, SECOND)) {
         startOnCopy(federation, node, "SELECT");
-        assertAccepted(federation, node);
         options.add(server.getStoreOptions("copy" + (databaseCount - 1)));
       }
+      assertAccepted(federation, FIRST);
+      assertAccepted(federation, SECOND);
       federation.getClient(0).waitUntilSourcesAreReachable();
       JsonNode create = Json.parse("{\"create\": {\"region\": \"N\", \"reference\": \"a\"}}");
       federation.getClient(0).sendAmendment("orders", 1, create).requireSuccess();

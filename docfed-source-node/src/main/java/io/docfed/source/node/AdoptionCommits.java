@@ -78,18 +78,25 @@ final class AdoptionCommits {
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
+  private final AdoptionPoll poll;
   private volatile @Nullable Scan lastScan;
 
   /** The name suffix of the last attempt for which this node has committed a fence. */
   private volatile @Nullable String fencedSuffix;
 
   AdoptionCommits(
-      Schema schema, Shard shard, CommitLog log, NodeState state, ShardStorage storage) {
+      Schema schema,
+      Shard shard,
+      CommitLog log,
+      NodeState state,
+      ShardStorage storage,
+      AdoptionPoll poll) {
     this.schema = schema;
     this.shard = shard;
     this.log = log;
     this.state = state;
     this.storage = storage;
+    this.poll = poll;
   }
 
   static boolean isAdoption(Commit.Import commit) {
@@ -176,10 +183,21 @@ final class AdoptionCommits {
         fencedSuffix = nameSuffix;
       }
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
+      String importId = formatImportId(shard, name);
+      if (storage.call(data -> scanStore(data, importId, fields, widening, deadline)) == 0
+          && poll.findRefusal(importId) != null) {
+        return false;
+      }
       commitChecksum(name, fields, widening, deadline);
     }
     Map<String, byte[]> metadata = log.readMetadata(deadline);
     return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
+  }
+
+  /** Returns false once this node's scan for the import has found no value. */
+  boolean mayHaveValues(String importId) {
+    Scan scan = lastScan;
+    return scan == null || !scan.importId().equals(importId) || scan.checksum() != 0;
   }
 
   /** Returns the source's registered views that lack some of its fields. */

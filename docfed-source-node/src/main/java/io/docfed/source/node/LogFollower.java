@@ -14,6 +14,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Peer;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.store.ConcurrentTrialStore;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
@@ -49,6 +50,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final PartitionGate partitionGate;
   private final Adoption adoption;
   private final AdoptionCommits adoptionCommits;
+  private final AdoptionPoll adoptionPoll;
   private final AdoptedVersions adoptedVersions;
   private final ReplicaCopier copier;
   private final RefusedCommits refusedCommits;
@@ -78,7 +80,9 @@ final class LogFollower implements Runnable, AutoCloseable {
       ShardStorage storage,
       PartitionGate partitionGate,
       AdoptedVersions adoptedVersions,
-      List<Peer> replicas) {
+      List<Peer> replicas,
+      AdoptionPoll adoptionPoll) {
+    this.adoptionPoll = adoptionPoll;
     this.adoptedVersions = adoptedVersions;
     this.shard = shard;
     this.log = log;
@@ -88,7 +92,8 @@ final class LogFollower implements Runnable, AutoCloseable {
     refusedCommits = new RefusedCommits(shard, log, state, storage);
     prefetcher = new LogPrefetcher(shard, log, state);
     copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
-    adoptionCommits = new AdoptionCommits(storage.getSchema(), shard, log, state, storage);
+    adoptionCommits =
+        new AdoptionCommits(storage.getSchema(), shard, log, state, storage, adoptionPoll);
     adoption = new Adoption(shard, log, state, storage, adoptionCommits, lifetime);
   }
 
@@ -174,7 +179,7 @@ final class LogFollower implements Runnable, AutoCloseable {
       if (partial.number() != 0 && !log.containsPosition(partial, lifetime)) {
         throw new LogDivergedException(partial, head.position().number());
       }
-      if (!checkAdoption(head.snapshot().getLastCommit(shard), false)) {
+      if (!checkEmptyDatabase() || !checkAdoption(head.snapshot().getLastCommit(shard), false)) {
         return;
       }
       readySnapshot = head.snapshot();
@@ -287,6 +292,34 @@ final class LogFollower implements Runnable, AutoCloseable {
     } else {
       copyReplica(commit.getNumber(), "imported by commit " + commit.getNumber());
     }
+  }
+
+  /** Answers an {@link AdoptionPoll}. Thread-safe. */
+  boolean mayHaveRowsToAdopt(String adoptionId) {
+    return adoptionId.equals(AdoptionPoll.INITIAL_ADOPTION_ID)
+        ? storage.call(data -> data.versions.getPosition() == 0 && data.hasDocuments(lifetime))
+        : adoptionCommits.mayHaveValues(adoptionId);
+  }
+
+  /** Returns false if the store is empty, and the shard may yet adopt another replica's rows. */
+  private boolean checkEmptyDatabase() {
+    if (adoptionPoll.replicas().isEmpty()
+        || !shard.source().store().getProperties().hasExternalDatabase()
+        || state.getAppliedCommit() != 0
+        || adoption.isForceRequested()
+        || log.readMetadata(lifetime).containsKey(ViewRegistry.formatAdoptionKey(shard, 1))
+        || storage.call(data -> data.hasDocuments(lifetime))) {
+      return true;
+    }
+    String refusal = adoptionPoll.findRefusal(AdoptionPoll.INITIAL_ADOPTION_ID);
+    if (refusal != null) {
+      enterRecovery(
+          "its database is empty, and it waits because %s. If no replica has rows that are needed, create the file %s"
+              .formatted(
+                  refusal, new DefinitionFile(storage.getDirectory()).getForceAdoptionFile()));
+      pause(RETRY_MILLIS);
+    }
+    return refusal == null;
   }
 
   /** Returns whether the log may continue from the store. Otherwise the node is recovering. */

@@ -59,17 +59,25 @@ public final class SourceNode implements AutoCloseable {
     this.transport = transport;
     this.log = log;
     state = new NodeState(node.name());
-    List<Peer> replicas =
+    List<Topology.Node> replicaNodes =
         topology.getReplicas(shard.source().name(), shard.number()).stream()
             .filter(replica -> !replica.equals(node))
-            .map(transport::connect)
             .toList();
+    List<Peer> replicas = replicaNodes.stream().map(transport::connect).toList();
     PartitionGate partitionGate =
         new PartitionGate(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
     AdoptedVersions adoptedVersions = new AdoptedVersions(federation, shard, log, storage);
     follower =
-        new LogFollower(shard, log, state, storage, partitionGate, adoptedVersions, replicas);
+        new LogFollower(
+            shard,
+            log,
+            state,
+            storage,
+            partitionGate,
+            adoptedVersions,
+            replicas,
+            new AdoptionPoll(transport, replicaNodes));
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     ViewPoll.Client polls =
         new ViewPoll.Client(
@@ -203,6 +211,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, activation::hasAccepted);
+    AdoptionPoll.addRoutes(routes, follower::mayHaveRowsToAdopt);
     transport.listen(node, routes);
     prepareThread.start();
     if (!isReadOnly) {

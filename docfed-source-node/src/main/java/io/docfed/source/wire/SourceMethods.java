@@ -80,5 +80,11 @@ public final class SourceMethods {
    */
   public static final int LEASE_UPLOADED = 142;
 
+  /**
+   * Request: the import id of an edit's adoption, or nothing for the shard's first one. Response:
+   * one byte, 0 if the node has found no rows for it.
+   */
+  public static final int HAS_ROWS_TO_ADOPT = 153;
+
   private SourceMethods() {}
 }

@@ -95,7 +95,9 @@ final class ShardCluster implements AutoCloseable {
     nodes = new SourceNode[replicaCount];
     for (int i = 0; i < replicaCount; i++) {
       startNode(i);
-      waitUntil(nodes[i]::isReady);
+    }
+    for (SourceNode node : nodes) {
+      waitUntil(node::isReady);
     }
   }
 
