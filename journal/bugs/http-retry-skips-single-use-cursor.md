@@ -23,3 +23,17 @@ A proxy that repeats a request is invisible to any client. Only `total` reveals 
 **Test.** `CursorRetryTest`, in which seven of ten cases failed without the fix. The other three check that a safe retry does not restart the scan.
 
 **Cost.** With `stable_cursor`, a retried page takes one more request, and later pages' requests have `Content-Length: 0`. A scan of single-use cursors fails if each of its four attempts needs a retry, even if the service had not processed those requests.
+
+## A regression: `mongo-http/cursor-scan-fails-on-closed-connections`
+
+**Found by** a model tester of this fix.
+
+**How it showed.** A healthy HTTP/1.0 service with single-use cursors closed each connection after its response. Five of ten scans of 100 pages got 502.
+
+**Cause.** `HttpClient` wrote the next request into the pooled connection as it closed, and sent it again. Each such retry started the scan again.
+
+**Fix.** After a restart, each cursor's request gets a new connection. Accepting a page whose second read is refused would have helped only services that refuse used cursors, and one that advances may refuse at the end of its list too.
+
+**Test.** `CursorRetryTest.readsAServiceThatClosesEachConnectionAfterOneResponse`, which failed for the three kinds of single-use cursor.
+
+**Cost.** One connection, with its TLS handshake, for each page of a restarted scan.

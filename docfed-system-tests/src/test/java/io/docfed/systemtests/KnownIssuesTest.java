@@ -71,6 +71,10 @@ class KnownIssuesTest {
     Assumptions.assumeFalse(
         result.exitCode() == SETUP_EXIT_CODE && output.contains("'mount', '-o', 'loop'"),
         "this machine cannot mount a loop device");
+    Assumptions.assumeFalse(
+        result.exitCode() == SETUP_EXIT_CODE
+            && output.contains("No such file or directory: 'mongod'"),
+        "mongod is not installed");
     assertThat(result.exitCode())
         .as("the exit code of %s (0: fixed, 2: its setup failed), after:%n%s", script, output)
         .isIn(

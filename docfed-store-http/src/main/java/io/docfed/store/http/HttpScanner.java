@@ -102,7 +102,8 @@ final class HttpScanner implements RowScanner {
         };
     Set<RowKey> previousKeys = null;
     for (int i = 0; i < MAX_READ_COUNT; i++) {
-      PageReader reader = new PageReader(client, endpoint, scan, planned, deadline, rowCounter);
+      PageReader reader =
+          new PageReader(client, endpoint, scan, planned, deadline, rowCounter, i > 0);
       Map<RowKey, ScannedRow> rows = reader.readRows();
       if (rows != null && (!reader.needsConfirmation() || rows.keySet().equals(previousKeys))) {
         return Maps.filterKeys(rows, key -> scan.selectsId(key.id()));

@@ -57,6 +57,7 @@ final class PageReader {
   private final RequestPlanner.PlannedRequest planned;
   private final Deadline deadline;
   private final IntConsumer rowCounter;
+  private final boolean isRestart;
   private final Map<RowKey, ScannedRow> rows = new HashMap<>();
   private final List<Long> totalCounts = new ArrayList<>();
   private long recordCount;
@@ -70,7 +71,9 @@ final class PageReader {
       RowScan scan,
       RequestPlanner.PlannedRequest planned,
       Deadline deadline,
-      IntConsumer rowCounter) {
+      IntConsumer rowCounter,
+      boolean isRestart) {
+    this.isRestart = isRestart;
     this.client = client;
     this.endpoint = endpoint;
     this.scan = scan;
@@ -206,7 +209,7 @@ final class PageReader {
    * twice.
    */
   private @Nullable Page tryFetchCursorPage(URI url) {
-    TransmissionCounter transmissions = new TransmissionCounter();
+    TransmissionCounter transmissions = new TransmissionCounter(isRestart);
     try {
       Page page = fetchPage(url, transmissions);
       return !transmissions.isRepeated() || (!page.entries().isEmpty() && isUnchanged(page))

@@ -24,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -109,13 +110,16 @@ final class ServiceClient implements AutoCloseable {
     schedule =
         new RequestSchedule(source, options.getInt("requests_per_second", 100, 1, 1_000_000));
     slots = new Semaphore(maxConcurrency, true);
-    // A redirect is not followed, because it would carry the token to another server.
-    client =
-        HttpClient.newBuilder()
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(timeout)
-            .build();
+    client = createHttpClient();
+  }
+
+  /** A redirect is not followed, because it would carry the token to another server. */
+  private HttpClient createHttpClient() {
+    return HttpClient.newBuilder()
+        .followRedirects(HttpClient.Redirect.NEVER)
+        .version(HttpClient.Version.HTTP_1_1)
+        .connectTimeout(timeout)
+        .build();
   }
 
   int getMaxConcurrency() {
@@ -236,22 +240,26 @@ final class ServiceClient implements AutoCloseable {
 
   private Outcome send(URI url, @Nullable TransmissionCounter transmissions, Deadline deadline) {
     acquireSlot(deadline);
+    // HttpClient has no option for one request to bypass its connection pool.
+    HttpClient singleUseClient = null;
     try {
       schedule.awaitSlot(deadline);
       HttpRequest.Builder request = HttpRequest.newBuilder(url);
       headers.forEach(request::header);
       if (transmissions != null) {
         request.method("GET", transmissions);
+        singleUseClient = transmissions.needsNewConnection() ? createHttpClient() : null;
       }
       AtomicBoolean hasHeaders = new AtomicBoolean();
       CompletableFuture<HttpResponse<byte[]>> exchange =
-          client.sendAsync(
-              request.build(),
-              _ -> {
-                hasHeaders.set(true);
-                return HttpResponse.BodySubscribers.limiting(
-                    HttpResponse.BodySubscribers.ofByteArray(), MAX_BODY_BYTES);
-              });
+          Objects.requireNonNullElse(singleUseClient, client)
+              .sendAsync(
+                  request.build(),
+                  _ -> {
+                    hasHeaders.set(true);
+                    return HttpResponse.BodySubscribers.limiting(
+                        HttpResponse.BodySubscribers.ofByteArray(), MAX_BODY_BYTES);
+                  });
       try {
         return deadline.await(
             exchange
@@ -275,6 +283,9 @@ final class ServiceClient implements AutoCloseable {
       }
     } finally {
       slots.release();
+      if (singleUseClient != null) {
+        singleUseClient.shutdownNow();
+      }
     }
   }
 

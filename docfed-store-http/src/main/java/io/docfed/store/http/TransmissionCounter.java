@@ -12,6 +12,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class TransmissionCounter implements HttpRequest.BodyPublisher {
   private final AtomicInteger count = new AtomicInteger();
+  private final boolean needsNewConnection;
+
+  TransmissionCounter(boolean needsNewConnection) {
+    this.needsNewConnection = needsNewConnection;
+  }
+
+  /** A pooled connection that the service is closing causes a second transmission. */
+  boolean needsNewConnection() {
+    return needsNewConnection;
+  }
 
   @Override
   public long contentLength() {

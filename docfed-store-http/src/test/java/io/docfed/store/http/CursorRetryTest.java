@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A response is lost after the service has processed the request's cursor. */
 class CursorRetryTest extends LicencesFixture {
@@ -40,6 +41,8 @@ class CursorRetryTest extends LicencesFixture {
     /** The service does not process the request. */
     RATE_LIMIT
   }
+
+  private volatile boolean closesUsedConnections;
 
   @BeforeEach
   void configurePaging() {
@@ -86,10 +89,22 @@ class CursorRetryTest extends LicencesFixture {
     assertCountFails(ErrorCode.SOURCE_ERROR, "lost a response");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void readsAServiceThatClosesEachConnectionAfterOneResponse(Reuse reuse) {
+    closesUsedConnections = true;
+    servePages(reuse, Fault.CLOSED_CONNECTION, _ -> false);
+    assertThat(count(Selection.of())).isEqualTo(RECORD_COUNT);
+  }
+
   private void servePages(Reuse reuse, Fault fault, IntPredicate failsAtIndex) {
+    Set<Integer> usedPorts = ConcurrentHashMap.newKeySet();
     AtomicInteger nextIndex = new AtomicInteger();
     service.setHandler(
         call -> {
+          if (closesUsedConnections && !usedPorts.add(call.clientPort())) {
+            throw new UncheckedIOException(new IOException("the connection is closed"));
+          }
           int index = Integer.parseInt(call.get("at", "0"));
           if (index > 0 && index < nextIndex.get() && reuse != Reuse.SAME_PAGE) {
             if (reuse == Reuse.ERROR) {

@@ -25,7 +25,10 @@ final class FakeService implements AutoCloseable {
   }
 
   record Call(
-      String path, Map<String, List<String>> parameters, Map<String, List<String>> headers) {
+      String path,
+      Map<String, List<String>> parameters,
+      Map<String, List<String>> headers,
+      int clientPort) {
     String get(String name, String defaultValue) {
       return parameters.getOrDefault(name, List.of(defaultValue)).getFirst();
     }
@@ -87,7 +90,11 @@ final class FakeService implements AutoCloseable {
                         pair -> URLDecoder.decode(pair[1], StandardCharsets.UTF_8),
                         Collectors.toList())));
     Call call =
-        new Call(exchange.getRequestURI().getRawPath(), parameters, exchange.getRequestHeaders());
+        new Call(
+            exchange.getRequestURI().getRawPath(),
+            parameters,
+            exchange.getRequestHeaders(),
+            exchange.getRemoteAddress().getPort());
     calls.add(call);
     try (exchange) {
       Reply reply = handler.apply(call);
