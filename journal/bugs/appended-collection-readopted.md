@@ -12,4 +12,4 @@
 
 **Test.** `LaterAdoptionTest`.
 
-**Cost.** A scan of the new fields at each edit, and at each replica that reaches the commit. Creates and drops at that source get 503 until the edit takes effect. Edits and forced adoptions of earlier releases have no such commit.
+**Cost.** A scan of the new fields at each edit, and at each replica that reaches the commit. Creates and drops at that source get 503 until the edit takes effect. Edits and forced adoptions of earlier releases get [one at the upgrade](upgrade-keeps-appended-rows-unrecorded.md).

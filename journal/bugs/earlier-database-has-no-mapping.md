@@ -17,6 +17,6 @@
 
 **Limits.** The earlier mapping comes from the federation file that the earlier release left in the node's directory, or else from the first recorded definition. A dump from before a remapping under the earlier release is not recognized.
 
-**Tests.** `RemappedDatabaseTest`: `refusesAStaleDumpOfAnEarlierReleaseAfterARemapping`, `upgradeReplacesAConstantAndRemapsALaterField`, and the forced mappings with `isUpgrade`.
+**Tests.** `RemappedDatabaseTest`: `refusesAStaleDumpOfAnEarlierReleaseAfterARemapping`, `upgradeReplacesAConstantAndRemapsALaterField`, and the forced mappings with `isUpgrade`, each seen to fail without the fix.
 
 **Cost.** One metadata record for each remapped shard, and one more connection before a database without the record opens.

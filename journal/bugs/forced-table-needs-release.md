@@ -12,6 +12,6 @@
 
 **Option, not built.** Deleting the checksum before the opening would leave the earlier table unverified if the opening then failed.
 
-**Tests.** The `forced...` tests and `refusesAForcedColumnWithAValueOutsideTheView` in `RemappedDatabaseTest`.
+**Tests.** Those of a forced table, column and collection in `RemappedDatabaseTest`, each seen to fail without the fix. `refusesAForcedColumnWithAValueOutsideTheView` keeps the deferred check.
 
 **Cost.** None without a forced mapping.

@@ -12,6 +12,6 @@
 
 **A trap.** The store skipped the scan for a withdrawn field, even if a rename in another table had kept the node from comparing the mappings. Only the removed refusal covered that, so the store now scans then.
 
-**Tests.** `WithdrawnEditTest.returnsFromAnEditThatFollowedARenameAndAppendedAField`. In `AppendedFieldTest`: `opensAfterARenameAndAFieldAreWithdrawn`, `refusesOtherValuesIfAFieldAndARenameInAnotherTableAreWithdrawn` and `verifiesTheTableAfterAnAppendedFieldIsCorrectedToAnotherType`.
+**Tests.** `WithdrawnEditTest.returnsFromAnEditThatFollowedARenameAndAppendedAField`. In `AppendedFieldTest`: `opensAfterARenameAndAFieldAreWithdrawn`, `refusesOtherValuesIfAFieldAndARenameInAnotherTableAreWithdrawn` and `verifiesTheTableAfterAnAppendedFieldIsCorrectedToAnotherType`. Each was seen to fail without the fix.
 
 **Cost.** One scan when going back from such an edit.

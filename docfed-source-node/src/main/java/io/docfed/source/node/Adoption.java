@@ -72,6 +72,7 @@ final class Adoption {
   private long changedSnapshot = -1;
 
   private boolean isForcedAdoptionPending;
+  private boolean isUpgradePending;
   private @Nullable ForcedReplay forcedReplay;
 
   Adoption(
@@ -121,7 +122,18 @@ final class Adoption {
       if (!ownChecksum.equals(entry.checksum())) {
         return classifyMismatch(ownChecksum, lastCommit);
       }
+    } else if (entry.checksum() != null
+        && Files.exists(overrideFile)
+        && storage.call(data -> hasNoCommit(data) && data.readJournalText(JOURNAL_KEY) == null)) {
+      // The replay may restore amendments that the released database had lost. A new generation
+      // rebuilds the materialized views.
+      String checksum = entry.checksum();
+      entry = appendEntry(entry, checksum);
+      if (!checksum.equals(entry.checksum())) {
+        return Result.DIFFERENT;
+      }
     }
+    isUpgradePending = entry.checksum() != null && !commits.isUpgraded(entry.metadata());
     byte[] forced = entry.metadata().get(FORCED_PREFIX + shard.getName());
     forcedSnapshot = forced == null ? -1 : Longs.fromByteArray(forced);
     // The store may have been reopened at an earlier position.
@@ -159,11 +171,18 @@ final class Adoption {
   }
 
   private Entry replaceEntry(Entry entry, String checksum) {
-    if (entry.checksum() != null && Files.exists(overrideFile)) {
+    if (entry.checksum() == null) {
+      commits.markUpgraded(lifetime);
+    } else if (Files.exists(overrideFile)) {
       // The fence keeps the amendments that the earlier rows accepted from committing.
       log.putMetadata(
           FORCED_PREFIX + shard.getName(), Longs.toByteArray(log.commitFence(lifetime)), lifetime);
     }
+    return appendEntry(entry, checksum);
+  }
+
+  /** Returns the latest entry, which another replica may have written first. */
+  private Entry appendEntry(Entry entry, String checksum) {
     log.putMetadata(createKey(entry.generation() + 1), checksum.getBytes(UTF_8), lifetime);
     return readLatestEntry();
   }
@@ -231,6 +250,14 @@ final class Adoption {
     if (isForcedAdoptionPending && !state.hidesRows(lastCommit)) {
       if (state.showsRows(lastCommit)) {
         commits.recordForcedAdoption(changedSnapshot, lifetime);
+      }
+      return false;
+    }
+    if (isUpgradePending) {
+      if (changedSnapshot >= 0 || state.hidesRows(lastCommit)) {
+        commits.markUpgraded(lifetime);
+      } else if (state.showsRows(lastCommit)) {
+        commits.recordUpgrade(acceptedGeneration > 1, lifetime);
       }
       return false;
     }

@@ -15,6 +15,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records the existing values that an external shard adopts after its first rows: those of an
@@ -32,8 +35,13 @@ import org.jspecify.annotations.Nullable;
  * passes that commit only if it has them. Thread-safe.
  */
 final class AdoptionCommits {
+  private static final Logger LOG = LoggerFactory.getLogger(AdoptionCommits.class);
   private static final String IMPORT_ID_PREFIX = "adopt-";
   private static final String FORCED_PREFIX = "forced-";
+  private static final String UPGRADE_NAME = "upgrade";
+
+  /** Precedes the name of a shard that has no unrecorded values from an earlier release. */
+  private static final String UPGRADED_PREFIX = "upgraded-adoption/";
 
   /** Ends the id of an edit's import, with the number of its {@linkplain EditAttempts attempt}. */
   private static final Pattern ATTEMPT_SUFFIX = Pattern.compile("-attempt(\\d+)$");
@@ -177,11 +185,7 @@ final class AdoptionCommits {
       if (!state.isReady()) {
         return false;
       }
-      if (!nameSuffix.equals(fencedSuffix)) {
-        // A change that was prepared before the edit must not commit during the scan.
-        var _ = log.commitFence(deadline);
-        fencedSuffix = nameSuffix;
-      }
+      commitFenceOnce(nameSuffix, deadline);
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       String importId = formatImportId(shard, name);
       if (storage.call(data -> scanStore(data, importId, fields, widening, deadline)) == 0
@@ -220,6 +224,58 @@ final class AdoptionCommits {
   void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
     commitChecksum(
         FORCED_PREFIX + forcedSnapshot, listFields(shard.source().views()), null, deadline);
+  }
+
+  boolean isUpgraded(Map<String, byte[]> metadata) {
+    return metadata.containsKey(UPGRADED_PREFIX + shard.getName());
+  }
+
+  void markUpgraded(Deadline deadline) {
+    log.putMetadata(UPGRADED_PREFIX + shard.getName(), new byte[1], deadline);
+  }
+
+  /**
+   * Records the values that an earlier release adopted without a commit, and then calls {@link
+   * #markUpgraded}. Does neither while the store lacks a commit. No replica may be ready meanwhile.
+   *
+   * @param hasReplacedRows whether the shard has adopted other rows after its first ones
+   */
+  void recordUpgrade(boolean hasReplacedRows, Deadline deadline) {
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
+    SourceViews registered = ViewRegistry.findViews(schema, shard.source(), metadata);
+    List<List<Field>> earlierFields =
+        listEarlierViews(metadata).stream().map(AdoptionCommits::listFields).toList();
+    List<Field> fields =
+        listFields(registered == null ? List.of() : registered.views()).stream()
+            .filter(
+                field ->
+                    hasReplacedRows
+                        || earlierFields.stream().anyMatch(earlier -> !earlier.contains(field)))
+            .toList();
+    if (!fields.isEmpty()) {
+      commitFenceOnce(UPGRADE_NAME, deadline);
+      if (state.getAppliedCommit() < log.readSnapshot(deadline).getLastCommit(shard)) {
+        return;
+      }
+      try {
+        commitChecksum(UPGRADE_NAME, fields, null, deadline);
+      } catch (StoredValueException e) {
+        // That release did not check an appended column, and the other rows must stay available.
+        LOG.warn(
+            "Cannot record the adopted values of {}, so earlier backups must not be restored: {}",
+            shard,
+            e.getMessage());
+      }
+    }
+    markUpgraded(deadline);
+  }
+
+  /** A change that was prepared earlier must not commit during a scan. */
+  private void commitFenceOnce(String nameSuffix, Deadline deadline) {
+    if (!nameSuffix.equals(fencedSuffix)) {
+      var _ = log.commitFence(deadline);
+      fencedSuffix = nameSuffix;
+    }
   }
 
   private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
