@@ -105,8 +105,8 @@ final class PreparedSelection {
   /** Returns the atoms, with the prefilter as further filters of the header's atom. */
   private List<PreparedAtom> addPrefilter(SegmentView view) {
     HeaderPrefilter prefilter = context.getPrefilter();
-    if (prefilter == null
-        || !(view.segment().findTable(Schema.HEADER_INDEX) instanceof Table table)) {
+    Table table = view.segment().findTable(Schema.HEADER_INDEX);
+    if (prefilter == null || table == null) {
       return atoms;
     }
     List<FieldFilter> headerFilters = new ArrayList<>();
