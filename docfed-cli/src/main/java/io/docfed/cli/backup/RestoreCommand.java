@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -21,7 +22,6 @@ import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Accounts;
 import io.docfed.source.backup.ShardBackup;
-import io.docfed.source.node.DefinitionFile;
 import io.docfed.source.node.MappingChange;
 import io.docfed.source.node.ShardStorage;
 import io.docfed.source.node.SourceNode;
@@ -109,6 +109,7 @@ public final class RestoreCommand implements Callable<Integer> {
           new ArrayList<>(
               restoresAllNodes ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
       nodes.removeAll(listNamedNodes(cluster, excludedNames));
+      cluster.getDirectory().checkRestoreTargets(Lists.transform(nodes, NodeConfig::getName));
       for (NodeConfig node : nodes) {
         directories.put(
             node,
@@ -124,9 +125,9 @@ public final class RestoreCommand implements Callable<Integer> {
           THREAD_COUNT,
           node -> checkSourceNode(config, node, backup, getDirectory.apply(node)));
       if (restoresAllNodes) {
-        for (DefinitionFile file : cluster.getDirectory().listDefinitionFiles()) {
-          file.delete();
-        }
+        cluster
+            .getDirectory()
+            .deleteDefinitionFiles(Lists.transform(cluster.getLocalNodes(), NodeConfig::getName));
       }
       Progress progress = new Progress("restore");
       AtomicInteger restoredCount = new AtomicInteger();

@@ -21,8 +21,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The layout of a cluster's directory on one machine. docs/deployment.md lists its files. */
-public record ClusterDirectory(Path path) {
+/**
+ * The layout of a cluster's directory on one machine. docs/deployment.md lists its files.
+ *
+ * @param stateDirectory the parent of the systemd unit's node directories, or null if the unit does
+ *     not read {@code path}
+ */
+public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   private static final String FORMAT_VERSION = "1";
   private static final String FEDERATION_FILE = "federation.yaml";
   private static final String SECRET_FILE = "cluster.secret";
@@ -32,6 +37,14 @@ public record ClusterDirectory(Path path) {
 
   public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
+  }
+
+  public ClusterDirectory(Path path) {
+    this(
+        path,
+        path.toAbsolutePath().normalize().equals(SYSTEMD_CONFIG_DIRECTORY)
+            ? SYSTEMD_STATE_DIRECTORY
+            : null);
   }
 
   /** Returns the directory of an existing cluster, after checking its format version. */
@@ -227,13 +240,42 @@ public record ClusterDirectory(Path path) {
       }
     }
     Path own = path.resolve("nodes").resolve(nodeName);
+    if (stateDirectory == null || !Files.isDirectory(stateDirectory)) {
+      return own;
+    }
     // The shipped unit may not write to its configuration directory, and so leaves no link.
-    Path state = SYSTEMD_STATE_DIRECTORY.resolve(nodeName);
-    boolean usesSystemd =
-        path.equals(SYSTEMD_CONFIG_DIRECTORY)
-            && Files.isDirectory(SYSTEMD_STATE_DIRECTORY)
-            && (Files.exists(state) || Files.notExists(own));
-    return usesSystemd ? state : own;
+    Path state = stateDirectory.resolve(nodeName);
+    // systemd creates an empty state directory at every start, so its existence proves nothing.
+    if (NodeDirectory.holdsData(own) && !NodeDirectory.holdsData(state)) {
+      return own;
+    }
+    return Files.exists(state) || Files.notExists(own) ? state : own;
+  }
+
+  /**
+   * Throws if the systemd unit will run the nodes in directories that do not exist yet. systemd
+   * creates them only at the first start, and their parent belongs to root.
+   */
+  public void checkRestoreTargets(List<String> nodeNames) {
+    if (stateDirectory == null || Files.isWritable(stateDirectory)) {
+      return;
+    }
+    boolean usesClusterStart = !Files.exists(stateDirectory) && Files.exists(getRunDirectory());
+    List<String> missingPaths =
+        nodeNames.stream()
+            .filter(
+                name ->
+                    !Files.isSymbolicLink(getNodeLink(name))
+                        && Files.notExists(getNodeDirectory(name)))
+            .map(stateDirectory::resolve)
+            .map(Path::toString)
+            .toList();
+    if (!usesClusterStart && !missingPaths.isEmpty()) {
+      throw new CommandException(
+          ("the directories of the systemd units do not exist; run `install -d -o docfed -m 700 %s` as root,"
+                  + " and repeat the restore. For `docfed cluster start`, create them in %s instead")
+              .formatted(String.join(" ", missingPaths), path.resolve("nodes")));
+    }
   }
 
   /**
@@ -250,7 +292,7 @@ public record ClusterDirectory(Path path) {
     Path link = getNodeLink(nodeName);
     if (!NodeDirectory.holdsData(actual) && NodeDirectory.holdsData(expected)) {
       throw new CommandException(
-          "%s has no data, but %s has: move that directory there, or remove it to start empty"
+          "%s has no data, but %s has: move that directory's contents there, or remove it to start empty"
               .formatted(actual, expected));
     }
     try {
@@ -279,6 +321,16 @@ public record ClusterDirectory(Path path) {
             .filter(Files::isDirectory)
             .map(node -> getDefinitionFile(node.getFileName().toString()))
             .toList();
+  }
+
+  /** Deletes those of {@link #listDefinitionFiles}, and those of nodeNames wherever they run. */
+  public void deleteDefinitionFiles(List<String> nodeNames) throws IOException {
+    for (DefinitionFile file : listDefinitionFiles()) {
+      file.delete();
+    }
+    for (String name : nodeNames) {
+      getDefinitionFile(name).delete();
+    }
   }
 
   public Path getLogFile(String nodeName) {
