@@ -40,7 +40,9 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
-      cluster.getProcesses().stopNodes(selectNodes(cluster, names));
+      List<NodeConfig> nodes = selectNodes(cluster, names);
+      cluster.getProcesses().stopNodes(nodes);
+      cluster.getProcesses().checkNotSupervised(nodes);
     }
   }
 
@@ -74,6 +76,7 @@ public final class ClusterCommand {
     try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       Progress progress = new Progress("Stopping");
       cluster.stopAllNodes();
+      cluster.getProcesses().checkNotSupervised(cluster.getLocalNodes());
       progress.finish(cluster.getLocalNodes().size() + " nodes down");
     }
   }

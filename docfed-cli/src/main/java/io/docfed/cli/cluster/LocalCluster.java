@@ -189,7 +189,7 @@ public final class LocalCluster implements AutoCloseable {
         continue;
       }
       for (NodeConfig other : nodes) {
-        if (localNodes.contains(other) && processes.findProcess(other.getName()).isEmpty()) {
+        if (localNodes.contains(other) && processes.findAnyProcess(other.getName()).isEmpty()) {
           throw processes.createExitError(other.getName());
         }
       }
@@ -252,7 +252,9 @@ public final class LocalCluster implements AutoCloseable {
   private NodeStatus fetchStatus(NodeConfig node, boolean awaitsEdits) throws InterruptedException {
     boolean isLocal = localNodes.contains(node);
     Long pid =
-        isLocal ? processes.findProcess(node.getName()).map(ProcessHandle::pid).orElse(null) : null;
+        isLocal
+            ? processes.findAnyProcess(node.getName()).map(ProcessHandle::pid).orElse(null)
+            : null;
     if (isLocal && pid == null) {
       return new NodeStatus(node, null, "down", "no process");
     }

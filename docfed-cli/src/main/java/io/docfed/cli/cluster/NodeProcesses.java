@@ -31,6 +31,7 @@ public final class NodeProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final long POLL_MILLIS = 25;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final List<String> NODE_COMMAND = List.of("io.docfed.cli.Main", "node");
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -73,6 +74,69 @@ public final class NodeProcesses {
   }
 
   /**
+   * Like {@link #findProcess}, but also finds a process that a supervisor such as systemd started.
+   */
+  Optional<ProcessHandle> findAnyProcess(String nodeName) {
+    return findProcess(nodeName)
+        .or(
+            () ->
+                ProcessHandle.allProcesses()
+                    .filter(process -> isNodeProcess(process, nodeName))
+                    .findFirst());
+  }
+
+  /** Throws if one of the nodes runs under a supervisor, which alone can stop it permanently. */
+  void checkNotSupervised(List<NodeConfig> nodes) {
+    List<ProcessHandle> candidates =
+        ProcessHandle.allProcesses()
+            .filter(process -> hasArguments(process, NODE_COMMAND))
+            .toList();
+    List<String> descriptions = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      if (findProcess(node.getName()).isEmpty()) {
+        candidates.stream()
+            .filter(process -> isNodeProcess(process, node.getName()))
+            .forEach(process -> descriptions.add(node.getName() + " (pid " + process.pid() + ")"));
+      }
+    }
+    if (!descriptions.isEmpty()) {
+      throw new CommandException(
+          "`docfed cluster` did not start %s, and cannot stop such nodes; under systemd, use `systemctl stop docfed@NAME` or `systemctl restart docfed@NAME`"
+              .formatted(String.join(", ", descriptions)));
+    }
+  }
+
+  private boolean isNodeProcess(ProcessHandle process, String nodeName) {
+    List<String> arguments = listArguments(process);
+    if (!arguments.containsAll(NODE_COMMAND)
+        || !getOptionValue(arguments, "--name").equals(nodeName)) {
+      return false;
+    }
+    try {
+      Path workingDirectory = Path.of("/proc", Long.toString(process.pid()), "cwd");
+      return Files.isSameFile(
+          workingDirectory.resolve(getOptionValue(arguments, "--config")),
+          directory.getClusterFile());
+    } catch (IOException _) {
+      // This cluster's file is accessible, so the process uses another one.
+      return false;
+    }
+  }
+
+  /** Returns the empty string if arguments lacks the option. */
+  private static String getOptionValue(List<String> arguments, String option) {
+    for (int i = 0; i < arguments.size(); i++) {
+      if (arguments.get(i).startsWith(option + "=")) {
+        return arguments.get(i).substring(option.length() + 1);
+      }
+      if (i > 0 && arguments.get(i - 1).equals(option)) {
+        return arguments.get(i);
+      }
+    }
+    return "";
+  }
+
+  /**
    * Starts the nodes that are not running, and returns them.
    *
    * @param attached whether they exit when this process does, however it ends
@@ -82,7 +146,7 @@ public final class NodeProcesses {
   public List<NodeConfig> startNodes(List<NodeConfig> nodes, boolean attached) throws IOException {
     try (FileChannel _ = directory.lock()) {
       List<NodeConfig> stopped =
-          nodes.stream().filter(node -> findProcess(node.getName()).isEmpty()).toList();
+          nodes.stream().filter(node -> findAnyProcess(node.getName()).isEmpty()).toList();
       for (NodeConfig node : stopped) {
         startProcess(node, attached);
       }
@@ -198,7 +262,11 @@ public final class NodeProcesses {
   }
 
   private static boolean hasArguments(ProcessHandle process, List<String> arguments) {
-    return process.info().arguments().map(List::of).orElse(List.of()).containsAll(arguments);
+    return listArguments(process).containsAll(arguments);
+  }
+
+  private static List<String> listArguments(ProcessHandle process) {
+    return process.info().arguments().map(List::of).orElse(List.of());
   }
 
   private ClusterDirectory getRealDirectory() throws IOException {

@@ -22,6 +22,7 @@ final class RollingRestart {
   /** Mediators come last, so that none uses a field or an index that a source does not have yet. */
   static void restartNodes(LocalCluster cluster, List<NodeConfig> nodes)
       throws IOException, InterruptedException {
+    cluster.getProcesses().checkNotSupervised(nodes);
     Map<NodeConfig, Deadline> warmUpEnds = new HashMap<>();
     // A mediator with an outdated federation file becomes ready only through its own restart.
     List<NodeConfig> unreadyMediators = listUnreadyMediators(cluster, nodes);
