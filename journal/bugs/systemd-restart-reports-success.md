@@ -10,7 +10,7 @@
 
 **Fix.** Without a process of its own, `NodeProcesses` looks for a `docfed node` process with the node's name and this cluster file. `status` and `start` count it as running. `restart` refuses before it stops anything. `stop` and `down` stop their own nodes, and then fail with the others' pids and the `systemctl` commands.
 
-**Rejected.** A signal does not stop a unit with `Restart=always`. A probe of the address would take another cluster on the same ports for this one. A probe of the directory's lock could make a starting node fail.
+**Rejected.** A signal does not stop a unit with `Restart=always`. A probe of the address would take another cluster on the same ports for this one. A probe of the directory's lock could make a starting node fail. A first version resolved `--config` in its own mount namespace, where another namespace's `/etc/docfed` counts as this one.
 
 **Test.** `SupervisedNodeTest`, in which `restart` exits with 0 without the fix. systemd itself was not run.
 

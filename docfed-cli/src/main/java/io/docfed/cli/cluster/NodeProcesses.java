@@ -113,12 +113,14 @@ public final class NodeProcesses {
       return false;
     }
     try {
-      Path workingDirectory = Path.of("/proc", Long.toString(process.pid()), "cwd");
+      // The same path names another file in a container's mount namespace.
+      String file = getOptionValue(arguments, "--config");
       return Files.isSameFile(
-          workingDirectory.resolve(getOptionValue(arguments, "--config")),
+          Path.of(
+              "/proc", Long.toString(process.pid()), file.startsWith("/") ? "root" : "cwd", file),
           directory.getClusterFile());
     } catch (IOException _) {
-      // This cluster's file is accessible, so the process uses another one.
+      // The process has exited, or belongs to another user.
       return false;
     }
   }
