@@ -134,8 +134,7 @@ final class Adoption {
       }
     }
     isUpgradePending = entry.checksum() != null && !commits.isUpgraded(entry.metadata());
-    byte[] forced = entry.metadata().get(FORCED_PREFIX + shard.getName());
-    forcedSnapshot = forced == null ? -1 : Longs.fromByteArray(forced);
+    forcedSnapshot = findForcedSnapshot(shard, entry.metadata());
     // The store may have been reopened at an earlier position.
     forcedReplay = null;
     changedSnapshot =
@@ -195,6 +194,12 @@ final class Adoption {
   /** Returns the log's head when force-adoption last replaced the rows or the mapping, or -1. */
   long getChangedSnapshot() {
     return changedSnapshot;
+  }
+
+  /** Returns the log's head at the shard's last forced adoption, or -1. */
+  static long findForcedSnapshot(Shard shard, Map<String, byte[]> metadata) {
+    byte[] snapshot = metadata.get(FORCED_PREFIX + shard.getName());
+    return snapshot == null ? -1 : Longs.fromByteArray(snapshot);
   }
 
   boolean precedesForcedAdoption(Commit commit) {

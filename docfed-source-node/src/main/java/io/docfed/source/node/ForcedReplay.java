@@ -2,6 +2,7 @@ package io.docfed.source.node;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -19,18 +20,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the amendments that precede a forced adoption or mapping. The database usually holds
  * their results already, with which their intermediate values can conflict. So a document gets its
- * final values as soon as the store accepts them, and its original changes only until then. Used by
- * one thread.
+ * final values as soon as the store accepts them, and its original changes only until then. It
+ * omits the changes that conflict with {@link OwnerChanges}. Used by one thread.
  */
 final class ForcedReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(ForcedReplay.class);
   private static final int MAX_CACHED_ID_COUNT = 100_000;
 
   /**
@@ -43,10 +48,17 @@ final class ForcedReplay {
   private final Shard shard;
   private final CommitLog log;
   private final long forcedSnapshot;
+  private final long mappingSnapshot;
+  private final long adoptionSnapshot;
   private final Deadline deadline;
+
+  /** The amendments below these numbers concern an earlier document with the same id. */
   private final Map<DocumentId, Long> importNumbersById;
 
-  /** The last amendment of each document that has its final values. */
+  /**
+   * The last amendment of each document that has its final values, or Long.MAX_VALUE if its
+   * original changes must be skipped too.
+   */
   private final Cache<DocumentId, Long> lastNumbersById =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ID_COUNT).build();
 
@@ -56,8 +68,12 @@ final class ForcedReplay {
     this.forcedSnapshot = forcedSnapshot;
     this.deadline = deadline;
     shard = storage.getShard();
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
+    mappingSnapshot = DefinitionCheck.findForcedSnapshot(shard.source(), metadata);
+    adoptionSnapshot = Adoption.findForcedSnapshot(shard, metadata);
     importNumbersById =
-        ReimportedIds.collect(storage.getSchema(), shard, log, forcedSnapshot, deadline);
+        new HashMap<>(
+            ReimportedIds.collect(storage.getSchema(), shard, log, forcedSnapshot, deadline));
   }
 
   void applyAmendment(ShardData data, Commit.Amendment amendment) {
@@ -71,10 +87,8 @@ final class ForcedReplay {
 
   private boolean tryReplaceChanges(ShardData data, Commit.Amendment amendment, boolean isMerging) {
     DocumentId id = amendment.documentId();
-    long importNumber = importNumbersById.getOrDefault(id, 0L);
     Long lastNumber = lastNumbersById.getIfPresent(id);
-    if (amendment.getNumber() < importNumber
-        || (lastNumber != null && amendment.getNumber() < lastNumber)) {
+    if (precedesReuse(amendment) || (lastNumber != null && amendment.getNumber() < lastNumber)) {
       applyChanges(data, amendment, List.of());
       return true;
     }
@@ -83,21 +97,65 @@ final class ForcedReplay {
     }
     try (MergedHistory history =
         new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
-      long mergedNumber = readHistory(id, importNumber, history);
+      OwnerChanges owner = new OwnerChanges(data.store, shard, id, mappingSnapshot, deadline);
+      long mergedNumber = readHistory(id, history, owner);
+      if (!isMerging && (precedesReuse(amendment) || trySkipDocument(id, history, owner))) {
+        applyChanges(data, amendment, List.of());
+        return true;
+      }
+      int reusedCount = history.omitRows(owner.createReusedKeyTest());
+      int deletedCount = 0;
       List<DocumentChange> parts = history.listParts();
-      if (!isMerging && findRefusal(data, parts) != null) {
-        return false;
+      if (findRefusal(data, parts) != null) {
+        if (!isMerging && acceptsOriginalChanges(data, amendment)) {
+          return false;
+        }
+        deletedCount = history.omitRows(owner.createDeletedRowTest());
+        if (!isMerging && (deletedCount == 0 || findRefusal(data, parts) != null)) {
+          return false;
+        }
       }
       if (parts.size() > 1) {
         byte[] number = Long.toString(amendment.getNumber()).getBytes(StandardCharsets.UTF_8);
         data.versions.writeJournal(new JournalUpdate(Map.of(MERGING_KEY, number), List.of()));
       }
+      boolean omitsRows = reusedCount + deletedCount > 0;
+      if (omitsRows) {
+        LOG.warn(
+            "The forced adoption keeps {} items of document {} that reuse deleted keys, and omits {} amended rows that the database lacks and refuses",
+            reusedCount,
+            id,
+            deletedCount);
+      }
       applyChanges(data, amendment, parts);
-      lastNumbersById.put(id, mergedNumber);
+      lastNumbersById.put(id, omitsRows ? Long.MAX_VALUE : mergedNumber);
       return true;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean precedesReuse(Commit.Amendment amendment) {
+    return amendment.getNumber() < importNumbersById.getOrDefault(amendment.documentId(), 0L);
+  }
+
+  private boolean trySkipDocument(DocumentId id, MergedHistory history, OwnerChanges owner)
+      throws IOException {
+    boolean isDeleted = owner.isDocumentDeleted();
+    if (!isDeleted && !owner.isIdReused(history.listHeaderChanges())) {
+      return false;
+    }
+    LOG.warn(
+        "The forced adoption skips the amendments of document {}: {}",
+        id,
+        isDeleted ? "the database lacks it" : "the stored document is not the dropped one");
+    lastNumbersById.put(id, Long.MAX_VALUE);
+    return true;
+  }
+
+  private static boolean acceptsOriginalChanges(ShardData data, Commit.Amendment amendment) {
+    return Iterables.all(
+        amendment.changes(), part -> findRefusal(data, List.of(part.change())) == null);
   }
 
   /** Writes the last values of the fields to a store whose position is the forced snapshot. */
@@ -135,7 +193,13 @@ final class ForcedReplay {
       ShardData data, RemappedFields fields, DocumentId id, Map<DocumentId, String> refusalsById) {
     try (MergedHistory history =
         new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
-      long mergedNumber = readHistory(id, importNumbersById.getOrDefault(id, 0L), history);
+      OwnerChanges owner = new OwnerChanges(data.store, shard, id, forcedSnapshot, deadline);
+      long mergedNumber = readHistory(id, history, owner);
+      // A new table gets every amended header, except those that a forced adoption has skipped.
+      if (mergedNumber <= adoptionSnapshot && trySkipDocument(id, history, owner)) {
+        refusalsById.remove(id);
+        return true;
+      }
       List<DocumentChange> parts = Lists.transform(history.listParts(), fields::restrictChange);
       String refusal = findRefusal(data, parts);
       if (refusal != null) {
@@ -193,9 +257,10 @@ final class ForcedReplay {
         amendment.getNumber(), changes, ShardData.advanceTo(amendment.position(), deletedKeys));
   }
 
-  /** Adds the shard's changes after importNumber, and returns the number of the last one. */
-  private long readHistory(DocumentId id, long importNumber, MergedHistory history)
+  /** Adds the changes since the id was last reused, and returns the number of the shard's last. */
+  private long readHistory(DocumentId id, MergedHistory history, OwnerChanges owner)
       throws IOException {
+    long importNumber = importNumbersById.getOrDefault(id, 0L);
     long lastNumber = 0;
     for (long before = forcedSnapshot + 1; before > importNumber; ) {
       List<Commit.Amendment> page = log.readHistory(id, before, 256, deadline);
@@ -203,6 +268,10 @@ final class ForcedReplay {
       for (Commit.Amendment amendment : page) {
         if (amendment.getNumber() < importNumber) {
           break;
+        }
+        if (!owner.tryAddEarlierAmendment(amendment)) {
+          importNumbersById.put(id, amendment.getNumber() + 1);
+          return lastNumber;
         }
         for (ShardChange part : amendment.changes()) {
           if (part.shardName().equals(shard.getName())) {

@@ -14,7 +14,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The combined effect of one document's changes at a source, which are kept in a temporary file.
@@ -27,6 +31,14 @@ final class MergedHistory implements Closeable {
   private final Source source;
   private final DocumentId id;
   private final RowSpool<RowChange> spool;
+  private final Set<RowKey> omittedKeys = new HashSet<>();
+  private @Nullable List<List<RowChange>> sortedRows;
+
+  private record RowKey(int fragmentIndex, Object key) {
+    RowKey(RowChange row) {
+      this(row.fragmentIndex(), getKey(row));
+    }
+  }
 
   MergedHistory(Schema schema, Source source, DocumentId id, Path directory) throws IOException {
     this.source = source;
@@ -47,6 +59,40 @@ final class MergedHistory implements Closeable {
     }
   }
 
+  /** Ends the input, and returns the changes of the header, the latest first. */
+  List<RowChange> listHeaderChanges() throws IOException {
+    return readSortedRows().get(Schema.HEADER_INDEX);
+  }
+
+  /**
+   * Ends the input, and removes rows from the parts, whose bounds stay the same. Returns their
+   * count.
+   *
+   * @param isOmitted gets each row's changes, the latest first, in the order of fragment and key
+   */
+  int omitRows(Predicate<List<RowChange>> isOmitted) throws IOException {
+    int previousCount = omittedKeys.size();
+    for (List<RowChange> rows : readSortedRows()) {
+      for (int start = 0, end = 0; start < rows.size(); start = end) {
+        RowChange latest = rows.get(start);
+        do {
+          end++;
+        } while (end < rows.size() && isSameRow(latest, rows.get(end)));
+        if (isOmitted.test(rows.subList(start, end))) {
+          omittedKeys.add(new RowKey(latest));
+        }
+      }
+    }
+    return omittedKeys.size() - previousCount;
+  }
+
+  private List<List<RowChange>> readSortedRows() throws IOException {
+    if (sortedRows == null) {
+      sortedRows = spool.readSortedRows();
+    }
+    return sortedRows;
+  }
+
   /**
    * Ends the input, and returns one change for each row, by fragment and key. Equal inputs give
    * equal parts. The result decodes a part on access, until this is closed.
@@ -54,7 +100,7 @@ final class MergedHistory implements Closeable {
   List<DocumentChange> listParts() throws IOException {
     List<List<List<RowChange>>> parts = new ArrayList<>();
     long byteCount = PART_BYTES;
-    for (List<RowChange> rows : spool.readSortedRows()) {
+    for (List<RowChange> rows : readSortedRows()) {
       int start = 0;
       RowChange previous = null;
       for (int index = 0; index < rows.size(); index++) {
@@ -88,6 +134,7 @@ final class MergedHistory implements Closeable {
         merged.add(isEarlier ? mergeRow(merged.removeLast(), row) : row);
       }
     }
+    merged.removeIf(row -> omittedKeys.contains(new RowKey(row)));
     return new DocumentChange(id, merged);
   }
 

@@ -6,16 +6,12 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.Remapping;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.wire.SourceDefinition;
 import java.util.ArrayList;
@@ -32,7 +28,6 @@ import java.util.Set;
  */
 final class RemappedFields {
   private static final String KEY_PREFIX = "remapped/";
-  private static final int MAX_FETCH_BYTES = 4 << 20;
 
   private final ShardData data;
   private final Source source;
@@ -120,21 +115,16 @@ final class RemappedFields {
                 .filter(field -> field.nullable() || !remapped.contains(field))
                 .toList());
     List<RowChange> updates = new ArrayList<>();
-    for (Object lastKey = null; !pendingByKey.isEmpty(); ) {
-      FetchResult page =
-          data.store.fetch(
-              new Subquery.Fetch(IdList.of(id), List.of(projection), lastKey, MAX_FETCH_BYTES),
-              ReadOptions.createLatest(deadline).withHiddenRows());
-      if (page.getIds().isEmpty() || page.getRowCount(0, 0) == 0) {
+    StoredRowCursor cursor = new StoredRowCursor(data.store, id, projection, deadline);
+    while (!pendingByKey.isEmpty()) {
+      Row before = cursor.readRow();
+      if (before == null) {
         break;
       }
-      for (Row before : page.readRows(0, 0, projection)) {
-        lastKey = isHeader ? id : before.getKey();
-        RowChange logged = pendingByKey.remove(lastKey);
-        Row after = logged == null ? before : copyValues(before, logged, remapped);
-        if (!after.equals(before)) {
-          updates.add(new RowChange(view.fragment().index(), before, after));
-        }
+      RowChange logged = pendingByKey.remove(isHeader ? id : before.getKey());
+      Row after = logged == null ? before : copyValues(before, logged, remapped);
+      if (!after.equals(before)) {
+        updates.add(new RowChange(view.fragment().index(), before, after));
       }
     }
     return updates;
