@@ -138,8 +138,8 @@ final class ReplicaCopier {
       // The first item also says that the replica is ready.
       byte[] header = stream.readItem();
       boolean mustDeleteStore = false;
-      if (header != null && header.length > 0) {
-        long copyBytes = Longs.fromByteArray(header);
+      long copyBytes = header == null || header.length == 0 ? 0 : Longs.fromByteArray(header);
+      if (copyBytes > 0) {
         copyBytesByReplica.put(replica, copyBytes);
         mustDeleteStore = checkSpaceForCopy(copyBytes);
       }
@@ -148,7 +148,9 @@ final class ReplicaCopier {
         LOG.warn("Deleting the outdated store, because the copy does not fit beside it");
         storage.deleteStore();
       }
-      storage.replaceWithFiles(stream);
+      // Other nodes may be copying to the same disk. One that still has its store yields to them.
+      long extraBytes = mustDeleteStore ? 0 : copyBytes;
+      storage.replaceWithFiles(stream, writtenBytes -> requireFreeBytes(extraBytes - writtenBytes));
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_ERROR) {
         // The replica holds the damage, unless it arose here.
@@ -176,13 +178,18 @@ final class ReplicaCopier {
     if (freeBytes + storeBytes >= copyBytes && isStoreRedundant()) {
       return true;
     }
+    requireFreeBytes(copyBytes);
+    return false;
+  }
+
+  private void requireFreeBytes(long copyBytes) {
+    long freeBytes = freeBytesSupplier.getAsLong();
     if (freeBytes < copyBytes) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
           "the copy starts once this node's disk has %d MiB free, and it has %d MiB"
               .formatted(Math.ceilDiv(copyBytes, 1 << 20), freeBytes >> 20));
     }
-    return false;
   }
 
   /**

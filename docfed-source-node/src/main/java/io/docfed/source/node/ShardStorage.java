@@ -32,6 +32,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -213,11 +214,12 @@ public final class ShardStorage implements AutoCloseable {
    * Replaces the store with a {@link DirectoryTransfer} of a replica's, and leaves it closed. That
    * has the replica's journal too, and so opens as the replica would after a crash.
    */
-  void replaceWithFiles(ResponseStream stream) throws IOException, InterruptedException {
+  void replaceWithFiles(ResponseStream stream, LongConsumer progressListener)
+      throws IOException, InterruptedException {
     Path copy = createTransferPath();
     try {
       DirectoryTransfer.receiveFiles(
-          stream, copy, StoreProvider.forSource(shard.source())::verifyFile);
+          stream, copy, StoreProvider.forSource(shard.source())::verifyFile, progressListener);
       moveStoreToPreviousDirectory();
       Files.move(copy, storeDirectory);
       DurableFiles.syncFile(directory);

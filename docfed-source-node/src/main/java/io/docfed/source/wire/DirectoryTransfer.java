@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -76,17 +77,23 @@ public final class DirectoryTransfer {
   /**
    * Writes the stream's files durably into a new directory. Another thread flushes and verifies
    * each file while the next one arrives, and so finds it in the page cache.
+   *
+   * @param progressListener receives the number of written bytes before each chunk, and may throw
    */
-  public static void receiveFiles(ResponseStream stream, Path directory, FileVerifier verifier)
+  public static void receiveFiles(
+      ResponseStream stream, Path directory, FileVerifier verifier, LongConsumer progressListener)
       throws IOException, InterruptedException {
     try (ExecutorService finisher =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("copy-sync").factory())) {
       Queue<Future<?>> tasks = new ArrayDeque<>();
+      long writtenBytes = 0;
       for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
         ByteReader input = new ByteReader(item);
         Path file = directory.resolve(input.readString());
         boolean isLastChunk = input.getRemaining() < CHUNK_BYTES;
+        progressListener.accept(writtenBytes);
+        writtenBytes += input.getRemaining();
         long fileBytes =
             appendChunk(file, ByteBuffer.wrap(item, input.getPosition(), input.getRemaining()));
         if (isLastChunk || fileBytes % SYNC_INTERVAL_BYTES == 0) {

@@ -14,6 +14,8 @@ import io.docfed.source.testing.Orders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,19 @@ class ReplicaCopierTest {
     assertThat(cluster.getDirectory(0).resolve("store.previous")).exists();
   }
 
+  @Test
+  void copyEndsOnceAnotherProcessHasTakenItsSpace() throws Exception {
+    startWithOutdatedReplica(2);
+    AtomicLong freeBytes = new AtomicLong(1 << 30);
+
+    assertThatThrownBy(() -> copyFiles(() -> freeBytes.getAndSet(1)))
+        .hasMessageContaining("disk has 1 MiB free");
+    assertThat(cluster.getStore(0).getPosition()).isZero();
+
+    copyFiles(1 << 30);
+    assertThat(cluster.getStore(0).findDocument(DocumentId.of(1000))).isNotNull();
+  }
+
   private void startWithOutdatedReplica(int replicaCount) throws Exception {
     cluster = new ShardCluster(directory, replicaCount);
     cluster.importDocuments("first", List.of(cluster.orders.drawDocument(1000, 1)));
@@ -80,8 +95,12 @@ class ReplicaCopierTest {
     assertThat(cluster.getStore(0).getPosition()).isZero();
   }
 
-  /** Copies node 1 into the directory of node 0. */
   private void copyFiles(long freeBytes) throws IOException, InterruptedException {
+    copyFiles(() -> freeBytes);
+  }
+
+  /** Copies node 1 into the directory of node 0. */
+  private void copyFiles(LongSupplier freeBytesSupplier) throws IOException, InterruptedException {
     List<Peer> replicas =
         IntStream.range(1, cluster.nodes.length)
             .mapToObj(index -> cluster.transport.connect(cluster.topology.getNode("shop-" + index)))
@@ -94,7 +113,7 @@ class ReplicaCopierTest {
               storage,
               replicas,
               Deadline.createUnlimited(),
-              () -> freeBytes)
+              freeBytesSupplier)
           .copyFiles(replicas.getFirst(), 0, () -> {});
     }
   }

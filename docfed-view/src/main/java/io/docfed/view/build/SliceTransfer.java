@@ -137,7 +137,7 @@ public final class SliceTransfer {
     request.writeString(requireNonNull(offer.sliceName()));
     try (ResponseStream stream =
         offer.peer().openStream(Lane.FILE_COPY, COPY_METHOD, request.toByteArray(), deadline)) {
-      DirectoryTransfer.receiveFiles(stream, directory, _ -> {});
+      DirectoryTransfer.receiveFiles(stream, directory, _ -> {}, _ -> {});
     }
   }
 }
