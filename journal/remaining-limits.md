@@ -23,7 +23,6 @@ At 77807e3b, a model listed 56 sentences of the manual that weakened a promise o
 | HTTP sources rely on `validated`, `monotonic`, `immutable` and `not_found_is_empty`, and mappings on `may_be_absent`. | Each states a fact that no finite set of requests can verify. All are off by default. |
 | A repeated local time in a database is read as the later instant. | The stored value does not say which one it is, and PostgreSQL chooses the same. |
 | Partial aggregates cover only known values. | The others are unreachable. The answer is partial only on request, and says so. |
-| A read that names one of the two snapshots within a forced adoption shows the adopted values with the earlier `_version`. | The adoption, the version floor and the fence are separate log entries. The procedure stops the mediators meanwhile, so a client has to guess those numbers. Such a version is refused as `expected_version`. |
 | A 401, 403 or 429 says nothing about an earlier attempt. | It is sent before the request may read the outcome. |
 | An uncorrelated subquery runs even in a `CASE` branch that no row takes. | Its values go into the sources' subqueries, so it runs first. The result is an error, never another answer. |
 | `AND` may not guard a division by a test of another column or of an uncorrelated subquery. | PostgreSQL's manual ("Expression Evaluation Rules") leaves the order undefined and prescribes `CASE`, which works in docfed. PostgreSQL 15 itself fails on `abs(abs(weight)) > 0 AND 10 / weight > 1`. The result is an error, never another answer. |

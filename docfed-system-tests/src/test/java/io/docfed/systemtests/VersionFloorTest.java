@@ -62,6 +62,13 @@ class VersionFloorTest {
       amendTotal(client, 2, lastVersion).requireError(409, "VERSION_CONFLICT");
       long floor = readVersion(client, 1);
       assertThat(floor).isGreaterThan(lastVersion);
+      for (long snapshot = lastVersion; snapshot < floor; snapshot++) {
+        client
+            .sendQuery(
+                ApiClient.createQuery("SELECT _version, total FROM orders")
+                    .put("snapshot", snapshot))
+            .requireError(410, "SNAPSHOT_EXPIRED");
+      }
       assertThat(
               client
                   .sendPost(

@@ -34,6 +34,18 @@ public final class VersionFloor {
     return maxFloor;
   }
 
+  /** Returns the first floor above {@code snapshot}, or 0. */
+  public static long findNext(Map<String, byte[]> metadata, long snapshot) {
+    for (ByteBuffer input = ByteBuffer.wrap(metadata.getOrDefault(KEY, new byte[0]));
+        input.hasRemaining(); ) {
+      long floor = input.getLong();
+      if (floor > snapshot) {
+        return floor;
+      }
+    }
+    return 0;
+  }
+
   /** Raises the floor above every version that existed before the call. */
   public static void raise(CommitLog log, Deadline deadline) {
     byte[] floor = Longs.toByteArray(log.readSnapshot(deadline).number() + 1);

@@ -283,13 +283,16 @@ final class Adoption {
   /** A source that stores versions raises those instead, in {@link AdoptedVersions}. */
   private void raiseVersionFloorOnce() {
     String key = FLOOR_PREFIX + shard.getName() + "/" + changedSnapshot;
-    if (!shard.source().readOnly()
-        && shard.source().views().stream()
-            .noneMatch(view -> view.fields().contains(Schema.VERSION_FIELD))
-        && !log.readMetadata(lifetime).containsKey(key)) {
+    if (shard.source().readOnly()
+        || shard.source().views().stream()
+            .anyMatch(view -> view.fields().contains(Schema.VERSION_FIELD))) {
+      return;
+    }
+    if (!log.readMetadata(lifetime).containsKey(key)) {
       VersionFloor.raise(log, lifetime);
       log.putMetadata(key, new byte[1], lifetime);
     }
+    state.setMinSnapshot(VersionFloor.findNext(log.readMetadata(lifetime), changedSnapshot));
   }
 
   String describeMissingValues(long commitNumber) {

@@ -51,6 +51,7 @@ final class NodeState {
   private volatile @Nullable Backlog backlog;
   private volatile @Nullable PendingCommits pendingCommits;
   private volatile long appliedCommit;
+  private volatile long minSnapshot;
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
 
@@ -190,6 +191,20 @@ final class NodeState {
         + " is "
         + state
         + (observed.reason().isEmpty() ? "" : ": " + observed.reason());
+  }
+
+  /** Earlier snapshots would show force-adopted rows with the versions of the replaced ones. */
+  void setMinSnapshot(long snapshot) {
+    minSnapshot = snapshot;
+  }
+
+  void checkSnapshot(long snapshot) {
+    if (snapshot < minSnapshot) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "snapshot %d has expired: a forced adoption ended at %d"
+              .formatted(snapshot, minSnapshot));
+    }
   }
 
   long getAppliedCommit() {
