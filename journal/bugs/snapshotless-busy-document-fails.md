@@ -39,3 +39,13 @@ Neither of the last two builds tore a document.
 **Test.** Six new cases of `SeveralEndpointsTest` failed without the fix, and a seventh covers recurring values. `StandaloneReadTest` checks MongoDB's limit. The script `snapshotless-busy-document-fails` shows what remains.
 
 **Cost.** A fetch that three reads confirm is unchanged. A lookup that still fails takes 50 requests instead of 20, or about 2 s instead of 0.1 s in MongoDB.
+
+## A regression: `mongo-http/busy-mongodb-document-scans-until-timeout`
+
+**Found by** a model tester of this fix.
+
+**How it showed.** With 200,000 items and no index on the identity, the lookup of a busy order scanned the collection until the timeout, and got 504 after 30 s. Before, it got a 502 with the cause after 5 to 7 s.
+
+**Cause and fix.** The limit of 500 reads assumed cheap lookups. After one without an index, it is ten again.
+
+**Test.** `StandaloneReadTest.repeatsOnlyIndexedLookups500Times`, which failed without the fix.

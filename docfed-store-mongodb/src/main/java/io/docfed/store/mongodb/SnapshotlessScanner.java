@@ -35,6 +35,7 @@ final class SnapshotlessScanner extends ReadOnlyScanner implements RecordScanner
   private static final int MAX_PRIMARY_KEYS = 50_000;
 
   private final Map<String, StableIndexes> indexesByCollection = new HashMap<>();
+  private boolean hasUnindexedLookup;
 
   SnapshotlessScanner(
       Database database,
@@ -49,10 +50,10 @@ final class SnapshotlessScanner extends ReadOnlyScanner implements RecordScanner
     return false;
   }
 
-  /** Unlike a service's requests, a database's lookups have no rate limit. */
+  /** Unlike a service's requests, a database's indexed lookups are cheap and have no rate limit. */
   @Override
   public int getMaxDocumentReadCount() {
-    return 500;
+    return hasUnindexedLookup ? 10 : 500;
   }
 
   @Override
@@ -129,6 +130,7 @@ final class SnapshotlessScanner extends ReadOnlyScanner implements RecordScanner
           StableIndexes.openWithAnyIndex(
               indexes.listLookupIndexes(fragment), name -> openByPrimaryKeys(scans, name));
     }
+    hasUnindexedLookup |= cursor == null && first.ids() != null;
     return cursor != null
         ? cursor
         : createQuery(scans).hint(new BsonDocument("$natural", new BsonInt32(1))).cursor();

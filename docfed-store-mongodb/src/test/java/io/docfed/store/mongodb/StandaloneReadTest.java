@@ -21,6 +21,8 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.scan.RowScan;
+import io.docfed.source.scan.RowScanner;
 import io.docfed.source.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -232,6 +234,23 @@ class StandaloneReadTest {
     try (Store store =
         openStore(Map.of("mapping", Map.of("orders", Map.of("name", "order_view"))))) {
       assertThatThrownBy(() -> store.fetch(fetch, LATEST)).hasMessageContaining("in 500 reads");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsOnlyIndexedLookups500Times(boolean hasIndex) {
+    if (hasIndex) {
+      orders.createIndex(BsonDocument.parse("{id: 1}"));
+    }
+    RowScan scan =
+        new RowScan(
+            Atom.of(header), IdRange.ALL, IdList.of(DocumentId.of(1)), List.of(), false, null, 1);
+    try (Store store = openStore("orders");
+        RowScanner scanner = ((MongoStore) store).openScanner(LATEST);
+        var rows = scanner.scanRows(scan)) {
+      assertThat(rows).hasSize(1);
+      assertThat(scanner.getMaxDocumentReadCount()).isEqualTo(hasIndex ? 500 : 10);
     }
   }
 
