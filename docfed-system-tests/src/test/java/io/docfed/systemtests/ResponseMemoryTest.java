@@ -36,6 +36,43 @@ class ResponseMemoryTest {
       """;
 
   @Test
+  void concurrentGroupingsFitTheHeapOfAMediator() throws Exception {
+    String federation =
+        """
+        {"document": "orders", "identity": {"order_id": "BIGINT"}, "fields": {"note": "VARCHAR"},
+         "sources": {"shop": {"view": "SELECT order_id, note FROM orders"}},
+         "materialized_views": {}}
+        """;
+    try (ProcessCluster cluster = new ProcessCluster((ObjectNode) Json.parse(federation));
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      Path documents =
+          Files.write(
+              cluster.resolvePath("orders.jsonl"),
+              IntStream.range(0, 50_000)
+                  .mapToObj("{\"order_id\": %1$d, \"note\": \"%1$200d\"}"::formatted)
+                  .toList());
+      cluster
+          .runUp("--import", documents.toString(), "--mediator-heap", "256m", "--no-warm-up")
+          .requireSuccess();
+      ApiClient client = cluster.createClient(0);
+      ObjectNode query =
+          ApiClient.createQuery(
+                  "SELECT note, count(*) AS n FROM orders GROUP BY note ORDER BY n LIMIT 10")
+              .put("timeout_ms", 120_000);
+      Callable<ApiResponse> grouping = () -> client.sendQuery(query);
+
+      for (Future<ApiResponse> response : clients.invokeAll(Collections.nCopies(40, grouping))) {
+        assertThat(response.get().status()).isIn(200, 429);
+      }
+
+      assertThat(grouping.call().requireSuccess().get("rows")).hasSize(10);
+      assertThat(cluster.getDataDirectory().resolve("logs/mediator-1.log"))
+          .content()
+          .doesNotContain("OutOfMemoryError");
+    }
+  }
+
+  @Test
   void concurrentFetchesFromSeveralSourcesFitTheHeapOfAMediator() throws Exception {
     try (ProcessCluster cluster = new ProcessCluster((ObjectNode) Json.parse(FEDERATION));
         ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
