@@ -14,4 +14,4 @@
 
 **Test.** `BulkAdmissionTest`, whose two tests failed without the fix.
 
-**Cost.** A short heavy query now waits, and may get 429, while four long ones of the same user compete for each slot. The limit is for each user, so very many users with a few heavy queries each can still all time out.
+**Cost.** A short heavy query now waits, and may get 429, while four long ones of the same user compete for each slot. The limit was for each user, which [a later fix](many-users-overload-times-out-all.md) extended to the lane.

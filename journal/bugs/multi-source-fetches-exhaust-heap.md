@@ -8,7 +8,7 @@
 
 **Cause.** A query reserved a batch only after all of its responses had arrived, up to 4 MiB for each target. The unreserved memory grew with the targets and the slots, not with the heap.
 
-**Fix.** `ResponseMemory` accounts for each response of a source or a view on the event loop, when it arrives. That covers finds as well as fetches. `MemoryBudget` keeps reservations and responses together within 11/8 of the budget. A response that does not fit is discarded, and its query gets 429. Nothing waits, so nothing deadlocks. Rounds below 256 KiB are not counted, and larger rounds leave room for those below 1 MiB and for other users.
+**Fix.** `ResponseMemory` accounts for each response of a source or a view on the event loop, when it arrives. That covers finds as well as fetches. `MemoryBudget` keeps reservations and responses together within 11/8 of the budget ([later](responses-exceed-memory-budget.md) within the budget). A response that does not fit is discarded, and its query gets 429. Nothing waits, so nothing deadlocks. Rounds below 256 KiB are not counted, and larger rounds leave room for those below 1 MiB and for other users.
 
 **Failed attempt.** With only that change, `LIMIT 300` still made the mediator exit. G1 allocates two regions of 1 MiB for a response of 1.08 MB, so 544 MB of arrays occupied 990 regions. Responses and batches now count whole regions (`HeapRegions`).
 

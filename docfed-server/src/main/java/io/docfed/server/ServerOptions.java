@@ -53,12 +53,12 @@ public record ServerOptions(
         "cache_mib",
         "cache_min_query_count");
     AdmissionLimits defaults = AdmissionLimits.createForThisProcess();
-    int defaultMemoryMib = (int) (defaults.memoryBytes() >> 20);
+    int defaultMemoryMib = (int) (defaults.getBudgetBytes() >> 20);
     return new ServerOptions(
         section.find("tls").map(node -> parseTls(node, baseDirectory)).orElse(null),
         section.find("allow_plaintext").map(ConfigNode::asBoolean).orElse(false),
         section.find("oidc").map(ServerOptions::parseOidc).orElse(null),
-        new AdmissionLimits(
+        AdmissionLimits.createForBudget(
             getInt(section, "interactive_slots", 1, MAX_SLOTS, defaults.interactiveSlots()),
             getInt(section, "bulk_slots", 1, MAX_SLOTS, defaults.bulkSlots()),
             defaults.amendmentSlots(),

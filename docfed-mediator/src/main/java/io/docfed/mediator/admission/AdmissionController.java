@@ -42,7 +42,7 @@ public final class AdmissionController {
     bulkLane = new FairLane(limits.bulkSlots(), limits.bulkSlots(), hasStalledPeer, nanoClock);
     amendmentLane =
         new FairLane(limits.amendmentSlots(), limits.amendmentSlots(), hasStalledPeer, nanoClock);
-    memory = new MemoryBudget(limits.memoryBytes());
+    memory = new MemoryBudget(limits.memoryBytes(), limits.maxRequestBytes());
   }
 
   public Ticket createQueryTicket(String user) {

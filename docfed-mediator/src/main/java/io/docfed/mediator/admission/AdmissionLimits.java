@@ -7,10 +7,37 @@ package io.docfed.mediator.admission;
  *     {@link Ticket}. The lane adds slots while that raises throughput
  * @param bulkSlots queries that run concurrently after they have exceeded one
  * @param amendmentSlots amendments that run concurrently, which share no slot with queries
- * @param memoryBytes the memory that all requests together may reserve
+ * @param memoryBytes the memory that all requests together may reserve. The memory budget also
+ *     includes a headroom for responses
+ * @param maxRequestBytes the memory that one request may reserve
  */
 public record AdmissionLimits(
-    int interactiveSlots, int bulkSlots, int amendmentSlots, long memoryBytes) {
+    int interactiveSlots,
+    int bulkSlots,
+    int amendmentSlots,
+    long memoryBytes,
+    long maxRequestBytes) {
+  public AdmissionLimits(
+      int interactiveSlots, int bulkSlots, int amendmentSlots, long memoryBytes) {
+    this(interactiveSlots, bulkSlots, amendmentSlots, memoryBytes, memoryBytes / 2);
+  }
+
+  /** Keeps reservations and responses together within budgetBytes, and one request within half. */
+  public static AdmissionLimits createForBudget(
+      int interactiveSlots, int bulkSlots, int amendmentSlots, long budgetBytes) {
+    return new AdmissionLimits(
+        interactiveSlots,
+        bulkSlots,
+        amendmentSlots,
+        MemoryBudget.subtractHeadroom(budgetBytes),
+        budgetBytes / 2);
+  }
+
+  /** Returns the limit of reservations and responses together. */
+  public long getBudgetBytes() {
+    return MemoryBudget.addHeadroom(memoryBytes);
+  }
+
   /** Returns limits that suit this process's processors and heap. */
   public static AdmissionLimits createForThisProcess() {
     Runtime runtime = Runtime.getRuntime();

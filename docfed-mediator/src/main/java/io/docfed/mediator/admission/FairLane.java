@@ -2,15 +2,17 @@ package io.docfed.mediator.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.docfed.model.Deadline;
 import java.lang.management.ManagementFactory;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -27,13 +29,16 @@ import org.jspecify.annotations.Nullable;
  * grow.
  *
  * <p>Requests that share the slots in slices all time out if there are too many. So those beyond a
- * few for each user are deferred: they join the round-robin queue in order, as others leave it.
+ * few for each slot are deferred, unless their user has less than an equal share. They join the
+ * round-robin queue as others leave it. Shares are computed among requests with similar timeouts,
+ * so that long exports cannot exclude short queries, nor the reverse.
  */
 final class FairLane {
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final int MAX_QUEUE_LENGTH = 8192;
   static final int MAX_OVERDUE_PER_SLOT = 7;
   private static final int MAX_UNDEFERRED_PER_SLOT = 3;
+  private static final int MAX_SIMILAR_TIMEOUT_RATIO = 3;
 
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
@@ -52,7 +57,8 @@ final class FairLane {
   private final OverloadDetector detector;
   private final SequencedSet<Claim> runningOldestFirst = new LinkedHashSet<>();
   private final SequencedMap<String, SequencedSet<Claim>> roundRobinQueues = new LinkedHashMap<>();
-  private final Map<String, SequencedSet<Claim>> deferredClaimsByUser = new HashMap<>();
+  private final SequencedMap<String, SequencedSet<Claim>> deferredClaimsByUser =
+      new LinkedHashMap<>();
   private int overdueCount;
   private int queueLength;
   private boolean overloaded;
@@ -87,41 +93,88 @@ final class FairLane {
   }
 
   /** Claims a slot for a request that was admitted earlier. */
-  synchronized Claim claim(String user) {
-    Claim claim = new Claim(user);
-    if (queueLength == 0 && hasFreeSlot()) {
-      claim.grant(nanoClock.getAsLong());
-    } else {
-      roundRobinQueues.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
-      queueLength++;
-    }
+  Claim claim(String user) {
+    return claim(user, 0);
+  }
+
+  /** timeoutNanos is the request's remaining time when it entered the lane. */
+  synchronized Claim claim(String user, long timeoutNanos) {
+    Claim claim = new Claim(user, timeoutNanos);
+    grantOrEnqueue(claim);
     return claim;
   }
 
   /**
-   * Like {@link #claim}, but defers the request while the user's queue is full. Returns null if the
-   * user's oldest deferred request has waited for more than maxBacklogNanos.
+   * Like {@link #claim}, but may defer the request. Returns null instead if a request that precedes
+   * it has been deferred for more than a third of timeoutNanos.
    */
-  synchronized @Nullable Claim tryClaimDeferrable(String user, long maxBacklogNanos) {
-    SequencedSet<Claim> own = roundRobinQueues.get(user);
-    if (own == null || !isQueueFull(own)) {
-      return claim(user);
+  synchronized @Nullable Claim tryClaimDeferrable(String user, long timeoutNanos) {
+    Claim claim = new Claim(user, timeoutNanos);
+    if (!shouldDefer(claim)) {
+      grantOrEnqueue(claim);
+      return claim;
     }
-    long nowNanos = nanoClock.getAsLong();
-    SequencedSet<Claim> deferred =
-        deferredClaimsByUser.computeIfAbsent(user, _ -> new LinkedHashSet<>());
-    if (!deferred.isEmpty() && nowNanos - deferred.getFirst().deferralNanos > maxBacklogNanos) {
+    claim.state = State.DEFERRED;
+    claim.deferralNanos = nanoClock.getAsLong();
+    if (hasStandingBacklog(claim)) {
       return null;
     }
-    Claim claim = new Claim(user);
-    claim.state = State.DEFERRED;
-    claim.deferralNanos = nowNanos;
-    deferred.add(claim);
+    deferredClaimsByUser.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
     return claim;
   }
 
-  private boolean isQueueFull(SequencedSet<Claim> queue) {
-    return queue.size() >= slots.getLimit() * MAX_UNDEFERRED_PER_SLOT;
+  private void grantOrEnqueue(Claim claim) {
+    if (queueLength == 0 && hasFreeSlot()) {
+      claim.grant(nanoClock.getAsLong());
+    } else {
+      claim.state = State.QUEUED;
+      roundRobinQueues.computeIfAbsent(claim.user, _ -> new LinkedHashSet<>()).add(claim);
+      queueLength++;
+    }
+  }
+
+  private boolean shouldDefer(Claim claim) {
+    int maxQueueLength = slots.getLimit() * MAX_UNDEFERRED_PER_SLOT;
+    if (queueLength < maxQueueLength) {
+      return false;
+    }
+    SequencedSet<Claim> own = roundRobinQueues.get(claim.user);
+    return (own != null && own.size() >= maxQueueLength)
+        || exceedsEqualShare(claim, maxQueueLength + slots.getLimit());
+  }
+
+  /** Divides maxClaimCount among the users of running or queued claims with a similar timeout. */
+  private boolean exceedsEqualShare(Claim claim, int maxClaimCount) {
+    Set<String> users = new HashSet<>();
+    users.add(claim.user);
+    int ownCount = 1;
+    for (Claim other :
+        Iterables.concat(runningOldestFirst, Iterables.concat(roundRobinQueues.values()))) {
+      if (claim.hasSimilarTimeout(other)) {
+        users.add(other.user);
+        ownCount += other.user.equals(claim.user) ? 1 : 0;
+        if (ownCount > maxClaimCount / users.size()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Ignores the backlogs of other users who are being served, which the claim can overtake. */
+  private boolean hasStandingBacklog(Claim claim) {
+    return deferredClaimsByUser.values().stream()
+        .map(SequencedSet::getFirst)
+        .filter(oldest -> claim.deferralNanos - oldest.deferralNanos > claim.timeoutNanos / 3)
+        .anyMatch(
+            oldest ->
+                oldest.user.equals(claim.user)
+                    || (claim.hasSimilarTimeout(oldest) && !isRunningOrQueued(oldest.user)));
+  }
+
+  private boolean isRunningOrQueued(String user) {
+    return roundRobinQueues.containsKey(user)
+        || runningOldestFirst.stream().anyMatch(claim -> claim.user.equals(user));
   }
 
   synchronized AdmissionController.LaneLoad getLoad() {
@@ -149,13 +202,13 @@ final class FairLane {
     while (queueLength > 0 && (hasFreeSlot() || expireLease(nowNanos))) {
       Map.Entry<String, SequencedSet<Claim>> next = roundRobinQueues.pollFirstEntry();
       Claim claim = next.getValue().removeFirst();
-      enqueueDeferredClaims(next.getKey(), next.getValue());
       if (!next.getValue().isEmpty()) {
         roundRobinQueues.put(next.getKey(), next.getValue());
       }
       queueLength--;
       claim.grant(nowNanos);
     }
+    admitDeferredClaims();
     detector.observeQueue(queueLength, nowNanos);
     boolean wasOverloaded = overloaded;
     overloaded = detector.isOverloaded(!overloaded && !slots.isExhausted());
@@ -165,14 +218,21 @@ final class FairLane {
     }
   }
 
-  private void enqueueDeferredClaims(String user, SequencedSet<Claim> queue) {
-    SequencedSet<Claim> deferred = deferredClaimsByUser.get(user);
-    while (deferred != null && !deferred.isEmpty() && !isQueueFull(queue)) {
+  /** Serves users round-robin, and each user's claims in order. */
+  private void admitDeferredClaims() {
+    while (!deferredClaimsByUser.isEmpty()) {
+      SequencedSet<Claim> deferred =
+          deferredClaimsByUser.values().stream()
+              .filter(claims -> !shouldDefer(claims.getFirst()))
+              .findFirst()
+              .orElse(null);
+      if (deferred == null) {
+        return;
+      }
       Claim claim = deferred.getFirst();
+      deferredClaimsByUser.putLast(claim.user, deferred);
       claim.removeDeferredClaim();
-      claim.state = State.QUEUED;
-      queue.add(claim);
-      queueLength++;
+      grantOrEnqueue(claim);
     }
   }
 
@@ -211,6 +271,7 @@ final class FairLane {
   /** One request's position in the queue, and then its slot. */
   final class Claim {
     private final String user;
+    private final long timeoutNanos;
     private final CountDownLatch leftQueue = new CountDownLatch(1);
     private State state = State.QUEUED;
     private long deferralNanos;
@@ -218,8 +279,14 @@ final class FairLane {
     private boolean refusable;
     private volatile boolean refused;
 
-    private Claim(String user) {
+    private Claim(String user, long timeoutNanos) {
       this.user = user;
+      this.timeoutNanos = timeoutNanos;
+    }
+
+    private boolean hasSimilarTimeout(Claim other) {
+      return Math.max(timeoutNanos, other.timeoutNanos) / MAX_SIMILAR_TIMEOUT_RATIO
+          <= Math.min(timeoutNanos, other.timeoutNanos);
     }
 
     private void grant(long nowNanos) {
@@ -320,7 +387,6 @@ final class FairLane {
     private void dequeueClaim() {
       SequencedSet<Claim> own = requireNonNull(roundRobinQueues.get(user));
       own.remove(this);
-      enqueueDeferredClaims(user, own);
       if (own.isEmpty()) {
         roundRobinQueues.remove(user);
       }

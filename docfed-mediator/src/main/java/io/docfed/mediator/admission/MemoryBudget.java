@@ -12,27 +12,45 @@ import java.util.concurrent.TimeUnit;
  * <p>A user may hold only a multiple of what stays free, so the share of each shrinks as more users
  * compete, and no user can take all of it. Bulk work also leaves a quarter to interactive work.
  *
- * <p>Responses arrive before a request can wait for a reservation. They may use what is free, and a
- * headroom of three eighths of the budget.
+ * <p>Responses arrive before a request can wait for a reservation. So only 8/11 of the budget is
+ * reservable, and the rest is a headroom for responses and for the bytes of waiting reservations.
  */
 final class MemoryBudget {
   private static final int RETAINED_MULTIPLE_OF_FREE = 16;
   private static final int INTERACTIVE_MULTIPLE_OF_FREE = 8;
   private static final int BULK_MULTIPLE_OF_FREE = 3;
 
-  private final long totalBytes;
+  private final long reservableBytes;
+  private final long maxRequestBytes;
   private final Map<String, Long> reservedBytesByUser = new HashMap<>();
   private long reservedBytes;
   private long waitingBytes;
   private final Map<String, Long> responseBytesByUser = new HashMap<>();
   private long responseBytes;
 
-  MemoryBudget(long totalBytes) {
-    this.totalBytes = totalBytes;
+  MemoryBudget(long reservableBytes) {
+    this(reservableBytes, reservableBytes / 2);
+  }
+
+  MemoryBudget(long reservableBytes, long maxRequestBytes) {
+    this.reservableBytes = reservableBytes;
+    this.maxRequestBytes = maxRequestBytes;
+  }
+
+  static long addHeadroom(long reservableBytes) {
+    return LongMath.saturatedAdd(reservableBytes, reservableBytes / 8 * 3);
+  }
+
+  static long subtractHeadroom(long budgetBytes) {
+    return budgetBytes / 11 * 8;
+  }
+
+  long getReservableBytes() {
+    return reservableBytes;
   }
 
   long getMaxRequestBytes() {
-    return totalBytes / 2;
+    return maxRequestBytes;
   }
 
   synchronized long getReservedBytes() {
@@ -41,16 +59,16 @@ final class MemoryBudget {
 
   boolean tryReserve(String user, long byteCount, boolean bulk) {
     return bulk
-        ? tryReserve(user, byteCount, totalBytes / 4, BULK_MULTIPLE_OF_FREE)
+        ? tryReserve(user, byteCount, reservableBytes / 4, BULK_MULTIPLE_OF_FREE)
         : tryReserve(user, byteCount, 0, INTERACTIVE_MULTIPLE_OF_FREE);
   }
 
   private synchronized boolean tryReserve(
       String user, long byteCount, long minFreeBytes, int multipleOfFree) {
-    if (byteCount > getFreeBytesWithHeadroom()) {
+    if (byteCount > Math.max(0, getFreeBytesWithHeadroom())) {
       return false;
     }
-    long freeBytes = totalBytes - reservedBytes - byteCount;
+    long freeBytes = reservableBytes - reservedBytes - byteCount;
     long userBytes = reservedBytesByUser.getOrDefault(user, 0L) + byteCount;
     boolean fits = freeBytes >= minFreeBytes && userBytes / multipleOfFree <= freeBytes;
     if (fits) {
@@ -69,30 +87,23 @@ final class MemoryBudget {
    * may already hold the bytes, so none waits once others wait for a quarter of the budget.
    */
   synchronized boolean reserve(String user, long byteCount, boolean bulk, Duration timeout) {
-    if (waitingBytes >= totalBytes / 4) {
+    if (waitingBytes >= reservableBytes / 4) {
       return tryReserve(user, byteCount, bulk);
     }
-    waitingBytes += byteCount;
-    try {
-      return awaitReservation(user, byteCount, bulk, timeout);
-    } finally {
-      waitingBytes -= byteCount;
-    }
-  }
-
-  private synchronized boolean awaitReservation(
-      String user, long byteCount, boolean bulk, Duration timeout) {
     long endNanos = System.nanoTime() + timeout.toNanos();
     while (!tryReserve(user, byteCount, bulk)) {
       long remainingNanos = endNanos - System.nanoTime();
       if (remainingNanos <= 0) {
         return false;
       }
+      waitingBytes += byteCount;
       try {
         TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return false;
+      } finally {
+        waitingBytes -= byteCount;
       }
     }
     return true;
@@ -108,15 +119,15 @@ final class MemoryBudget {
   }
 
   /**
-   * Accounts for a response if it fits. One of a large round leaves room for the waiting
-   * reservations, for other users, and a sixteenth of the budget for small rounds.
+   * Accounts for a response if it fits. One of a large round leaves room for other users, and a
+   * sixteenth of the reservable bytes for small rounds.
    */
   synchronized boolean tryReserveResponse(String user, long byteCount, boolean isLargeRound) {
     long freeBytes = getFreeBytesWithHeadroom() - byteCount;
     if (isLargeRound) {
       long userBytes =
           reservedBytesByUser.getOrDefault(user, 0L) + responseBytesByUser.getOrDefault(user, 0L);
-      freeBytes -= Math.min(waitingBytes, totalBytes / 4) + (totalBytes + userBytes) / 16;
+      freeBytes -= (reservableBytes + userBytes) / 16;
     }
     if (freeBytes >= 0) {
       adjustResponseBytes(user, byteCount);
@@ -132,7 +143,11 @@ final class MemoryBudget {
   }
 
   private synchronized long getFreeBytesWithHeadroom() {
-    return LongMath.saturatedAdd(totalBytes - reservedBytes - responseBytes, totalBytes / 8 * 3);
+    // The cap keeps one large waiting reservation from excluding all other requests.
+    return addHeadroom(reservableBytes)
+        - reservedBytes
+        - responseBytes
+        - Math.min(waitingBytes, reservableBytes / 4);
   }
 
   private synchronized void adjustUserBytes(

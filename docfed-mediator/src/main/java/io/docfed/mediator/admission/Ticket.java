@@ -36,6 +36,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   private FairLane.@Nullable Claim claim;
   private boolean bulk;
   private boolean isEnteringBulkLane;
+  private long bulkTimeoutNanos;
   private boolean finished;
   private long reservedBytes;
   private long usedBytes;
@@ -122,13 +123,16 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       }
       FairLane.Claim previous = claim;
       if (previous == null) {
+        if (isEnteringBulkLane) {
+          bulkTimeoutNanos = deadline.getRemainingNanos();
+        }
         claim =
             isEnteringBulkLane && outputBytes == 0
-                ? lane.tryClaimDeferrable(user, deadline.getRemainingNanos() / 3)
-                : lane.claim(user);
+                ? lane.tryClaimDeferrable(user, bulkTimeoutNanos)
+                : lane.claim(user, bulkTimeoutNanos);
       } else if (bulk && previous.shouldYield(BULK_SLICE_NANOS)) {
         // In this order, no deferred request takes this one's position in the queue.
-        claim = lane.claim(user);
+        claim = lane.claim(user, bulkTimeoutNanos);
         previous.release();
       }
       current = claim;
@@ -139,7 +143,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
             deadline,
             current.isDeferred() ? deadline.getRemainingNanos() / 3 * 2 : Long.MAX_VALUE)) {
       throw createOverloaded(
-          "the mediator is overloaded: too many heavy queries of user %s are waiting"
+          "the mediator is overloaded: too many heavy queries precede that of user %s"
               .formatted(user));
     }
   }
@@ -207,8 +211,8 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     if (uncoveredBytes > chargedResponseBytes
         && !memory.tryReserveResponse(
             user, uncoveredBytes - chargedResponseBytes, uncoveredBytes > MAX_SMALL_ROUND_BYTES)) {
-      // A retry cannot succeed if this request alone exceeds the whole budget.
-      throw (usedBytes + roundBytes) / 2 > memory.getMaxRequestBytes()
+      // A retry cannot succeed if this request alone exceeds all reservable memory.
+      throw usedBytes + roundBytes > memory.getReservableBytes()
           ? createLimitExceeded()
           : createOverloaded(
               "the mediator's memory budget is exhausted: a response of %d bytes for user %s does not fit"

@@ -77,9 +77,54 @@ class BulkAdmissionTest {
         .isNotEqualTo(Future.State.FAILED);
   }
 
-  /** Returns once the query waits, holds a slot or has failed. */
+  @Test
+  void queriesOfManyUsersAreDeferredUntilOthersEnd() throws Exception {
+    List<Ticket> admitted = fillLaneWithDistinctUsers();
+    for (Ticket ticket : admitted) {
+      assertThat(ticket.isQueued()).isFalse();
+      nowNanos.addAndGet(Ticket.BULK_SLICE_NANOS);
+      admissions.add(startBulkWork(ticket));
+    }
+    assertThat(tickets.getLast().isQueued()).isTrue();
+
+    admitted.forEach(Ticket::close);
+
+    assertThat(tickets.getLast().isQueued()).isFalse();
+  }
+
+  @Test
+  void queriesWithLongTimeoutsDoNotDeferAnotherUsersShortQuery() throws Exception {
+    List<Ticket> admitted = fillLaneWithDistinctUsers();
+    try (Ticket shortQuery = admission.createQueryTicket("b")) {
+      admissions.add(startBulkWork(shortQuery, Deadline.after(TIMEOUT.dividedBy(10))));
+      for (Ticket ticket : admitted) {
+        nowNanos.addAndGet(Ticket.BULK_SLICE_NANOS);
+        admissions.add(startBulkWork(ticket));
+      }
+
+      assertThat(shortQuery.isQueued()).isFalse();
+    }
+  }
+
+  /** Replaces the tickets, and returns all but the last. */
+  private List<Ticket> fillLaneWithDistinctUsers() throws InterruptedException {
+    tickets.forEach(Ticket::close);
+    tickets.clear();
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      tickets.add(admission.createQueryTicket("user" + i));
+      admissions.add(startBulkWork(tickets.getLast()));
+    }
+    return tickets.subList(0, QUERY_COUNT - 1);
+  }
+
   private FutureTask<Boolean> startBulkWork(Ticket ticket) throws InterruptedException {
-    QueryContext context = new QueryContext(1, deadline, ticket);
+    return startBulkWork(ticket, deadline);
+  }
+
+  /** Returns once the query waits, holds a slot or has failed. */
+  private FutureTask<Boolean> startBulkWork(Ticket ticket, Deadline queryDeadline)
+      throws InterruptedException {
+    QueryContext context = new QueryContext(1, queryDeadline, ticket);
     context.recordProcessedIds((int) Ticket.BULK_PROCESSED_IDS + 1);
     FutureTask<Boolean> result = new FutureTask<>(() -> ticket.admitWork(context));
     Thread thread = Thread.ofPlatform().daemon().start(result);

@@ -37,6 +37,18 @@ class MemoryBudgetTest {
     assertThat(budget.tryReserve("light", 50, false)).isTrue();
   }
 
+  @Test
+  void bytesOfWaitingReservationsCountTowardsTheLimit() throws Exception {
+    budget.adjust("user", 800);
+    budget.adjustResponseBytes("user", 350);
+    FutureTask<Boolean> waiting = startReservation(200);
+
+    assertThat(budget.tryReserve("other", 50, false)).isFalse();
+    assertThat(budget.tryReserveResponse("other", 50, false)).isFalse();
+    budget.adjust("user", -150);
+    assertThat(waiting.get()).isTrue();
+  }
+
   /** Returns once the reservation waits or has ended. */
   private FutureTask<Boolean> startReservation(long byteCount) throws InterruptedException {
     FutureTask<Boolean> result =
