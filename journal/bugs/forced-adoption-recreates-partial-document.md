@@ -27,3 +27,17 @@
 - A copy from before the first adoption keeps a dropped document whose header then had other values.
 - A new row with the values of the deleted one is deleted. So is any new row if a mapping was forced after the delete, or if the row may have moved to another partition.
 - A source of only headers recreates an amended one, even if the owner deleted the items in another database too.
+
+## A regression: `operator/forced-adoption-undoes-second-drop`
+
+**Found by** a model tester of this fix.
+
+**How it showed.** A table was copied. One of its orders was then dropped, imported with another value, and dropped again. After the copy's forced adoption, the order was back.
+
+**Cause.** The history ends at the import, so the copy's row matched no image and counted as the owner's.
+
+**Fix.** The rows of a reimported id are not compared, and its drop is always repeated.
+
+**Test.** `OwnerChangesTest.dropsAReimportedDocumentFromAnOlderCopy`, which failed without the fix.
+
+**Cost.** An owner's new row with such an id is deleted.

@@ -99,6 +99,22 @@ class OwnerChangesTest {
     }
   }
 
+  @Test
+  void dropsAReimportedDocumentFromAnOlderCopy() throws Exception {
+    try (PostgresServer fixture = PostgresServer.start()) {
+      Database database = attachPostgres(fixture.getServer(), "text");
+      database.replaceOrders(INITIAL_STATES);
+      try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+        commitAmendment(federation, 3, "{drop: true}");
+        federation.getClusterFile().importDocuments(List.of(YAML.readTree("{id: 3, state: new}")));
+        commitAmendment(federation, 3, "{drop: true}");
+
+        assertThat(adoptOrders(federation, database, Map.of(1, "old", 3, "old")))
+            .containsExactly("1 old [old, old]");
+      }
+    }
+  }
+
   private void checkForcedAdoptions(boolean holdsHeaders, Database database) throws Exception {
     database.replaceOrders(INITIAL_STATES);
     if (holdsHeaders) {

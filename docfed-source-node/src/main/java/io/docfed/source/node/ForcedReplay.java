@@ -261,6 +261,9 @@ final class ForcedReplay {
   private long readHistory(DocumentId id, MergedHistory history, OwnerChanges owner)
       throws IOException {
     long importNumber = importNumbersById.getOrDefault(id, 0L);
+    if (importNumber > 0) {
+      owner.recordEarlierDocument();
+    }
     long lastNumber = 0;
     for (long before = forcedSnapshot + 1; before > importNumber; ) {
       List<Commit.Amendment> page = log.readHistory(id, before, 256, deadline);

@@ -73,6 +73,11 @@ final class OwnerChanges {
     return true;
   }
 
+  /** An older copy may hold an earlier document with this id, whose images are not added. */
+  void recordEarlierDocument() {
+    shard.source().views().forEach(view -> uncomparedFragments.add(view.fragment().index()));
+  }
+
   private boolean tryAddHeaderChange(RowChange header) {
     if (header.after() == null && onlyUpdatesHeader()) {
       return false;
