@@ -153,6 +153,34 @@ class RemappedDatabaseTest {
     }
 
     @Test
+    void upgradeAcceptsACopyThatLacksTheItemsWithoutAHeader() throws Exception {
+      server.execute(
+          "shop",
+          """
+          CREATE TABLE items (id bigint, number int, note text, PRIMARY KEY (id, number));
+          INSERT INTO items VALUES (1, 1, 'a'), (99, 1, 'b')""");
+      original.withObject("/collections/items").put("number", "INTEGER");
+      original.withObject("/sources/shop").put("view", "SELECT *, items FROM orders");
+      try (LocalFederation federation = startWithAmendments()) {
+        revertToEarlierRelease(federation);
+        server.execute("shop", "SET docfed.writer = on; DELETE FROM docfed.checksums");
+        server.execute("postgres", "CREATE DATABASE dump TEMPLATE shop");
+        server.execute("dump", "SET docfed.writer = on; DELETE FROM items WHERE id = 99");
+        ObjectNode wider = original.deepCopy();
+        wider.withObject("/collections/items").put("note", "VARCHAR?");
+        registerViews(federation, wider);
+        federation.restartNodes(wider, NODE);
+
+        federation.eraseNode(NODE);
+        wider
+            .withObject("/sources/shop/store")
+            .set("options", YAML.valueToTree(server.getStoreOptions("dump")));
+        federation.restartNodes(wider, NODE, "mediator-1");
+        assertThat(queryStates(federation)).containsExactly("new", "created");
+      }
+    }
+
+    @Test
     void upgradeToleratesAnUnreadableValueOfAnEarlierAppendedField() throws Exception {
       try (LocalFederation federation = startWithAmendments()) {
         revertToEarlierRelease(federation);
@@ -197,11 +225,7 @@ class RemappedDatabaseTest {
       ObjectNode wider = original.deepCopy();
       wider.withObject("/fields").put("weight", "DECIMAL(5,1)?");
       wider.withObject("/sources/shop").put("view", "SELECT * FROM orders");
-      SourceViews views =
-          SourceViews.of(FederationLoader.parse(wider.toString()).getSources().getFirst());
-      runOnLog(
-          federation,
-          (log, _) -> ViewRegistry.registerViews(log, views, Deadline.createUnlimited()));
+      registerViews(federation, wider);
       return wider;
     }
 
@@ -278,6 +302,50 @@ class RemappedDatabaseTest {
       }
     }
 
+    @Test
+    void acceptsADumpOfAnEarlierReleaseAfterAWidening() throws Exception {
+      database
+          .getCollection("orders")
+          .insertOne(Document.parse("{id: 3, total: 8, state: 'added', note: 'a'}"));
+      original
+          .withObject("/sources/shop")
+          .put("view", "SELECT * FROM orders WHERE state IN ('old', 'new', 'created')");
+      try (LocalFederation federation = startWithAmendments()) {
+        ObjectNode wider = appendNoteInEarlierRelease(federation);
+        Map<String, List<Document>> dump = dumpDatabase();
+        federation.restartNodes(wider, NODE, "mediator-1");
+        assertThat(queryStates(federation)).containsExactly("new", "created");
+        federation.eraseNode(NODE);
+        wider
+            .withObject("/sources/shop")
+            .put("view", "SELECT * FROM orders WHERE state IN ('old', 'new', 'created', 'added')");
+        registerViews(federation, wider);
+
+        restoreDatabase(dump);
+        federation.restartNodes(wider, NODE, "mediator-1");
+        assertThat(queryStates(federation)).containsExactly("new", "added", "created");
+      }
+    }
+
+    @Test
+    void upgradeToleratesAnotherBsonTypeInAnEarlierAppendedField() throws Exception {
+      database.getCollection("orders").updateOne(Filters.eq("id", 1), Updates.set("note", 7));
+      try (LocalFederation federation = startWithAmendments()) {
+        federation.restartNodes(appendNoteInEarlierRelease(federation), NODE, "mediator-1");
+        assertThat(queryStates(federation)).containsExactly("new", "created");
+      }
+    }
+
+    private ObjectNode appendNoteInEarlierRelease(LocalFederation federation) throws Exception {
+      revertToEarlierRelease(federation);
+      ObjectNode wider = original.deepCopy();
+      wider.withObject("/fields").put("note", "VARCHAR?");
+      ObjectNode source = wider.withObject("/sources/shop");
+      source.put("view", source.get("view").asText().replace("id, total, state", "*"));
+      registerViews(federation, wider);
+      return wider;
+    }
+
     private void insertRows(String collectionName, int rowCount, String state) {
       for (int id = 1; id <= rowCount; id++) {
         database
@@ -311,7 +379,11 @@ class RemappedDatabaseTest {
             () -> {
               database
                   .getCollection("docfed_shop_state")
-                  .updateOne(session, Filters.empty(), Updates.unset("guarded_collections"));
+                  .updateOne(
+                      session,
+                      Filters.empty(),
+                      Updates.combine(
+                          Updates.unset("guarded_collections"), Updates.unset("field_count_0")));
               return database
                   .getCollection("docfed_shop_journal")
                   .deleteOne(session, Filters.eq("mapping"));
@@ -354,6 +426,14 @@ class RemappedDatabaseTest {
                         "upgraded-adoption/shop",
                         Optional.empty()),
                 Deadline.createUnlimited()));
+  }
+
+  private static void registerViews(LocalFederation federation, ObjectNode config)
+      throws Exception {
+    SourceViews views =
+        SourceViews.of(FederationLoader.parse(config.toString()).getSources().getFirst());
+    runOnLog(
+        federation, (log, _) -> ViewRegistry.registerViews(log, views, Deadline.createUnlimited()));
   }
 
   private static void runOnLog(LocalFederation federation, BiConsumer<CommitLog, Federation> action)

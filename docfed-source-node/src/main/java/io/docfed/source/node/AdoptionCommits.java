@@ -16,6 +16,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.node.ValueChecksum.Scope;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
@@ -188,11 +189,12 @@ final class AdoptionCommits {
       commitFenceOnce(nameSuffix, deadline);
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       String importId = formatImportId(shard, name);
-      if (storage.call(data -> scanStore(data, importId, fields, widening, deadline)) == 0
+      SourceViews views = SourceViews.of(shard.source());
+      if (storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)) == 0
           && poll.findRefusal(importId) != null) {
         return false;
       }
-      commitChecksum(name, fields, widening, deadline);
+      commitChecksum(name, fields, views, widening, deadline);
     }
     Map<String, byte[]> metadata = log.readMetadata(deadline);
     return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
@@ -223,7 +225,11 @@ final class AdoptionCommits {
   /** Records all values. The store must have applied every commit, and accept no further change. */
   void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
     commitChecksum(
-        FORCED_PREFIX + forcedSnapshot, listFields(shard.source().views()), null, deadline);
+        FORCED_PREFIX + forcedSnapshot,
+        listFields(shard.source().views()),
+        SourceViews.of(shard.source()),
+        null,
+        deadline);
   }
 
   boolean isUpgraded(Map<String, byte[]> metadata) {
@@ -252,13 +258,13 @@ final class AdoptionCommits {
                     hasReplacedRows
                         || earlierFields.stream().anyMatch(earlier -> !earlier.contains(field)))
             .toList();
-    if (!fields.isEmpty()) {
+    if (registered != null && !fields.isEmpty()) {
       commitFenceOnce(UPGRADE_NAME, deadline);
       if (state.getAppliedCommit() < log.readSnapshot(deadline).getLastCommit(shard)) {
         return;
       }
       try {
-        commitChecksum(UPGRADE_NAME, fields, null, deadline);
+        commitChecksum(UPGRADE_NAME, fields, registered, null, deadline);
       } catch (StoredValueException e) {
         // That release did not check an appended column, and the other rows must stay available.
         LOG.warn(
@@ -286,14 +292,21 @@ final class AdoptionCommits {
     return IMPORT_ID_PREFIX + recorder.getName() + "-" + name;
   }
 
+  /** The manifest ends with the widening, or else with the views that select the summed rows. */
   private void commitChecksum(
-      String name, List<Field> fields, @Nullable Widening widening, Deadline deadline) {
+      String name,
+      List<Field> fields,
+      SourceViews views,
+      @Nullable Widening widening,
+      Deadline deadline) {
     String importId = formatImportId(shard, name);
     ByteWriter manifest = encodeFields(fields);
     manifest.writeSignedVarLong(
-        storage.call(data -> scanStore(data, importId, fields, widening, deadline)));
+        storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)));
     if (widening != null) {
       widening.write(manifest);
+    } else {
+      manifest.writeByteArray(views.encode());
     }
     // The import adds no id, so no commit can conflict with it.
     var _ =
@@ -352,17 +365,33 @@ final class AdoptionCommits {
     if (fields.size() < fieldCount) {
       return true;
     }
+    SourceViews views =
+        manifest.getRemaining() > 0 ? SourceViews.decode(schema, manifest.readByteArray()) : null;
     Widening widening = null;
     if (manifest.getRemaining() > 0) {
-      SourceViews before = SourceViews.decode(schema, manifest.readByteArray());
       SourceViews after = SourceViews.decode(schema, manifest.readByteArray());
-      if (before == null || after == null || !SourceViews.of(shard.source()).coversViews(after)) {
+      if (views == null || after == null || !SourceViews.of(shard.source()).coversViews(after)) {
         return true;
       }
-      widening = new Widening(before, after);
+      widening = new Widening(views, after);
     }
-    return scanStore(data, commit.importId(), fields, widening, deadline) == checksum
+    return scanStore(data, commit.importId(), fields, views, widening, deadline) == checksum
         || isWithdrawn(commit, deadline);
+  }
+
+  /**
+   * Excludes the rows that were selected after {@code views}. The upgrade's import also excludes
+   * the rows without a header, which the backups and copies of earlier releases omit.
+   */
+  private Scope createScope(String importId, @Nullable SourceViews views) {
+    SourceViews current = SourceViews.of(shard.source());
+    boolean isWidened =
+        views != null
+            && current.coversViews(views)
+            && !new Widening(views, current).listAffectedFields().isEmpty();
+    return new Scope(
+        isWidened ? Objects.requireNonNull(views).views() : List.of(),
+        importId.equals(formatImportId(shard, UPGRADE_NAME)));
   }
 
   @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.
@@ -370,6 +399,7 @@ final class AdoptionCommits {
       ShardData data,
       String importId,
       List<Field> fields,
+      @Nullable SourceViews views,
       @Nullable Widening widening,
       Deadline deadline) {
     Scan scan = lastScan;
@@ -382,6 +412,7 @@ final class AdoptionCommits {
                   data.store,
                   shard.source(),
                   fields,
+                  widening == null ? createScope(importId, views) : Scope.ALL,
                   widening == null ? (_, _) -> true : widening::addsRow,
                   deadline));
       lastScan = scan;

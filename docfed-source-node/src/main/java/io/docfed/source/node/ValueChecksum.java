@@ -12,6 +12,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
@@ -32,6 +33,23 @@ final class ValueChecksum {
   private static final int PAGE_SIZE = 2048;
   private static final int FETCH_BYTES = 1 << 20;
 
+  /**
+   * Restricts a checksum to some of the store's rows.
+   *
+   * @param narrowerViews those whose selection excludes rows that the store's views select
+   * @param requiresHeader whether to skip the ids without a selected header, if the source has one
+   */
+  record Scope(List<FragmentView> narrowerViews, boolean requiresHeader) {
+    static final Scope ALL = new Scope(List.of(), false);
+
+    List<FieldFilter> listFilters(Fragment fragment) {
+      return narrowerViews.stream()
+          .filter(view -> view.fragment().index() == fragment.index())
+          .flatMap(view -> view.selection().stream())
+          .toList();
+    }
+  }
+
   private final Store store;
   private final ReadOptions options;
   private final List<Field> fields;
@@ -43,9 +61,10 @@ final class ValueChecksum {
       Store store,
       Fragment fragment,
       List<Field> fields,
+      List<FieldFilter> filters,
       BiPredicate<Fragment, Row> isIncluded,
       Deadline deadline) {
-    this.isIncluded = isIncluded;
+    this.isIncluded = isIncluded.and((_, row) -> FieldFilter.matchesAll(filters, row));
     this.store = store;
     this.fields = fields;
     options = ReadOptions.createLatest(deadline);
@@ -56,6 +75,7 @@ final class ValueChecksum {
                 .filter(
                     field ->
                         fields.contains(field)
+                            || filters.stream().anyMatch(filter -> filter.field().equals(field))
                             || (!fragment.isHeader() && field.equals(fragment.getKeyField())))
                 .toList());
   }
@@ -65,31 +85,38 @@ final class ValueChecksum {
       Store store,
       Source source,
       List<Field> fields,
+      Scope scope,
       BiPredicate<Fragment, Row> isIncluded,
       Deadline deadline) {
+    Fragment first = source.views().getFirst().fragment();
+    Atom header =
+        scope.requiresHeader() && first.isHeader()
+            ? new Atom(first, scope.listFilters(first))
+            : null;
     long sum = 0;
     for (FragmentView view : source.views()) {
       List<Field> own = view.fields().stream().filter(fields::contains).toList();
       if (!own.isEmpty()) {
-        sum += new ValueChecksum(store, view.fragment(), own, isIncluded, deadline).sumDocuments();
+        Fragment fragment = view.fragment();
+        sum +=
+            new ValueChecksum(
+                    store, fragment, own, scope.listFilters(fragment), isIncluded, deadline)
+                .sumDocuments(fragment.isHeader() ? null : header);
       }
     }
     return sum;
   }
 
-  private long sumDocuments() {
+  private long sumDocuments(@Nullable Atom header) {
     Selection selection = Selection.of(Atom.of(projection.getFragment()));
     while (true) {
-      IdList ids =
-          store
-              .find(
-                  new Subquery.Find(selection, Order.IDENTITY_ASCENDING, PAGE_SIZE, List.of()),
-                  options)
-              .ids();
+      IdList ids = findIds(selection);
       if (ids.isEmpty()) {
         return sum;
       }
-      for (IdList remaining = ids; !remaining.isEmpty(); ) {
+      IdList remaining =
+          header == null ? ids : findIds(new Selection(IdRange.ALL, ids, List.of(header)));
+      while (!remaining.isEmpty()) {
         FetchResult result = fetch(remaining, null);
         for (int i = 0; i < result.getIds().size(); i++) {
           addDocument(result, i);
@@ -101,6 +128,12 @@ final class ValueChecksum {
       }
       selection = selection.withRange(IdRange.above(ids.getLast()));
     }
+  }
+
+  private IdList findIds(Selection selection) {
+    return store
+        .find(new Subquery.Find(selection, Order.IDENTITY_ASCENDING, PAGE_SIZE, List.of()), options)
+        .ids();
   }
 
   private void addDocument(FetchResult first, int documentIndex) {

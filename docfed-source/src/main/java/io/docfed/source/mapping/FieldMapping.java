@@ -214,8 +214,7 @@ public final class FieldMapping {
     }
     if (externalValue == null) {
       if (!field.nullable()) {
-        String message = describe(name + " is NULL, but the field is required");
-        throw new StoredValueException(message, message);
+        throw createValueError(name + " is NULL, but the field is required");
       }
       return null;
     }
@@ -356,6 +355,11 @@ public final class FieldMapping {
     return new StoredValueException(
         describe("the value %s of %s %s".formatted(quoteValue(externalValue), name, problem)),
         describe("a value of %s %s".formatted(name, problem)));
+  }
+
+  /** Returns a SOURCE_ERROR for a stored value that {@code problem} does not quote. */
+  public StoredValueException createValueError(String problem) {
+    return new StoredValueException(describe(problem), describe(problem));
   }
 
   private String describe(String problem) {

@@ -184,7 +184,7 @@ record BsonField(FieldMapping mapping, Type type) {
       case BsonDouble number when type.isNumber() && !isEpochMicros() ->
           fromDouble(number.getValue());
       case BsonValue other ->
-          throw mapping.createError(
+          throw mapping.createValueError(
               "%s has the BSON type %s instead of %s"
                   .formatted(getPath(), other.getBsonType(), type.getAlias()));
     };
