@@ -41,3 +41,17 @@
 **Test.** `OwnerChangesTest.dropsAReimportedDocumentFromAnOlderCopy`, which failed without the fix.
 
 **Cost.** An owner's new row with such an id is deleted.
+
+## A regression: `operator/second-forced-adoption-overwrites-new-document`
+
+**Found by** the same tester.
+
+**How it showed.** The owner deleted an amended order, and the adoption was forced. The id was then imported or created again. A second forced adoption wrote the old amendments over the new order: its total went from 99 to 31, or it gained an old item.
+
+**Cause.** The owner's delete is not in the log, so the two documents' histories were merged.
+
+**Fix.** A history ends at a create that no drop precedes. After an adoption, `ReimportedIds` also ends it at a file import of any amended id.
+
+**Test.** `OwnerChangesTest.secondAdoptionKeepsNewDocumentsWithTheIdsOfDeletedOnes`, which failed without the fix.
+
+**Cost and limits.** The replay reads those imports, and holds a Bloom filter of about 4 MB. A generated import's ids are not in the log. A source without the header does not see the create.

@@ -115,6 +115,29 @@ class OwnerChangesTest {
     }
   }
 
+  @Test
+  void secondAdoptionKeepsNewDocumentsWithTheIdsOfDeletedOnes() throws Exception {
+    try (PostgresServer fixture = PostgresServer.start()) {
+      Database database = attachPostgres(fixture.getServer(), "text");
+      database.replaceOrders(INITIAL_STATES);
+      try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+        for (long id : List.of(1L, 2L)) {
+          commitAmendment(federation, id, "{set: {state: a}, upsert: {lines: [{n: 2, label: a}]}}");
+        }
+        assertThat(adoptOrders(federation, database, Map.of(3, "old"))).hasSize(1);
+        commitAmendment(federation, 1, "{create: {state: new}}");
+        federation.getClusterFile().importDocuments(List.of(YAML.readTree("{id: 2, state: new}")));
+
+        federation.eraseNode(NODE);
+        fixture.getServer().execute("shop", "DROP SCHEMA docfed CASCADE");
+        forceAdoption(federation);
+
+        assertThat(queryOrders(federation))
+            .containsExactly("1 new []", "2 new []", "3 old [old, old]");
+      }
+    }
+  }
+
   private void checkForcedAdoptions(boolean holdsHeaders, Database database) throws Exception {
     database.replaceOrders(INITIAL_STATES);
     if (holdsHeaders) {

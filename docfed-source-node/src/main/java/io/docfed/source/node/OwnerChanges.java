@@ -40,6 +40,7 @@ final class OwnerChanges {
 
   private @Nullable RowChange latestHeaderChange;
   private boolean hasHeaderInsert;
+  private boolean startsWithHeaderInsert;
 
   /** The row images up to mappingSnapshot may have been read with another mapping. */
   OwnerChanges(Store store, Shard shard, DocumentId id, long mappingSnapshot, Deadline deadline) {
@@ -52,7 +53,8 @@ final class OwnerChanges {
 
   /**
    * Adds an amendment that is older than all added ones. Returns false if it drops an earlier
-   * document, whose id the owner has reused for the one that the added amendments update.
+   * document, whose id the owner has reused for the one that the added amendments update, or if it
+   * changes one that the owner deleted before they created another.
    */
   boolean tryAddEarlierAmendment(Commit.Amendment amendment) {
     boolean followsHeaderChanges = latestHeaderChange == null;
@@ -79,13 +81,14 @@ final class OwnerChanges {
   }
 
   private boolean tryAddHeaderChange(RowChange header) {
-    if (header.after() == null && onlyUpdatesHeader()) {
+    if (header.after() == null ? onlyUpdatesHeader() : startsWithHeaderInsert) {
       return false;
     }
     if (latestHeaderChange == null) {
       latestHeaderChange = header;
     }
-    hasHeaderInsert |= header.before() == null;
+    startsWithHeaderInsert = header.before() == null;
+    hasHeaderInsert |= startsWithHeaderInsert;
     return true;
   }
 

@@ -1,6 +1,8 @@
 package io.docfed.source.node;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -18,14 +20,26 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds the ids that a shard has imported after an amendment had deleted rows of them. */
+/**
+ * Finds the ids that a shard has imported after an amendment, or the owner, had deleted rows of
+ * them.
+ */
 final class ReimportedIds {
+  private static final int EXPECTED_AMENDED_ID_COUNT = 4_000_000;
+
   private final Schema schema;
   private final Shard shard;
   private final CommitLog log;
   private final Deadline deadline;
   private final Set<DocumentId> deletedIds = new HashSet<>();
   private final Map<DocumentId, Long> importNumbersById = new HashMap<>();
+
+  /** The log lacks the owner's deletes. A false positive has no earlier amendment to skip. */
+  private final BloomFilter<Integer> amendedIdHashes =
+      BloomFilter.create(Funnels.integerFunnel(), EXPECTED_AMENDED_ID_COUNT);
+
+  private boolean hasAmendment;
+  private boolean mayHaveOwnerDeletes;
 
   private ReimportedIds(Schema schema, Shard shard, CommitLog log, Deadline deadline) {
     this.schema = schema;
@@ -49,13 +63,18 @@ final class ReimportedIds {
   }
 
   private void addCommit(Commit commit) {
+    if (commit instanceof Commit.Amendment amendment) {
+      amendedIdHashes.put(amendment.documentId().hashCode());
+      hasAmendment = true;
+    }
     if (commit instanceof Commit.Amendment amendment && onlyDeletesRows(amendment)) {
       deletedIds.add(amendment.documentId());
     } else if (commit instanceof Commit.Amendment amendment) {
       deletedIds.remove(amendment.documentId());
+    } else if (commit instanceof Commit.Import imported && AdoptionCommits.isAdoption(imported)) {
+      mayHaveOwnerDeletes = hasAmendment;
     } else if (commit instanceof Commit.Import imported
-        && !deletedIds.isEmpty()
-        && !AdoptionCommits.isAdoption(imported)
+        && (mayHaveOwnerDeletes || !deletedIds.isEmpty())
         && !RowAttachment.isAttachment(imported)) {
       addImport(imported);
     }
@@ -84,7 +103,9 @@ final class ReimportedIds {
         new BulkLoad() {
           @Override
           public void add(Document document) {
-            if (deletedIds.remove(document.id())) {
+            if (deletedIds.remove(document.id())
+                || (mayHaveOwnerDeletes
+                    && amendedIdHashes.mightContain(document.id().hashCode()))) {
               importNumbersById.put(document.id(), imported.getNumber());
             }
           }
