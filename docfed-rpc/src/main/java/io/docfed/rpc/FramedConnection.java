@@ -55,9 +55,14 @@ abstract class FramedConnection extends ByteToMessageDecoder {
     }
   }
 
+  /** While true, submitted tasks stay queued. The subclass then calls {@link #drainTasks}. */
+  boolean isDrainPaused() {
+    return false;
+  }
+
   final void drainTasks() {
     drainScheduled.set(false);
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+    for (Runnable task; !isDrainPaused() && (task = tasks.poll()) != null; ) {
       task.run();
     }
     flushFrames();

@@ -29,6 +29,7 @@ final class ServerConnection extends FramedConnection {
   private final Map<Integer, ServerCall> calls = new HashMap<>();
   private byte[] expectedProof = Frames.EMPTY;
   private volatile boolean compresses;
+  private boolean isDrainPaused;
   private long pongNanos = System.nanoTime();
 
   ServerConnection(
@@ -63,7 +64,12 @@ final class ServerConnection extends FramedConnection {
       return;
     }
     switch (type) {
-      case Frames.REQUEST -> startCall(callId, body);
+      case Frames.REQUEST -> {
+        startCall(callId, body);
+        // One read can hold hundreds of requests. The client's ping and all responses wait for its
+        // end.
+        sendPongIfInputIsPending();
+      }
       case Frames.CREDIT -> {
         ServerCall call = calls.get(callId);
         if (call != null) {
@@ -146,20 +152,51 @@ final class ServerConnection extends FramedConnection {
         () -> {
           if (type == Frames.ITEM || calls.remove(call.id, call)) {
             writeFrame(frameType, call.id, body);
+            if (channel.isActive() && !channel.isWritable()) {
+              pauseDrainUntilNextPoll();
+            }
           }
         });
+  }
+
+  /**
+   * After the socket's buffer has filled, nothing is sent until the event loop polls again. Workers
+   * that keep submitting large responses would delay that past the client's inactivity timeout.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task is never cancelled.
+  private void pauseDrainUntilNextPoll() {
+    if (!isDrainPaused) {
+      isDrainPaused = true;
+      Runnable resumeDrain =
+          () -> {
+            isDrainPaused = false;
+            drainTasks();
+          };
+      // Unlike a task passed to execute, a scheduled task runs after the next poll.
+      outbox.getEventLoop().schedule(resumeDrain, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
+  boolean isDrainPaused() {
+    return isDrainPaused;
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     // The client's ping may be queued behind a large request that is still arriving.
+    sendPongIfInputIsPending();
+    super.channelReadComplete(context);
+  }
+
+  private void sendPongIfInputIsPending() {
     if (authenticated
         && actualReadableBytes() > 0
         && System.nanoTime() - pongNanos > PONG_INTERVAL_NANOS) {
       pongNanos = System.nanoTime();
       writeFrame(Frames.PONG, 0, Frames.EMPTY);
+      flushFrames();
     }
-    super.channelReadComplete(context);
   }
 
   @Override

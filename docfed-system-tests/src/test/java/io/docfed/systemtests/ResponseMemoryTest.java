@@ -62,7 +62,7 @@ class ResponseMemoryTest {
       Callable<ApiResponse> grouping = () -> client.sendQuery(query);
 
       for (Future<ApiResponse> response : clients.invokeAll(Collections.nCopies(40, grouping))) {
-        assertThat(response.get().status()).isIn(200, 429);
+        assertThat(response.get().status()).as("%s", response.get().body()).isIn(200, 429);
       }
 
       assertThat(grouping.call().requireSuccess().get("rows")).hasSize(10);
@@ -96,7 +96,7 @@ class ResponseMemoryTest {
 
         for (Future<ApiResponse> response :
             clients.invokeAll(Collections.nCopies(CLIENT_COUNT, search))) {
-          assertThat(response.get().status()).isIn(200, 429);
+          assertThat(response.get().status()).as("%s", response.get().body()).isIn(200, 429);
         }
         assertThat(search.call().requireSuccess().get("rows")).hasSize(rowCount);
       }

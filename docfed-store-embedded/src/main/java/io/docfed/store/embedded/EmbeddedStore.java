@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -39,6 +40,14 @@ import java.util.function.BiFunction;
  * <p>A corrupt file or a full disk is reported as an UncheckedIOException.
  */
 final class EmbeddedStore implements Store {
+  /**
+   * More results of several megabytes overflow a source node's young generation. The consecutive
+   * collections then starve its event loops, and callers see the node as unreachable.
+   */
+  private static final int MAX_LARGE_FETCH_COUNT = 2;
+
+  final Semaphore largeFetchPermits = new Semaphore(MAX_LARGE_FETCH_COUNT, true);
+
   private final SegmentDirectory directory;
   private final Manifest manifest;
   private final Scrubber scrubber;
@@ -107,7 +116,8 @@ final class EmbeddedStore implements Store {
 
   @Override
   public FetchResult fetch(Subquery.Fetch fetch, ReadOptions options) {
-    return runRead(options, (state, context) -> Fetcher.fetch(state, fetch, context));
+    return runRead(
+        options, (state, context) -> Fetcher.fetch(state, fetch, context, largeFetchPermits));
   }
 
   @Override

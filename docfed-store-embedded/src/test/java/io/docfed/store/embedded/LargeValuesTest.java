@@ -1,6 +1,7 @@
 package io.docfed.store.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Capabilities;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -93,6 +95,34 @@ class LargeValuesTest {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  @Test
+  void onlyFetchesWithLargeResultsNeedAPermit() {
+    try (EmbeddedStore store = (EmbeddedStore) openStore(directory)) {
+      writeChanges(
+          store, IntStream.range(0, 6).mapToObj(id -> createHeaderChange(id, id)).toList());
+      store.largeFetchPermits.drainPermits();
+
+      assertThat(store.fetch(createHeaderFetch(3), LATEST).getIds().size()).isEqualTo(3);
+      assertThatThrownBy(
+              () ->
+                  store.fetch(
+                      createHeaderFetch(6), ReadOptions.createLatest(Deadline.afterMillis(500))))
+          .hasMessageContaining("exceeded its timeout");
+
+      store.largeFetchPermits.release();
+      assertThat(store.fetch(createHeaderFetch(6), LATEST).getIds().size()).isEqualTo(6);
+      assertThat(store.largeFetchPermits.availablePermits()).isEqualTo(1);
+    }
+  }
+
+  private static Subquery.Fetch createHeaderFetch(int documentCount) {
+    IdList.Builder ids = new IdList.Builder(documentCount);
+    IntStream.range(0, documentCount).forEach(id -> ids.add(DocumentId.of(id)));
+    Fragment header = SCHEMA.getFragment(0);
+    return new Subquery.Fetch(
+        ids.build(), List.of(RowProjection.of(header, header.fields())), null, Integer.MAX_VALUE);
   }
 
   public static void main(String[] arguments) throws IOException {

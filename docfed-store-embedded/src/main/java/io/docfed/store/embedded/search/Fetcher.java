@@ -12,6 +12,7 @@ import io.docfed.store.embedded.state.StoreState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a fetch, by encoding rows directly from the segments. */
@@ -19,10 +20,13 @@ public final class Fetcher {
   private static final int EXPECTED_BYTES_PER_VALUE = 9;
   private static final int MAX_INITIAL_BYTES = 1 << 20;
   private static final int EXTRA_CAPACITY_BYTES = 256;
+  private static final int LARGE_RESULT_BYTES = 1 << 20;
 
   private Fetcher() {}
 
-  public static FetchResult fetch(StoreState state, Subquery.Fetch fetch, ReadContext context) {
+  /** Holds one of largeFetchPermits while it adds documents to a result of over 1 MiB. */
+  public static FetchResult fetch(
+      StoreState state, Subquery.Fetch fetch, ReadContext context, Semaphore largeFetchPermits) {
     IdList ids = fetch.ids();
     @Nullable DocumentSource[] sources = new DocumentSource[ids.size()];
     int[] ordinals = new int[ids.size()];
@@ -60,19 +64,31 @@ public final class Fetcher {
                         valueCount * EXPECTED_BYTES_PER_VALUE,
                         Math.min(fetch.maxBytes(), MAX_INITIAL_BYTES))
                 + EXTRA_CAPACITY_BYTES);
-    for (int i = 0; i < sources.length; i++) {
-      if (i % BatchSink.BATCH_SIZE == 0 && !result.isFull()) {
-        for (BlockWriter writer : writers) {
-          writer.prefetch(i, Math.min(sources.length, i + BatchSink.BATCH_SIZE), fetch.maxBytes());
+    boolean hasPermit = false;
+    try {
+      for (int i = 0; i < sources.length; i++) {
+        if (!hasPermit && result.getData().size() > LARGE_RESULT_BYTES && !result.isFull()) {
+          context.acquirePermit(largeFetchPermits);
+          hasPermit = true;
+        }
+        if (i % BatchSink.BATCH_SIZE == 0 && !result.isFull()) {
+          for (BlockWriter writer : writers) {
+            writer.prefetch(
+                i, Math.min(sources.length, i + BatchSink.BATCH_SIZE), fetch.maxBytes());
+          }
+        }
+        if (sources[i] != null) {
+          result.addDocument(ids.get(i));
+          for (BlockWriter writer : writers) {
+            writer.writeBlock(i, result);
+          }
         }
       }
-      if (sources[i] != null) {
-        result.addDocument(ids.get(i));
-        for (BlockWriter writer : writers) {
-          writer.writeBlock(i, result);
-        }
+      return result.build();
+    } finally {
+      if (hasPermit) {
+        largeFetchPermits.release();
       }
     }
-    return result.build();
   }
 }

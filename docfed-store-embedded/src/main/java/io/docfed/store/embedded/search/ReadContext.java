@@ -7,6 +7,8 @@ import io.docfed.store.embedded.segment.Prefetcher;
 import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.RowSet;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What one read may see, and when it stops. For one thread. */
@@ -40,6 +42,18 @@ public final class ReadContext {
       uncheckedRowCount = 0;
       options.deadline().check();
     }
+  }
+
+  /** Waits for a permit. Throws TIMEOUT if the deadline expires first. */
+  void acquirePermit(Semaphore permits) {
+    try {
+      if (permits.tryAcquire(options.deadline().getRemainingNanos(), TimeUnit.NANOSECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw options.deadline().toException();
   }
 
   boolean isVisible(DocumentSource source, int ordinal) {
