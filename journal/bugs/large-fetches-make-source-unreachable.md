@@ -14,7 +14,7 @@
 
 **Fix.** While its channel is unwritable, `ServerConnection` lets the event loop poll after each response. It sends a pong every 200 ms while requests remain to be decoded. An embedded store builds at most two results beyond 1 MiB at a time.
 
-**Attempts.** At a load average of about 150, where the timeout is 4.8 s:
+**Attempts.** At load averages of 60 to 190, which extend the timeout to at most 4.8 s:
 
 | Change | Failed runs | Longest inactivity |
 |---|---|---|
@@ -23,7 +23,7 @@
 | Pongs and a young generation of 128 MiB | 0 of 1 | 3.4 s |
 | Pongs and the limit | 0 of 2 | 2.0 s |
 | Pongs and polling | 0 of 4 | 2.4 s |
-| All three | 0 of 9 | 0.8 s |
+| All three | 0 of 24 | 0.8 s |
 
 **Test.** `ServerConnectionTest` and the embedded store's `LargeValuesTest.onlyFetchesWithLargeResultsNeedAPermit`, which failed without the fix.
 
