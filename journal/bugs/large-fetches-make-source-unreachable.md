@@ -4,7 +4,7 @@
 
 **Found by** `ResponseMemoryTest` in a CI run on 32 loaded cores.
 
-**How it showed.** 100 clients each fetched 3.6 MB from each of four sources. In 3 of 12 runs, some got 503 `SOURCE_UNREACHABLE`. The mediator logged "no answer for 4800 ms", and reconnected within 200 ms. No node ran out of memory, and no single GC pause came near the timeout.
+**How it showed.** 100 clients each fetched 3.6 MB from each of four sources. In 3 of 18 runs, some got 503 `SOURCE_UNREACHABLE`. The mediator logged "no answer for 4800 ms", and reconnected within 200 ms. No node ran out of memory, and no single GC pause came near the timeout.
 
 **Cause.** The source's event loop was busy but sent nothing:
 
