@@ -6,11 +6,11 @@ Each file in `bugs/` has the cost of its own fix in availability and format. Thi
 benchmarks/run-cluster.sh --dossiers 3000000 --seed 7219 --cores 0-15 -- --rate 1500 --duration 20
 ```
 
-The builds ran alternately, three times each, with new data and processes, each under its own driver. The 32-core AMD EPYC virtual machine ran nothing else, and waited at most 1 s for its host in a run. No run had a miss or a wrong answer, and each compared 1,000 answers in full. Times are in ms.
+The builds ran alternately, three times each, with new data and processes, each under its own driver. The 32-core AMD EPYC virtual machine ran nothing else, and waited at most 6 s for its host in a run of 77807e3b, and 1 s in the others. No run had a miss or a wrong answer, and each compared 1,000 answers in full. Times are in ms.
 
 | build | search p50 | search p99 | CPU a search | amendment p50 | amendment p99 |
 |---|---|---|---|---|---|
-| 77807e3b | 2.28, 2.47, 2.45 | 6.59, 7.26, 7.22 | 2.67, 2.63, 2.63 | 6.06, 6.23, 6.23 | 12.5, 12.7, 13.1 |
-| a7655d26 | 2.48, 2.47, 2.53 | 7.08, 8.63, 7.80 | 2.68, 2.67, 2.78 | 7.54, 7.64, 7.70 | 15.1, 16.0, 15.9 |
+| 77807e3b | 2.63, 2.37, 2.64 | 7.89, 7.12, 7.72 | 2.77, 2.55, 2.80 | 6.70, 6.04, 6.53 | 13.9, 12.8, 14.0 |
+| c923f961 | 2.47, 2.41, 2.62 | 7.50, 8.62, 7.92 | 2.76, 2.64, 2.88 | 7.58, 7.24, 7.95 | 16.0, 15.7, 17.2 |
 
-By the medians, a search takes 2% more CPU, most of it at the sources, and an amendment takes 1.4 ms longer. The likely causes are the restored block verification and the sync of an amendment's audit outcome, but they were not measured one by one. The second run of a7655d26 had a search p99.9 of 81 ms, against 10 to 11 ms in the other five. Its cause is unknown.
+A search's median time and CPU are within the range of the earlier build. An amendment takes 1.1 ms longer. The likely cause is the sync of its audit outcome, which was not measured alone. The second run of c923f961 had a search p99.9 of 84 ms, from one slow second, against 10 to 12 ms in the other five. One of three runs of a7655d26 had 81 ms, and none of six of 77807e3b exceeded 12 ms, so a fix may be the cause. It was not found.

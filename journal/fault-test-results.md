@@ -191,3 +191,18 @@ All are in `docfed-system-tests`. The commit log has its own tests and a simulat
 | `ClusterCommandsTest` | Amendments survive SIGKILL of every process, and time zones change no result. |
 | `RollingRestartTest` | At 100 requests/s, restarting every other node fails no request to a mediator. |
 | `QueryContractTest`, `AmendmentContractTest` | The HTTP API behaves as documented. |
+
+## An independent check of commit 1a337ae4
+
+A model tester who wrote none of the code recorded clients' requests on one loaded machine, and compared them with a checker that is not `docfed verify`. The faults were kills, pauses, cut links, connection resets, old and empty disks, and database outages.
+
+| stores | views | seconds | records | commits | faults |
+|---|---|---|---|---|---|
+| embedded | yes | 470 | 30,850 | 6,830 | 74 |
+| embedded | no | 300 | 23,664 | 4,820 | 65 |
+| mixed | yes | 300 | 28,335 | 1,805 | 77 |
+| mixed | no | 470 | 39,522 | 1,347 | 87 |
+
+No write was lost, and no answer was wrong. The checker reported ten commit numbers that belong to no document's history. Four were confirmed as fences, which change no document. The log with the other six was already deleted, and no acknowledgement named them. The mixed runs had one replica and no imports.
+
+Two delays were not investigated: a PostgreSQL source stayed `recovering` for about 15 s after some lost connections, and the MongoDB source three times for about 30 s.
