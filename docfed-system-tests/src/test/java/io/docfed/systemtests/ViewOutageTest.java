@@ -22,6 +22,8 @@ class ViewOutageTest {
   private static final String DUTY_GAP =
       "SELECT dossier_id FROM dossiers d WHERE (SELECT sum(l.duty) FROM d.line_items l)"
           + " - COALESCE((SELECT sum(p.amount) FROM d.payments p WHERE p.status = 'PAID' AND p.tax_type = 'DUTY'), 0) > 5";
+  private static final String PORT_COUNTS =
+      "SELECT count(*) AS n FROM dossiers WHERE declared_value > 1 GROUP BY port ORDER BY port";
 
   private static LocalFederation federation;
   private static long snapshotBeforeAmendments;
@@ -44,6 +46,13 @@ class ViewOutageTest {
     federation = LocalFederation.start(new CustomsConfig(3).toTree(), dossiers, 1);
     ApiClient client = federation.getClient(0);
     client.waitUntilViewsAreBuilt();
+    // A view is also ready before it has read the import. If it were built after the amendment, it
+    // would not cover snapshotBeforeAmendments.
+    for (String sql : List.of(DUTY_GAP, PORT_COUNTS)) {
+      Polling.waitUntil(
+          "the views cover the import",
+          () -> client.sendQuery(sql).getStrings("/stats/sources_contacted").isEmpty());
+    }
     snapshotBeforeAmendments = client.sendQuery(DUTY_GAP).requireSuccess().get("snapshot").asLong();
     client
         .sendAmendment(
@@ -102,9 +111,7 @@ class ViewOutageTest {
 
   @Test
   void groupsFollowThePortMoveAtEachSnapshot() {
-    ObjectNode request =
-        ApiClient.createQuery(
-            "SELECT count(*) AS n FROM dossiers WHERE declared_value > 1 GROUP BY port ORDER BY port");
+    ObjectNode request = ApiClient.createQuery(PORT_COUNTS);
     assertThat(client.sendQuery(request).getColumn("n")).containsExactly("1", "3", "2");
     assertThat(client.sendQuery(request.put("snapshot", snapshotBeforeAmendments)).getColumn("n"))
         .containsExactly("2", "2", "2");
