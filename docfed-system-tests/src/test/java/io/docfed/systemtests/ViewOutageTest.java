@@ -49,9 +49,7 @@ class ViewOutageTest {
     // A view is also ready before it has read the import. If it were built after the amendment, it
     // would not cover snapshotBeforeAmendments.
     for (String sql : List.of(DUTY_GAP, PORT_COUNTS)) {
-      Polling.waitUntil(
-          "the views cover the import",
-          () -> client.sendQuery(sql).getStrings("/stats/sources_contacted").isEmpty());
+      federation.waitUntilAViewAnswers(sql);
     }
     snapshotBeforeAmendments = client.sendQuery(DUTY_GAP).requireSuccess().get("snapshot").asLong();
     client
