@@ -141,14 +141,15 @@ testInBrowser("a refusal in an outage names the source, and a retry commits", as
 });
 
 testInBrowser("a dossier opened in an outage can be amended, except for the missing part", async (page) => {
-  const { id } = await createDossier();
+  // At another port, a view that has applied the create would answer for the stopped sources.
+  const { id } = await createDossier({ port: "P03" });
   await stopSource("treasury");
   await openHeaderEditor(page, id);
   await waitForText(getCard(page, "Payments"), "treasury could not be reached. This part cannot be amended now.");
   await fillEditor(page, { Status: "HELD" });
   await previewAndCommit(page);
   await waitForText(getCard(page, "Header"), "HELD");
-  await stopSource("port-01");
+  await stopSource("port-03");
   await page.reload();
   await waitForText(page, "cannot be shown or amended until those sources are back");
 });

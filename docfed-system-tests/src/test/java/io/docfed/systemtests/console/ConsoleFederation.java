@@ -25,8 +25,8 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * The customs federation with three ports and two mediators. The treasury is a managed PostgreSQL
- * source, and a read-only one, the watchlist, adds the collection {@code alerts}. The mediators
- * trust an OpenID Connect provider that the browser tests start.
+ * source, and a read-only one, the watchlist, adds the collection {@code alerts}. No view holds the
+ * dossiers of P03. The mediators trust an OpenID Connect provider that the browser tests start.
  */
 final class ConsoleFederation implements AutoCloseable {
   private static final int DOSSIER_COUNT = 120;
@@ -104,6 +104,7 @@ final class ConsoleFederation implements AutoCloseable {
           .set("options", Json.MAPPER.valueToTree(postgres.getStoreOptions(source)));
     }
     config.withObject("/sources/treasury/store/options").put("create_tables", true);
+    config.withObject("/sources/port-03").put("allow_copies", false);
     postgres.execute(
         "watchlist",
         """
