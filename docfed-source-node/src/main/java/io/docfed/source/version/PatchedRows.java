@@ -2,9 +2,10 @@ package io.docfed.source.version;
 
 import com.google.common.collect.AbstractIterator;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
@@ -12,11 +13,12 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,17 @@ import org.jspecify.annotations.Nullable;
 final class PatchedRows extends AbstractIterator<Row> {
   private static final int MAX_WINDOW_BYTES = 256 << 10;
   private static final int MAX_WINDOW_IMAGES = 8192;
-  static final Object HEADER_KEY = 0L;
+
+  /** The estimated heap size of a window's before-images. Only a single image may exceed it. */
+  private static final int MAX_WINDOW_IMAGE_BYTES = 4 << 20;
+
+  private static final Object HEADER_KEY = 0L;
+
+  /** An older revision has a lower index. The minKey is null if the revision has no key spans. */
+  private record IndexedRevision(int index, Revision revision, @Nullable Object minKey) {}
+
+  /** The row is null if it was absent or did not match the atom. */
+  private record BeforeImage(int revisionIndex, @Nullable Row row, long byteCount) {}
 
   private final Store store;
   private final ChangedDocuments changed;
@@ -64,6 +76,11 @@ final class PatchedRows extends AbstractIterator<Row> {
     finished = pendingChanges.contains(PendingChange.DROP);
   }
 
+  /** Returns the key of a changed item, or the one key that stands for the header. */
+  static Object getKey(RowChange change) {
+    return change.fragmentIndex() == Schema.HEADER_INDEX ? HEADER_KEY : change.getKey();
+  }
+
   @Override
   protected @Nullable Row computeNext() {
     while (!window.hasNext()) {
@@ -94,15 +111,16 @@ final class PatchedRows extends AbstractIterator<Row> {
     lastKey = hasMore ? storedRows.getLast().getKey() : null;
 
     changed.refresh();
-    TreeMap<Object, RowChange> images = new TreeMap<>(Values::compare);
+    List<IndexedRevision> revisions = new ArrayList<>();
     for (Revision revision : changed.getRevisions(id)) {
       if (revision.importPosition > options.maxImportPosition()) {
         // The document was absent just before that import, so no later row is in the snapshot.
         storedRows = List.of();
         break;
       }
-      collectImages(revision, images);
+      addRevisionIfRelevant(revision, revisions);
     }
+    Map<Object, BeforeImage> images = collectImages(revisions);
 
     TreeMap<Object, Row> rows = new TreeMap<>(Values::compare);
     for (Row row : storedRows) {
@@ -112,9 +130,9 @@ final class PatchedRows extends AbstractIterator<Row> {
       }
     }
     images.forEach(
-        (key, change) -> {
-          Row before = change.before();
-          if (before != null && projection.atom().matches(before) && !isPending(key, 0)) {
+        (key, image) -> {
+          Row before = image.row();
+          if (before != null && !isPending(key, 0)) {
             rows.put(key, before);
           }
         });
@@ -161,33 +179,75 @@ final class PatchedRows extends AbstractIterator<Row> {
     }
   }
 
-  private void collectImages(Revision revision, NavigableMap<Object, RowChange> images) {
-    Fragment fragment = projection.getFragment();
-    KeySpan span = revision.keySpan;
-    if (span != null
-        && (span.fragmentIndex() != fragment.index()
-            || (afterKey != null && Values.compare(span.maxKey(), afterKey) <= 0)
-            || (lastKey != null && Values.compare(span.minKey(), lastKey) > 0))) {
+  /** Adds the revision unless its key spans show that it changes no row in the window. */
+  private void addRevisionIfRelevant(Revision revision, List<IndexedRevision> revisions) {
+    if (revision.keySpans == null) {
+      revisions.add(new IndexedRevision(revisions.size(), revision, null));
       return;
     }
-    options.deadline().check();
-    for (RowChange change : changed.readRows(revision)) {
-      if (change.fragmentIndex() != fragment.index()) {
-        continue;
-      }
-      Object key = fragment.isHeader() ? HEADER_KEY : change.getKey();
-      if (isInWindow(key)) {
-        images.putIfAbsent(key, change);
-        if (images.size() > MAX_WINDOW_IMAGES) {
-          images.pollLastEntry();
-          lastKey = images.lastKey();
-        }
+    for (KeySpan span : revision.keySpans) {
+      if (span.fragmentIndex() == projection.getFragment().index()
+          && !isBeforeWindow(span.maxKey())
+          && !isAfterWindow(span.minKey())) {
+        revisions.add(new IndexedRevision(revisions.size(), revision, span.minKey()));
       }
     }
   }
 
+  /**
+   * Returns the earliest before-image of each changed key in the window, and lowers lastKey if they
+   * are many or large.
+   */
+  private Map<Object, BeforeImage> collectImages(List<IndexedRevision> revisions) {
+    // In this order, lastKey is lowered before the revisions beyond it would be decoded.
+    revisions.sort(
+        Comparator.comparing(IndexedRevision::minKey, Comparator.nullsFirst(Values::compare)));
+    TreeMap<Object, BeforeImage> images = new TreeMap<>(Values::compare);
+    long byteCount = 0;
+    for (IndexedRevision indexed : revisions) {
+      if (indexed.minKey() != null && isAfterWindow(indexed.minKey())) {
+        break;
+      }
+      options.deadline().check();
+      for (RowChange change : changed.readRows(indexed.revision())) {
+        if (change.fragmentIndex() != projection.getFragment().index()) {
+          continue;
+        }
+        Object key = getKey(change);
+        if (!isInWindow(key)) {
+          continue;
+        }
+        BeforeImage existing = images.get(key);
+        if (existing == null || existing.revisionIndex() > indexed.index()) {
+          BeforeImage image = createImage(indexed.index(), key, change.before());
+          images.put(key, image);
+          byteCount += image.byteCount() - (existing == null ? 0 : existing.byteCount());
+        }
+        while (images.size() > MAX_WINDOW_IMAGES
+            || (byteCount > MAX_WINDOW_IMAGE_BYTES && images.size() > 1)) {
+          byteCount -= images.pollLastEntry().getValue().byteCount();
+          lastKey = images.lastKey();
+        }
+      }
+    }
+    return images;
+  }
+
+  private BeforeImage createImage(int revisionIndex, Object key, @Nullable Row before) {
+    return before != null && projection.atom().matches(before)
+        ? new BeforeImage(revisionIndex, before, before.estimateBytes())
+        : new BeforeImage(revisionIndex, null, SqlValues.estimateBytes(key));
+  }
+
   private boolean isInWindow(Object key) {
-    return (afterKey == null || Values.compare(key, afterKey) > 0)
-        && (lastKey == null || Values.compare(key, lastKey) <= 0);
+    return !isBeforeWindow(key) && !isAfterWindow(key);
+  }
+
+  private boolean isBeforeWindow(Object key) {
+    return afterKey != null && Values.compare(key, afterKey) <= 0;
+  }
+
+  private boolean isAfterWindow(Object key) {
+    return lastKey != null && Values.compare(key, lastKey) > 0;
   }
 }

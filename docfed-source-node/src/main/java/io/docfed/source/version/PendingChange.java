@@ -3,7 +3,6 @@ package io.docfed.source.version;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.util.ArrayList;
@@ -43,11 +42,9 @@ public final class PendingChange {
     List<RowChange> firstRows = new ArrayList<>();
     for (DocumentChange part : parts) {
       for (RowChange row : part.rows()) {
-        Object key =
-            row.fragmentIndex() == Schema.HEADER_INDEX ? PatchedRows.HEADER_KEY : row.getKey();
         images
             .computeIfAbsent(row.fragmentIndex(), _ -> new ArrayList<>())
-            .add(new AfterImage(key, row.after()));
+            .add(new AfterImage(PatchedRows.getKey(row), row.after()));
         if (firstRows.size() <= MAX_COMPARED_ROW_COUNT) {
           firstRows.add(row);
         }

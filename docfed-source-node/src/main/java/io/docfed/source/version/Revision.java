@@ -2,6 +2,7 @@ package io.docfed.source.version;
 
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to one document, linked to the revision that was applied before it. */
@@ -13,7 +14,9 @@ final class Revision {
   /** The import that had added the changed document, or 0 if all snapshots include it. */
   final long importPosition;
 
-  final @Nullable KeySpan keySpan;
+  /** One for each changed fragment, or null if any row may have changed. */
+  final @Nullable List<KeySpan> keySpans;
+
   final int encodedSize;
 
   /** Null once the change is only in the journal. */
@@ -35,7 +38,7 @@ final class Revision {
     this.change = change;
     this.encodedSize = encodedSize;
     id = change.id();
-    keySpan = KeySpan.summarize(change.rows());
+    keySpans = KeySpan.summarize(change.rows());
     imageKey = null;
   }
 
@@ -44,7 +47,8 @@ final class Revision {
     this.partIndex = partIndex;
     this.importPosition = importPosition;
     this.id = id;
-    keySpan = image.getKeySpan();
+    KeySpan keySpan = image.getKeySpan();
+    keySpans = keySpan == null ? null : List.of(keySpan);
     imageKey = image.getKey();
     encodedSize = 0;
   }

@@ -316,7 +316,9 @@ public final class VersionedStore {
     ByteWriter output = new ByteWriter();
     deletes.write(output);
     writeJournal(new JournalUpdate(Map.of(key, output.toByteArray()), List.of()));
-    return new StagedImage(key, KeySpan.summarize(deletes.rows()));
+    // The journal's record of a staged image holds at most one span.
+    List<KeySpan> spans = KeySpan.summarize(deletes.rows());
+    return new StagedImage(key, spans != null && spans.size() == 1 ? spans.getFirst() : null);
   }
 
   /**

@@ -61,6 +61,8 @@ public final class MemoryStore implements ConcurrentTrialStore {
 
   public volatile Runnable writeHook = () -> {};
 
+  public volatile Runnable journalScanHook = () -> {};
+
   /** The values that every change and import needs. */
   public volatile List<ConstraintValue> constraintValues = List.of();
 
@@ -294,6 +296,7 @@ public final class MemoryStore implements ConcurrentTrialStore {
 
   @Override
   public void scanJournal(String keyPrefix, BiConsumer<String, byte[]> consumer) {
+    journalScanHook.run();
     journal.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).forEach(consumer);
   }
 
