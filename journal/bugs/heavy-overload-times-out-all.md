@@ -14,4 +14,4 @@
 
 **Test.** `BulkAdmissionTest`, whose two tests failed without the fix.
 
-**Cost.** A short heavy query now waits, and may get 429, while four long ones of the same user compete for each slot. The limit was for each user, which [a later fix](many-users-overload-times-out-all.md) extended to the lane.
+**Cost.** A short heavy query waited, and could get 429, while four long ones of the same user competed for each slot, which [trial runs](long-queries-starve-short-heavy-query.md) later fixed. The limit was for each user, which [a later fix](many-users-overload-times-out-all.md) extended to the lane.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.docfed.model.Deadline;
 import java.lang.management.ManagementFactory;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,9 +34,14 @@ import org.jspecify.annotations.Nullable;
  * few for each slot are deferred, unless their user has less than an equal share. They join the
  * round-robin queue as others leave it. Shares are computed among requests with similar timeouts,
  * so that long exports cannot exclude short queries, nor the reverse.
+ *
+ * <p>If none joins for TRIAL_DELAY_NANOS, long requests occupy the queue. Then one deferred request
+ * for each slot joins it for a trial run, in which a short request completes. A long one is
+ * deferred again, at its previous position.
  */
 final class FairLane {
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long TRIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   static final int MAX_QUEUE_LENGTH = 8192;
   static final int MAX_OVERDUE_PER_SLOT = 7;
   private static final int MAX_UNDEFERRED_PER_SLOT = 3;
@@ -59,6 +66,15 @@ final class FairLane {
   private final SequencedMap<String, SequencedSet<Claim>> roundRobinQueues = new LinkedHashMap<>();
   private final SequencedMap<String, SequencedSet<Claim>> deferredClaimsByUser =
       new LinkedHashMap<>();
+  private final SequencedSet<Claim> claimsAwaitingTrial = new LinkedHashSet<>();
+
+  /** The first claim of each request that is in its trial run. */
+  private final Set<Claim> trialClaims = new HashSet<>();
+
+  /** When the backlog of deferred claims formed, or last advanced other than by a trial run. */
+  private long backlogProgressNanos;
+
+  private long deferralCount;
   private int overdueCount;
   private int queueLength;
   private boolean overloaded;
@@ -114,13 +130,45 @@ final class FairLane {
       grantOrEnqueue(claim);
       return claim;
     }
-    claim.state = State.DEFERRED;
     claim.deferralNanos = nanoClock.getAsLong();
     if (hasStandingBacklog(claim)) {
       return null;
     }
-    deferredClaimsByUser.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
+    if (deferredClaimsByUser.isEmpty()) {
+      backlogProgressNanos = claim.deferralNanos;
+    }
+    claim.deferralIndex = deferralCount++;
+    addDeferredClaim(claim);
+    claimsAwaitingTrial.add(claim);
     return claim;
+  }
+
+  /**
+   * Claims the next slice of the request that entered with firstClaim. If that request is in its
+   * trial run, ends the run and defers the request again.
+   */
+  synchronized Claim claimAfterTrial(Claim firstClaim) {
+    if (!trialClaims.remove(firstClaim)) {
+      return claim(firstClaim.user, firstClaim.timeoutNanos);
+    }
+    Claim claim = new Claim(firstClaim.user, firstClaim.timeoutNanos);
+    claim.deferralNanos = firstClaim.deferralNanos;
+    claim.deferralIndex = firstClaim.deferralIndex;
+    addDeferredClaim(claim);
+    return claim;
+  }
+
+  /** Ends the trial run, if any, of the finished request that entered with firstClaim. */
+  synchronized void endTrial(Claim firstClaim) {
+    trialClaims.remove(firstClaim);
+  }
+
+  private void addDeferredClaim(Claim claim) {
+    claim.state = State.DEFERRED;
+    deferredClaimsByUser
+        .computeIfAbsent(
+            claim.user, _ -> new TreeSet<>(Comparator.comparingLong(other -> other.deferralIndex)))
+        .add(claim);
   }
 
   private void grantOrEnqueue(Claim claim) {
@@ -161,10 +209,13 @@ final class FairLane {
     return false;
   }
 
-  /** Ignores the backlogs of other users who are being served, which the claim can overtake. */
+  /**
+   * Ignores what the claim can overtake: requests that have had their trial run, and the backlogs
+   * of other users who are being served.
+   */
   private boolean hasStandingBacklog(Claim claim) {
     return deferredClaimsByUser.values().stream()
-        .map(SequencedSet::getFirst)
+        .flatMap(claims -> claims.stream().filter(claimsAwaitingTrial::contains).limit(1))
         .filter(oldest -> claim.deferralNanos - oldest.deferralNanos > claim.timeoutNanos / 3)
         .anyMatch(
             oldest ->
@@ -208,7 +259,8 @@ final class FairLane {
       queueLength--;
       claim.grant(nowNanos);
     }
-    admitDeferredClaims();
+    admitDeferredClaims(nowNanos);
+    startTrials(nowNanos);
     detector.observeQueue(queueLength, nowNanos);
     boolean wasOverloaded = overloaded;
     overloaded = detector.isOverloaded(!overloaded && !slots.isExhausted());
@@ -219,7 +271,7 @@ final class FairLane {
   }
 
   /** Serves users round-robin, and each user's claims in order. */
-  private void admitDeferredClaims() {
+  private void admitDeferredClaims(long nowNanos) {
     while (!deferredClaimsByUser.isEmpty()) {
       SequencedSet<Claim> deferred =
           deferredClaimsByUser.values().stream()
@@ -231,6 +283,19 @@ final class FairLane {
       }
       Claim claim = deferred.getFirst();
       deferredClaimsByUser.putLast(claim.user, deferred);
+      claim.removeDeferredClaim();
+      grantOrEnqueue(claim);
+      backlogProgressNanos = nowNanos;
+    }
+  }
+
+  /** Starts with the newest claim, so that a backlog of long requests does not delay it. */
+  private void startTrials(long nowNanos) {
+    while (!claimsAwaitingTrial.isEmpty()
+        && trialClaims.size() < slots.getLimit()
+        && nowNanos - backlogProgressNanos >= TRIAL_DELAY_NANOS) {
+      Claim claim = claimsAwaitingTrial.getLast();
+      trialClaims.add(claim);
       claim.removeDeferredClaim();
       grantOrEnqueue(claim);
     }
@@ -275,6 +340,7 @@ final class FairLane {
     private final CountDownLatch leftQueue = new CountDownLatch(1);
     private State state = State.QUEUED;
     private long deferralNanos;
+    private long deferralIndex;
     private long grantNanos;
     private boolean refusable;
     private volatile boolean refused;
@@ -341,9 +407,14 @@ final class FairLane {
     boolean shouldYield(long sliceNanos) {
       synchronized (FairLane.this) {
         return state == State.OVERDUE
-            || (state == State.RUNNING
-                && queueLength > 0
-                && nanoClock.getAsLong() - grantNanos >= sliceNanos);
+            || (state == State.RUNNING && queueLength > 0 && getRunningNanos() >= sliceNanos);
+      }
+    }
+
+    /** Returns the time since this claim was granted its slot. */
+    long getRunningNanos() {
+      synchronized (FairLane.this) {
+        return nanoClock.getAsLong() - grantNanos;
       }
     }
 
@@ -379,6 +450,7 @@ final class FairLane {
     private void removeDeferredClaim() {
       SequencedSet<Claim> deferred = requireNonNull(deferredClaimsByUser.get(user));
       deferred.remove(this);
+      claimsAwaitingTrial.remove(this);
       if (deferred.isEmpty()) {
         deferredClaimsByUser.remove(user);
       }

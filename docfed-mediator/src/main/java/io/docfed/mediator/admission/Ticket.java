@@ -25,6 +25,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   static final long BULK_COMPUTED_SLICES = 100;
   static final long BULK_SUBQUERIES = 2000;
   static final long BULK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long TRIAL_SLOT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_QUEUE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_SMALL_ROUND_BYTES = 1 << 20;
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(2);
@@ -34,6 +35,8 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   private final MemoryBudget memory;
   private FairLane lane;
   private FairLane.@Nullable Claim claim;
+  private FairLane.@Nullable Claim firstBulkClaim;
+  private long bulkSlotNanos;
   private boolean bulk;
   private boolean isEnteringBulkLane;
   private long bulkTimeoutNanos;
@@ -117,6 +120,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   /** Returns once the request holds a slot. Bulk work first lets waiting work have a slice. */
   public void resume(Deadline deadline) {
     FairLane.Claim current;
+    long minRemainingNanos;
     synchronized (this) {
       if (finished) {
         return;
@@ -130,18 +134,28 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
             isEnteringBulkLane && outputBytes == 0
                 ? lane.tryClaimDeferrable(user, bulkTimeoutNanos)
                 : lane.claim(user, bulkTimeoutNanos);
+        if (isEnteringBulkLane) {
+          firstBulkClaim = claim;
+        }
       } else if (bulk && previous.shouldYield(BULK_SLICE_NANOS)) {
+        bulkSlotNanos += previous.getRunningNanos();
         // In this order, no deferred request takes this one's position in the queue.
-        claim = lane.claim(user, bulkTimeoutNanos);
+        claim =
+            firstBulkClaim != null && bulkSlotNanos >= TRIAL_SLOT_NANOS && outputBytes == 0
+                ? lane.claimAfterTrial(firstBulkClaim)
+                : lane.claim(user, bulkTimeoutNanos);
         previous.release();
       }
       current = claim;
+      minRemainingNanos = bulkTimeoutNanos / 3;
       isEnteringBulkLane = current == null;
     }
     if (current == null
         || !current.awaitSlot(
             deadline,
-            current.isDeferred() ? deadline.getRemainingNanos() / 3 * 2 : Long.MAX_VALUE)) {
+            current.isDeferred()
+                ? deadline.getRemainingNanos() - minRemainingNanos
+                : Long.MAX_VALUE)) {
       throw createOverloaded(
           "the mediator is overloaded: too many heavy queries precede that of user %s"
               .formatted(user));
@@ -246,6 +260,9 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   /** Frees the slot, and all memory but the bytes that the client has yet to read. */
   public synchronized void finishWork(long unsentBytes) {
     finished = true;
+    if (firstBulkClaim != null) {
+      bulkLane.endTrial(firstBulkClaim);
+    }
     suspend();
     releaseResponseMemory();
     setReservedBytes(unsentBytes);

@@ -8,6 +8,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -21,6 +22,9 @@ class BulkAdmissionTest {
 
   /** One query runs, three are in the round-robin queue, and the last is deferred. */
   private static final int QUERY_COUNT = 5;
+
+  private static final long SLICE_NANOS = FairLane.LEASE_NANOS / 2;
+  private static final int TRIAL_SLICE_COUNT = (int) (Ticket.TRIAL_SLOT_NANOS / SLICE_NANOS);
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final AdmissionController admission =
@@ -104,6 +108,72 @@ class BulkAdmissionTest {
 
       assertThat(shortQuery.isQueued()).isFalse();
     }
+  }
+
+  @Test
+  void shortQueriesOvertakeLongOnes() throws Exception {
+    runSlices(QUERY_COUNT * TRIAL_SLICE_COUNT * 2);
+
+    for (int i = 0; i < 3; i++) {
+      try (Ticket shortQuery = addQuery()) {
+        assertThat(runSlices(QUERY_COUNT * 2)).contains(shortQuery);
+        tickets.remove(shortQuery);
+      }
+    }
+  }
+
+  @Test
+  void longQueriesHaveOneTrialRunInTurnAndKeepTheirPositions() throws Exception {
+    Ticket older = tickets.getLast();
+    Ticket newer = addQuery();
+
+    List<Ticket> holders = runSlices(QUERY_COUNT * TRIAL_SLICE_COUNT * 4);
+
+    assertThat(Collections.frequency(holders, older)).isEqualTo(TRIAL_SLICE_COUNT);
+    assertThat(Collections.frequency(holders, newer)).isEqualTo(TRIAL_SLICE_COUNT);
+    assertThat(holders.lastIndexOf(newer)).isLessThan(holders.indexOf(older));
+
+    tickets.removeFirst().close();
+
+    assertThat(runSlices(QUERY_COUNT * 2)).contains(older).doesNotContain(newer);
+  }
+
+  @Test
+  void queryWithOutputIsNotDeferredAfterItsTrialRun() throws Exception {
+    Ticket streaming = tickets.getLast();
+    assertThat(runSlices(QUERY_COUNT * 2)).contains(streaming);
+    streaming.recordOutput(1);
+
+    List<Ticket> holders = runSlices(QUERY_COUNT * TRIAL_SLICE_COUNT * 2);
+
+    assertThat(Collections.frequency(holders, streaming)).isEqualTo(TRIAL_SLICE_COUNT * 2);
+  }
+
+  @Test
+  void queryThatHadItsTrialRunIsNoStandingBacklog() throws Exception {
+    runSlices((int) (TIMEOUT.toNanos() / 3 / SLICE_NANOS) + 1);
+
+    Ticket shortQuery = addQuery();
+
+    assertThat(admissions.getLast().state()).isNotEqualTo(Future.State.FAILED);
+    assertThat(runSlices(QUERY_COUNT * 2)).contains(shortQuery);
+  }
+
+  private Ticket addQuery() throws InterruptedException {
+    tickets.add(admission.createQueryTicket("a"));
+    admissions.add(startBulkWork(tickets.getLast()));
+    return tickets.getLast();
+  }
+
+  /** Returns the ticket that held the slot in each slice. */
+  private List<Ticket> runSlices(int sliceCount) throws InterruptedException {
+    List<Ticket> holders = new ArrayList<>();
+    for (int i = 0; i < sliceCount; i++) {
+      holders.add(tickets.stream().filter(ticket -> !ticket.isQueued()).findFirst().orElseThrow());
+      nowNanos.addAndGet(SLICE_NANOS);
+      admissions.add(startBulkWork(holders.getLast()));
+    }
+    return holders;
   }
 
   /** Replaces the tickets, and returns all but the last. */
