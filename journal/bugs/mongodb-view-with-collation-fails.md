@@ -1,17 +1,17 @@
 # A MongoDB view with a collation cannot be queried
 
-`mongo-http/mongodb-view-with-collation-fails`. **Open.**
+`mongo-http/mongodb-view-with-collation-fails`. **Open** for an identity or key that is a string.
 
 **Found by** a model tester of the clients and connectors area.
 
-**How it shows.** A read-only source maps a view with the collation `{locale: de}`. `config check` accepted it, and all 41 queries got 502 with code 167.
+**How it showed.** A read-only source maps a view with the collation `{locale: de}`. `config check` accepted it, and all 41 queries got 502 with code 167.
 
-**Cause.** Every scan uses the `simple` collation, and MongoDB refuses to override a view's.
+**Cause.** Every scan used the `simple` collation, and MongoDB refuses to override a view's.
 
-**Partial fix.** `config check` now refuses the view, and names the cause and the remedy. Queries still fail.
+**Partial fix.** Such a view is read under its own collation. The node tests every row again, so a filter only has to match a superset. An equality does, and a prefix pattern ignores collations. Ranges of strings and filters on string codes are not pushed down: with the latter, a test showed that the unknown code `u` was skipped as `U`, without an error.
 
-**Option that was not built.** Under the view's collation, text ids and keys have another order, and their ranges omit rows. Scans would need a second set of filters, and a sort in docfed.
+**What remains.** Under the view's collation, string ids and keys have another order, and their ranges omit rows. `config check` and queries refuse such a view, and name the cause and the remedy. A sort in the node was not built, because each page would read the whole view, and hold it in memory or on disk.
 
-**Test.** `StandaloneReadTest.checkRefusesAViewWithACollation`, which failed without the check. The script `mongodb-view-with-collation-fails` shows what remains.
+**Test.** `ViewCollationTest` and `StandaloneReadTest.checkRefusesAViewWithACollationOnlyIfItsIdentityIsAString`, which failed without the fix. The script of this name passed with its numeric id, and now has a string id to show what remains.
 
-**Cost.** One more `listCollections` for each view in `config check`.
+**Cost.** One `listCollections` for each fragment, in the first subquery and after a failed one. The result is cached, so the first subqueries fail if a view gets a collation while the node runs. Filters that are not pushed down read more of the view.

@@ -1,4 +1,4 @@
-"""A MongoDB view with a collation can be queried. --control creates the view without one."""
+"""A MongoDB view with a collation and string ids can be queried. --control omits the collation."""
 
 import harness
 
@@ -6,13 +6,13 @@ import harness
 def check_query(environment):
     server = harness.ReplicaSet(environment, is_standalone=True)
     database = server.client.shop
-    database.stored.insert_one({"id": 1, "status": "OPEN"})
+    database.stored.insert_one({"id": "a", "status": "OPEN"})
     options = {} if harness.IS_CONTROL else {"collation": {"locale": "de"}}
     database.command("create", "orders", viewOn="stored", pipeline=[], **options)
     url = server.get_url("shop")
     federation = f"""
 document: orders
-identity: {{id: BIGINT}}
+identity: {{id: VARCHAR}}
 fields: {{status: VARCHAR}}
 sources:
   shop:

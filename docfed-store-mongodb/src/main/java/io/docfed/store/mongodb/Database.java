@@ -172,8 +172,16 @@ final class Database implements AutoCloseable {
   }
 
   boolean isView(String name) {
-    BsonDocument info = findCollectionInfo(name);
+    return isView(findCollectionInfo(name));
+  }
+
+  private static boolean isView(@Nullable BsonDocument info) {
     return info != null && new BsonString("view").equals(info.get("type"));
+  }
+
+  boolean isViewWithCollation(String name) {
+    BsonDocument info = findCollectionInfo(name);
+    return info != null && isView(info) && info.getDocument("options").containsKey("collation");
   }
 
   /**

@@ -158,6 +158,9 @@ final class FilterTranslator {
         continue;
       }
       BsonField field = fragment.getField(filter.field());
+      if (fragment.hasViewCollation() && needsBinaryCollation(field, filter)) {
+        continue;
+      }
       String path = fragment.getPath(field);
       Bson clause = translateFilter(field, path, filter, includesInvalid);
       if (clause == null) {
@@ -180,6 +183,15 @@ final class FilterTranslator {
       }
     }
     return clauses.isEmpty() ? Filters.empty() : Filters.and(clauses);
+  }
+
+  /**
+   * Under another collation, a range of strings omits rows, and so does the search for unknown
+   * codes. An equality only matches further rows, and a pattern ignores the collation.
+   */
+  private static boolean needsBinaryCollation(BsonField field, FieldFilter filter) {
+    return field.type() == BsonField.Type.STRING
+        && (field.mapping().hasCodes() || filter instanceof FieldFilter.Range);
   }
 
   /** Matches a value of another BSON type, and a missing value of a required field. */

@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.mongodb.client.model.Collation;
 import com.mongodb.client.model.Projections;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
@@ -37,13 +38,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrayPath the array of items in each MongoDB document, or null if each is one row
  * @param fields without {@code _version}
+ * @param hasViewCollation whether the collection is a MongoDB view with a collation, which no query
+ *     can override
  */
 record MappedFragment(
     FragmentMapping mapping,
     String collectionName,
     @Nullable String arrayPath,
     BsonField identity,
-    List<BsonField> fields) {
+    List<BsonField> fields,
+    boolean hasViewCollation) {
   static List<MappedFragment> readAll(Schema schema, Source source) {
     StoreOptions options = StoreOptions.of(source);
     Optional<String> sharedCollection = options.findString("collection");
@@ -74,7 +78,8 @@ record MappedFragment(
             sharedCollection.orElse(mapping.name()),
             sharedCollection.isEmpty() || isHeader ? null : mapping.name(),
             BsonField.read(mapping.identity(), types),
-            mapping.fields().stream().map(field -> BsonField.read(field, types)).toList());
+            mapping.fields().stream().map(field -> BsonField.read(field, types)).toList(),
+            false);
     for (BsonField field : fragment.listSortFields()) {
       if (!field.preservesOrder()) {
         throw field
@@ -87,6 +92,35 @@ record MappedFragment(
       throw mapping.identity().createError("_id is unique, so it cannot be the identity of items");
     }
     return fragment;
+  }
+
+  /** Returns a copy whose hasViewCollation agrees with the database. */
+  MappedFragment detectViewCollation(Database database) {
+    return new MappedFragment(
+        mapping,
+        collectionName,
+        arrayPath,
+        identity,
+        fields,
+        database.isViewWithCollation(collectionName));
+  }
+
+  /**
+   * Returns the collation for queries, or null for that of the view. Throws SOURCE_ERROR if the
+   * view's collation would decide the order of rows.
+   */
+  @Nullable Collation chooseCollation(Database database) {
+    if (!hasViewCollation) {
+      return Database.BINARY_COLLATION;
+    }
+    for (BsonField field : listSortFields()) {
+      if (field.type() == BsonField.Type.STRING) {
+        throw database.createError(
+            "the MongoDB view %s has a collation, so it cannot sort the identity or key %s in binary order; create it without one"
+                .formatted(collectionName, field.getPath()));
+      }
+    }
+    return null;
   }
 
   Fragment getFragment() {

@@ -116,9 +116,7 @@ abstract class MongoScanner implements RowScanner {
     RowScan first = scans.getFirst();
     MappedFragment fragment = getFragment(first.atom().fragment());
     List<String> sortPaths = fragment.listSortPaths();
-    return find(
-            fragment.collectionName(),
-            restriction.apply(FilterTranslator.matchAny(fragment, first, filters)))
+    return find(fragment, restriction.apply(FilterTranslator.matchAny(fragment, first, filters)))
         .projection(MappedFragment.projectPaths(paths))
         .sort(first.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
         .batchSize(batchSize);
@@ -135,7 +133,8 @@ abstract class MongoScanner implements RowScanner {
         Filters.eq(
             fragment.identity().getPath(),
             FilterTranslator.toIdValue(fragment.identity(), fragment.mapping().toExternalId(id)));
-    CountOptions options = new CountOptions().collation(Database.BINARY_COLLATION).comment(comment);
+    CountOptions options =
+        new CountOptions().collation(fragment.chooseCollation(database)).comment(comment);
     return OptionalLong.of(
         session == null
             ? rows.countDocuments(filter, options)
@@ -151,7 +150,7 @@ abstract class MongoScanner implements RowScanner {
     }
     String path = fields.getFirst().getPath();
     BsonDocument document =
-        find(fragment.collectionName(), FilterTranslator.translate(fragment, scan, false))
+        find(fragment, FilterTranslator.translate(fragment, scan, false))
             .projection(fragment.createProjection(fields))
             .sort(order.descending() ? Sorts.descending(path) : Sorts.ascending(path))
             .skip(rank)
@@ -228,6 +227,10 @@ abstract class MongoScanner implements RowScanner {
     }
   }
 
+  final FindIterable<BsonDocument> find(MappedFragment fragment, Bson filter) {
+    return find(fragment.collectionName(), filter).collation(fragment.chooseCollation(database));
+  }
+
   final FindIterable<BsonDocument> find(String collectionName, Bson filter) {
     MongoCollection<BsonDocument> collection = getCollection(collectionName);
     return (session == null ? collection.find(filter) : collection.find(session, filter))
@@ -252,7 +255,7 @@ abstract class MongoScanner implements RowScanner {
     MappedFragment fragment = fragments.getFirst();
     String path = fragment.identity().getPath();
     BsonDocument document =
-        find(fragment.collectionName(), FilterTranslator.matchValidId(fragment.identity()))
+        find(fragment, FilterTranslator.matchValidId(fragment.identity()))
             .projection(fragment.createProjection(List.of()))
             .sort(descending ? Sorts.descending(path) : Sorts.ascending(path))
             .first();

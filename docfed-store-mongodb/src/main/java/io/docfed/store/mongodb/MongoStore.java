@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /** A read-only store over collections that their owner writes to. */
 class MongoStore extends ScanningStore {
@@ -27,6 +28,9 @@ class MongoStore extends ScanningStore {
 
   /** Only true is cached, and only until a failure, since the owner can change the database. */
   private volatile boolean supportsSnapshots;
+
+  /** The fragments with their views' collations, also cached until a failure. */
+  private volatile @Nullable List<MappedFragment> resolvedFragments;
 
   MongoStore(
       Shard shard, Database database, List<MappedFragment> fragments, boolean supportsSnapshots) {
@@ -48,12 +52,23 @@ class MongoStore extends ScanningStore {
     BsonDocument server = describePrimary();
     if (!supportsSnapshots) {
       if (!database.supportsSnapshots(server, fragments)) {
-        return new SnapshotlessScanner(database, fragments, properties, options.deadline());
+        return new SnapshotlessScanner(
+            database, resolveFragments(), properties, options.deadline());
       }
       supportsSnapshots = true;
     }
     awaitCurrentState(server, options.deadline());
-    return new ReadOnlyScanner(database, fragments, properties, options.deadline(), true);
+    return new ReadOnlyScanner(database, resolveFragments(), properties, options.deadline(), true);
+  }
+
+  private List<MappedFragment> resolveFragments() {
+    List<MappedFragment> resolved = resolvedFragments;
+    if (resolved == null) {
+      resolved =
+          fragments.stream().map(fragment -> fragment.detectViewCollation(database)).toList();
+      resolvedFragments = resolved;
+    }
+    return resolved;
   }
 
   /**
@@ -99,6 +114,7 @@ class MongoStore extends ScanningStore {
   @Override
   protected final RuntimeException translateFailure(RuntimeException failure) {
     supportsSnapshots = false;
+    resolvedFragments = null;
     return database.translateFailure(failure);
   }
 

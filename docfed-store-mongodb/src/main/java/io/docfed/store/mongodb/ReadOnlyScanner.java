@@ -41,8 +41,7 @@ class ReadOnlyScanner extends MongoScanner {
   final void prepareScan(RowScan scan) {
     MappedFragment fragment = getFragment(scan.atom().fragment());
     scannedFields.computeIfAbsent(fragment, _ -> new HashSet<>()).addAll(scan.fields());
-    BsonDocument skipped =
-        find(fragment.collectionName(), FilterTranslator.matchSkippedIds(fragment, scan)).first();
+    BsonDocument skipped = find(fragment, FilterTranslator.matchSkippedIds(fragment, scan)).first();
     if (skipped != null) {
       // Throws the error that names the identity.
       var _ = fragment.readRows(skipped, fragment.fields());

@@ -174,8 +174,7 @@ final class SnapshotlessScanner extends ReadOnlyScanner implements RecordScanner
    */
   private List<BsonValue> findPrimaryKeys(RowScan scan, String indexName) {
     MappedFragment fragment = getFragment(scan.atom().fragment());
-    return find(
-            fragment.collectionName(), Filters.and(FilterTranslator.translateIds(fragment, scan)))
+    return find(fragment, Filters.and(FilterTranslator.translateIds(fragment, scan)))
         .projection(Projections.include(SideCollections.ID))
         .hintString(indexName)
         .limit(MAX_PRIMARY_KEYS)

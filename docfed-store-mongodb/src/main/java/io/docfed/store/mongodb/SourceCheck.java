@@ -53,7 +53,7 @@ final class SourceCheck {
           fragment,
           fragment.fields());
       if (database.isView(fragment.collectionName())) {
-        checkViewCollation(database, fragment.collectionName());
+        var _ = fragment.detectViewCollation(database).chooseCollation(database);
         continue;
       }
       List<BsonDocument> indexes;
@@ -100,16 +100,6 @@ final class SourceCheck {
           .ifPresent(warnings::add);
     }
     return warnings;
-  }
-
-  /** Every scan needs the simple collation, and MongoDB refuses to override that of a view. */
-  private static void checkViewCollation(Database database, String viewName) {
-    BsonDocument info = database.findCollectionInfo(viewName);
-    if (info != null && info.getDocument("options").containsKey("collation")) {
-      throw database.createError(
-          "the MongoDB view %s has a collation, so it cannot be queried; create it without one"
-              .formatted(viewName));
-    }
   }
 
   /** Throws SOURCE_ERROR if a document does not fit the view. A limit of 0 reads all. */

@@ -262,15 +262,21 @@ class StandaloneReadTest {
   }
 
   @Test
-  void checkRefusesAViewWithACollation() {
+  void checkRefusesAViewWithACollationOnlyIfItsIdentityIsAString() {
+    Federation withStringIdentity =
+        FederationLoader.parse(
+            """
+            {document: orders, identity: {status: VARCHAR}, fields: {risk: INTEGER},
+             sources: {tested: {view: 'SELECT * FROM orders', read_only: true}}}""");
     updateOrder(STATES.getFirst());
     String command =
         "{create: '%1$s_view', viewOn: 'orders', pipeline: [], collation: {locale: '%1$s'}}";
     Stream.of("de", "simple")
         .forEach(locale -> database.runCommand(BsonDocument.parse(command.formatted(locale))));
-    assertThatThrownBy(() -> checkSource("de_view"))
+    assertThatThrownBy(() -> checkSource(withStringIdentity, "de_view"))
         .hasMessageContaining("de_view has a collation");
-    assertThat(checkSource("simple_view")).isNotEmpty();
+    assertThat(checkSource(withStringIdentity, "simple_view")).isNotEmpty();
+    assertThat(checkSource("de_view")).isNotEmpty();
   }
 
   @Test
@@ -287,6 +293,10 @@ class StandaloneReadTest {
   }
 
   private List<String> checkSource(String collectionName) {
+    return checkSource(federation, collectionName);
+  }
+
+  private List<String> checkSource(Federation federation, String collectionName) {
     Shard shard =
         server.createShard(
             federation.getSources().getFirst(), database, Map.of("collection", collectionName));
