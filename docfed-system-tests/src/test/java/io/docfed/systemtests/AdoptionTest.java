@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.ClusterConnection;
 import io.docfed.store.jdbc.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AutoClose;
@@ -34,6 +37,7 @@ class AdoptionTest {
   private static final String FIRST = "north-s0-r0";
   private static final String SECOND = "north-s0-r1";
   private static final String DIFFERENCE = "did not begin with the rows";
+  private static final String NO_MEDIATOR = "once it reaches a mediator";
   private static final String STALE_UPDATE = "UPDATE orders SET reference = 'old' WHERE id = 2";
   private static final String TRUNCATION = "TRUNCATE orders";
 
@@ -348,6 +352,47 @@ class AdoptionTest {
   }
 
   @Test
+  void unattachedShardRefusesStaleDatabaseIfTheFirstShardHasOneReplica() throws Exception {
+    config.withObject("/sources/north").put("shards", 2);
+    addSouthPartition();
+    ObjectNode original = config.deepCopy();
+    original.withObject("/sources").remove("north");
+    ObjectNode settings = Json.createObject();
+    settings.putObject("mediator").put("warm_up_ms", 100);
+    String moveToSecondShard = "UPDATE orders SET id = id + 256";
+    try (LocalFederation federation =
+        LocalFederation.startBeforeEdit(original, config, 1, settings)) {
+      federation.removeNode(SECOND);
+      federation.restartNodes(config, "south-s0-r0");
+      // No shard is attached while no mediator answers.
+      federation.stopNode("mediator-1");
+      startNewNodeOnCopy(federation, FIRST, "SELECT");
+      startNewNodeOnCopy(federation, "north-s1-r0", moveToSecondShard);
+      assertThat(awaitUnattachedReason(federation, "north-s1-r0")).contains(NO_MEDIATOR);
+
+      startNewNodeOnCopy(federation, "north-s1-r1", STALE_UPDATE + "; " + moveToSecondShard);
+
+      assertThat(awaitUnattachedReason(federation, "north-s1-r1")).contains(DIFFERENCE);
+    }
+  }
+
+  /** Returns the reason that a node reports after comparing its rows, while no mediator runs. */
+  private static String awaitUnattachedReason(LocalFederation federation, String node)
+      throws Exception {
+    ClusterConfig cluster = ClusterConfig.load(federation.getClusterFile().path());
+    AtomicReference<String> reason = new AtomicReference<>("");
+    try (ClusterConnection connection = new ClusterConnection(cluster)) {
+      Polling.waitUntil(
+          node + " has compared its rows",
+          () -> {
+            reason.set(String.valueOf(connection.probeNode(cluster.getNode(node))));
+            return Stream.of(NO_MEDIATOR, DIFFERENCE).anyMatch(reason.get()::contains);
+          });
+    }
+    return reason.get();
+  }
+
+  @Test
   void refusesDifferentCopyOfMongoDatabase(@TempDir Path directory) throws Exception {
     assumeTrue(MongoDatabases.isInstalled(), "MongoDB is not installed");
     try (PortRange ports = PortRange.reserve();
@@ -412,13 +457,21 @@ class AdoptionTest {
   private void startOnCopy(LocalFederation federation, String node, String change)
       throws Exception {
     eraseNode(federation, node);
-    String database = "copy" + databaseCount++;
+    startNewNodeOnCopy(federation, node, change);
+  }
+
+  /** Like {@link #startOnCopy}, for a node without a directory. Needs no mediator. */
+  private void startNewNodeOnCopy(LocalFederation federation, String node, String change)
+      throws Exception {
+    String urlDatabase =
+        "copy" + databaseCount++ + (config.at("/sources/north").has("shards") ? "_{shard}" : "");
+    String database = urlDatabase.replace("{shard}", node.replaceFirst(".*-s(\\d+)-.*", "$1"));
     server.execute("postgres", "CREATE DATABASE " + database + " TEMPLATE north");
     server.execute(database, change);
     ObjectNode nodeConfig = config.deepCopy();
     nodeConfig
         .withObject("/sources/north/store")
-        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(database)));
+        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(urlDatabase)));
     federation.startNode(node, nodeConfig);
   }
 

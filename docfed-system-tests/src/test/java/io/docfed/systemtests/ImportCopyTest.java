@@ -66,6 +66,39 @@ class ImportCopyTest {
     }
   }
 
+  @Test
+  void onlyReplicaOfARangeLoadsTheImportIfTheFirstShardHasTwo() throws Exception {
+    ObjectNode config =
+        (ObjectNode)
+            new YAMLMapper()
+                .readTree(
+                    """
+                    document: orders
+                    identity: {id: BIGINT}
+                    fields: {total: INTEGER}
+                    sources:
+                      shop:
+                        view: SELECT * FROM orders
+                        replicas: 2
+                        shards: [{shards: 1}, {from: 1000, shards: 1}]
+                    """);
+    try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
+      federation.removeNode("shop-s1-r1");
+      federation.restartNodes(config, "shop-s0-r0", "shop-s0-r1", "shop-s1-r0");
+      ApiClient client = federation.getClient(0);
+      client.waitUntilSourcesAreReachable();
+      client
+          .sendPost("/v1/imports", "{\"id\": 1, \"total\": 4}\n{\"id\": 2000, \"total\": 5}")
+          .requireSuccess();
+
+      federation.eraseNode("shop-s1-r0");
+      federation.restartNodes(config, "shop-s1-r0");
+
+      Polling.waitUntil("the source answers", () -> client.sendQuery(QUERY).status() == 200);
+      assertThat(client.sendQuery(QUERY).getColumn("total")).containsExactly("4", "5");
+    }
+  }
+
   /** The header of order 3 is larger than one chunk of the log. */
   private static ObjectNode createOrder(int id) {
     String text = "x".repeat(id == 3 ? 700_000 : 10_000);

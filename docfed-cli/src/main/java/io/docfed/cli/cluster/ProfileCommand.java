@@ -49,15 +49,19 @@ final class ProfileCommand implements Callable<Integer> {
               nodes,
               node ->
                   readCpuTime(cluster, node).minus(Objects.requireNonNull(startTimes.get(node))));
+      Topology topology = cluster.getConfig().getTopology();
       System.out.println("sources:  # size: MB on disk for one copy; load: CPU seconds");
       for (Source source : cluster.getConfig().federation().getSources()) {
-        long byteCount = 0;
+        double bytesPerCopy = 0;
         Duration cpuTime = Duration.ZERO;
         for (Map.Entry<NodeConfig, Duration> entry : cpuTimes.entrySet()) {
           NodeConfig node = entry.getKey();
           if (source.name().equals(node.node().source())) {
-            byteCount +=
+            long byteCount =
                 PathUtils.sizeOfDirectory(cluster.getDirectory().getNodeDirectory(node.getName()));
+            bytesPerCopy +=
+                (double) byteCount
+                    / topology.getReplicas(source.name(), node.node().shardIndex()).size();
             cpuTime = cpuTime.plus(entry.getValue());
           }
         }
@@ -65,7 +69,7 @@ final class ProfileCommand implements Callable<Integer> {
             Locale.ROOT,
             "  %s: {size: %.3f, load: %.2f}%n",
             source,
-            byteCount / 1e6 / source.replicaCount(),
+            bytesPerCopy / 1e6,
             Math.max(0.01, cpuTime.toMillis() / 1e3));
       }
     }

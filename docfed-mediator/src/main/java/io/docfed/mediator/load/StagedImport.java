@@ -135,8 +135,11 @@ final class StagedImport implements AutoCloseable {
   }
 
   private BulkLoad beginLoad(Shard shard) {
-    BulkLoad load = getPart(shard).beginLoad();
-    return LoggedLoad.isNeeded(shard) ? new LoggedLoad(load, log, importId, shard, deadline) : load;
+    ShardImport part = getPart(shard);
+    BulkLoad load = part.beginLoad();
+    return LoggedLoad.isNeeded(shard, part.getReplicaCount())
+        ? new LoggedLoad(load, log, importId, shard, deadline)
+        : load;
   }
 
   List<Shard> listShards() {

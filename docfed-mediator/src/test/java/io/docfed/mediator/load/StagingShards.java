@@ -87,6 +87,11 @@ final class StagingShards implements ShardWriter, SourceClient {
     Queue<Document> part = parts.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>());
     return new ShardImport() {
       @Override
+      public int getReplicaCount() {
+        return 1;
+      }
+
+      @Override
       public BulkLoad beginLoad() {
         return new BulkLoad() {
           @Override

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param views at most one for each fragment, in fragment order
  * @param readOnly whether its owner writes to it outside the engine, so that it has no versions
  * @param ranges by ascending id
+ * @param replicaCount the default for placing shards, or the first shard's count in a cluster. Each
+ *     shard can have another count, which only the topology gives
  */
 public record Source(
     String name,

@@ -35,9 +35,8 @@ public final class LoggedLoad implements BulkLoad {
    * Returns whether the shard's replicas would not protect an import. An external database may fail
    * over to, or be restored from, a state that precedes it.
    */
-  public static boolean isNeeded(Shard shard) {
-    return shard.source().replicaCount() == 1
-        || shard.source().store().getProperties().hasExternalDatabase();
+  public static boolean isNeeded(Shard shard, int replicaCount) {
+    return replicaCount == 1 || shard.source().store().getProperties().hasExternalDatabase();
   }
 
   @Override

@@ -53,6 +53,11 @@ final class RemoteImport implements ShardImport {
   }
 
   @Override
+  public int getReplicaCount() {
+    return replicaSet.replicas.size();
+  }
+
+  @Override
   public BulkLoad beginLoad() {
     return new Load();
   }

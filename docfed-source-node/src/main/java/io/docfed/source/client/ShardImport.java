@@ -14,6 +14,9 @@ public interface ShardImport {
   /** How often an importer calls {@link #renewLease}. */
   Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
+  /** Returns the number of the shard's nodes in the topology, whether or not they run. */
+  int getReplicaCount();
+
   /**
    * Begins a load for one thread, which streams documents to the replicas. Add only the non-empty
    * result of {@link Source#select} for ids of this shard, with {@code _version} null or 0.

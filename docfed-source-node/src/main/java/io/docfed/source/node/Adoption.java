@@ -56,6 +56,7 @@ final class Adoption {
   private record Entry(int generation, @Nullable String checksum, Map<String, byte[]> metadata) {}
 
   private final Shard shard;
+  private final boolean isOnlyReplica;
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
@@ -77,6 +78,7 @@ final class Adoption {
 
   Adoption(
       Shard shard,
+      boolean isOnlyReplica,
       CommitLog log,
       NodeState state,
       ShardStorage storage,
@@ -84,6 +86,7 @@ final class Adoption {
       Deadline lifetime) {
     this.commits = commits;
     this.shard = shard;
+    this.isOnlyReplica = isOnlyReplica;
     this.log = log;
     this.state = state;
     this.storage = storage;
@@ -303,7 +306,7 @@ final class Adoption {
   /** Returns whether another replica has recorded its rows since this node's were accepted. */
   boolean isSuperseded() {
     return shard.source().store().getProperties().hasExternalDatabase()
-        && shard.source().replicaCount() > 1
+        && !isOnlyReplica
         && readLatestEntry().generation() != acceptedGeneration;
   }
 
@@ -334,8 +337,7 @@ final class Adoption {
 
   /** No query has seen the rows of an unattached shard, so its only replica may change them. */
   private boolean mayReplaceEntry(long lastCommit) {
-    return Files.exists(overrideFile)
-        || (shard.source().replicaCount() == 1 && state.hidesRows(lastCommit));
+    return Files.exists(overrideFile) || (isOnlyReplica && state.hidesRows(lastCommit));
   }
 
   private Result classifyMismatch(String ownChecksum, long lastCommit) {

@@ -34,6 +34,11 @@ record AdoptionPoll(Transport transport, List<Topology.Node> replicas) {
             new byte[] {(byte) (mayHaveRows.test(new String(call.getPayload(), UTF_8)) ? 1 : 0)});
   }
 
+  /** Returns whether the topology has no other node for this node's shard. */
+  boolean isOnlyReplica() {
+    return replicas.isEmpty();
+  }
+
   /** Returns why the adoption may not be recorded as empty, or null. */
   @Nullable String findRefusal(String adoptionId) {
     for (Topology.Node replica : replicas) {

@@ -94,7 +94,9 @@ final class LogFollower implements Runnable, AutoCloseable {
     copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
     adoptionCommits =
         new AdoptionCommits(storage.getSchema(), shard, log, state, storage, adoptionPoll);
-    adoption = new Adoption(shard, log, state, storage, adoptionCommits, lifetime);
+    adoption =
+        new Adoption(
+            shard, adoptionPoll.isOnlyReplica(), log, state, storage, adoptionCommits, lifetime);
   }
 
   AdoptionCommits getAdoptionCommits() {
@@ -248,7 +250,7 @@ final class LogFollower implements Runnable, AutoCloseable {
    */
   private long findUnloggedImport(CommitPage first) {
     if (first.commits().isEmpty()
-        || shard.source().replicaCount() == 1
+        || adoptionPoll.isOnlyReplica()
         || !shard.source().store().getProperties().hasExternalDatabase()
         || adoption.isForceRequested()
         || storage.call(
@@ -303,7 +305,7 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   /** Returns false if the store is empty, and the shard may yet adopt another replica's rows. */
   private boolean checkEmptyDatabase() {
-    if (adoptionPoll.replicas().isEmpty()
+    if (adoptionPoll.isOnlyReplica()
         || !shard.source().store().getProperties().hasExternalDatabase()
         || state.getAppliedCommit() != 0
         || adoption.isForceRequested()
