@@ -40,7 +40,7 @@
 
 **Test.** `OwnerChangesTest.dropsAReimportedDocumentFromAnOlderCopy`, which failed without the fix.
 
-**Cost.** An owner's new row with such an id is deleted.
+**Cost.** An owner's new row with such an id was deleted, so [another fix](forced-adoption-deletes-item-of-reimported-document.md) replaced this one.
 
 ## A regression: `operator/second-forced-adoption-overwrites-new-document`
 

@@ -116,6 +116,35 @@ class OwnerChangesTest {
   }
 
   @Test
+  void distinguishesOwnerRowsFromAnOlderCopyOfReimportedDocuments() throws Exception {
+    try (PostgresServer fixture = PostgresServer.start()) {
+      Database database = attachPostgres(fixture.getServer(), "text");
+      database.replaceOrders(INITIAL_STATES);
+      try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
+        String order = "{id: %d, state: new, lines: [{n: 1, label: new}, {n: 2, label: new}]}";
+        for (long id = 1; id <= 3; id++) {
+          commitAmendment(federation, id, "{set: {state: a}, upsert: {lines: [{n: 1, label: a}]}}");
+          commitAmendment(federation, id, "{drop: true}");
+          federation.getClusterFile().importDocuments(List.of(YAML.readTree(order.formatted(id))));
+        }
+        commitAmendment(federation, 1, "{delete: {lines: [1]}}");
+        commitAmendment(federation, 2, "{delete: {lines: [2]}}");
+        commitAmendment(federation, 3, "{drop: true}");
+
+        assertThat(adoptOrders(federation, database, Map.of(1, "own", 2, "own", 3, "own")))
+            .as("the owner's rows")
+            .containsExactly("1 own [own, own]", "2 own [own, own]", "3 own [own, own]");
+        assertThat(adoptOrders(federation, database, Map.of(1, "old", 2, "old", 3, "old")))
+            .as("a copy from before the import")
+            .containsExactly("1 old [old]", "2 old [old]");
+        assertThat(adoptOrders(federation, database, Map.of(1, "new", 2, "new", 3, "new")))
+            .as("a copy from after the import")
+            .containsExactly("1 new [new]", "2 new [new]");
+      }
+    }
+  }
+
+  @Test
   void secondAdoptionKeepsNewDocumentsWithTheIdsOfDeletedOnes() throws Exception {
     try (PostgresServer fixture = PostgresServer.start()) {
       Database database = attachPostgres(fixture.getServer(), "text");

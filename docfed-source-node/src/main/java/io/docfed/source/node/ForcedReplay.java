@@ -97,7 +97,8 @@ final class ForcedReplay {
     }
     try (MergedHistory history =
         new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
-      OwnerChanges owner = new OwnerChanges(data.store, shard, id, mappingSnapshot, deadline);
+      OwnerChanges owner =
+          new OwnerChanges(data.store, shard, id, history, mappingSnapshot, deadline);
       long mergedNumber = readHistory(id, history, owner);
       if (!isMerging && (precedesReuse(amendment) || trySkipDocument(id, history, owner))) {
         applyChanges(data, amendment, List.of());
@@ -193,7 +194,8 @@ final class ForcedReplay {
       ShardData data, RemappedFields fields, DocumentId id, Map<DocumentId, String> refusalsById) {
     try (MergedHistory history =
         new MergedHistory(storage.getSchema(), shard.source(), id, storage.getDirectory())) {
-      OwnerChanges owner = new OwnerChanges(data.store, shard, id, forcedSnapshot, deadline);
+      OwnerChanges owner =
+          new OwnerChanges(data.store, shard, id, history, forcedSnapshot, deadline);
       long mergedNumber = readHistory(id, history, owner);
       // A new table gets every amended header, except those that a forced adoption has skipped.
       if (mergedNumber <= adoptionSnapshot && trySkipDocument(id, history, owner)) {
@@ -257,27 +259,27 @@ final class ForcedReplay {
         amendment.getNumber(), changes, ShardData.advanceTo(amendment.position(), deletedKeys));
   }
 
-  /** Adds the changes since the id was last reused, and returns the number of the shard's last. */
+  /**
+   * Adds the id's changes to history, those before its last reuse as a predecessor's. Returns the
+   * number of the shard's last amendment since that reuse.
+   */
   private long readHistory(DocumentId id, MergedHistory history, OwnerChanges owner)
       throws IOException {
-    long importNumber = importNumbersById.getOrDefault(id, 0L);
-    if (importNumber > 0) {
-      owner.recordEarlierDocument();
-    }
     long lastNumber = 0;
-    for (long before = forcedSnapshot + 1; before > importNumber; ) {
+    for (long before = forcedSnapshot + 1; before > 0; ) {
       List<Commit.Amendment> page = log.readHistory(id, before, 256, deadline);
       before = page.isEmpty() ? 0 : page.getLast().getNumber();
       for (Commit.Amendment amendment : page) {
-        if (amendment.getNumber() < importNumber) {
-          break;
-        }
-        if (!owner.tryAddEarlierAmendment(amendment)) {
+        if (!precedesReuse(amendment) && !owner.tryAddEarlierAmendment(amendment)) {
           importNumbersById.put(id, amendment.getNumber() + 1);
-          return lastNumber;
         }
         for (ShardChange part : amendment.changes()) {
-          if (part.shardName().equals(shard.getName())) {
+          if (!part.shardName().equals(shard.getName())) {
+            continue;
+          }
+          if (precedesReuse(amendment)) {
+            history.addPredecessorChange(part.change());
+          } else {
             lastNumber = Math.max(lastNumber, amendment.getNumber());
             history.addEarlierChange(part.change());
           }

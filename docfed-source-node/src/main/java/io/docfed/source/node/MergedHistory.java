@@ -12,8 +12,10 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,11 +30,14 @@ final class MergedHistory implements Closeable {
   /** A part ends with the row whose latest change reaches this {@link RowChange#estimateBytes}. */
   private static final long PART_BYTES = 4 << 20;
 
+  private final Schema schema;
   private final Source source;
   private final DocumentId id;
+  private final Path directory;
   private final RowSpool<RowChange> spool;
   private final Set<RowKey> omittedKeys = new HashSet<>();
   private @Nullable List<List<RowChange>> sortedRows;
+  private @Nullable MergedHistory predecessors;
 
   private record RowKey(int fragmentIndex, Object key) {
     RowKey(RowChange row) {
@@ -41,8 +46,10 @@ final class MergedHistory implements Closeable {
   }
 
   MergedHistory(Schema schema, Source source, DocumentId id, Path directory) throws IOException {
+    this.schema = schema;
     this.source = source;
     this.id = id;
+    this.directory = directory;
     spool =
         new RowSpool<>(
             directory,
@@ -57,6 +64,41 @@ final class MergedHistory implements Closeable {
     for (RowChange row : change.rows()) {
       spool.addRow(row.fragmentIndex(), row);
     }
+  }
+
+  /** Adds a change of an earlier document with the same id, which enters no part. */
+  void addPredecessorChange(DocumentChange change) throws IOException {
+    if (predecessors == null) {
+      predecessors = new MergedHistory(schema, source, id, directory);
+    }
+    predecessors.addEarlierChange(change);
+  }
+
+  /** Ends the input, and returns the earlier documents' changes with row's fragment and key. */
+  List<RowChange> listPredecessorChanges(RowChange row) {
+    if (predecessors == null) {
+      return List.of();
+    }
+    List<RowChange> rows;
+    try {
+      rows = predecessors.readSortedRows().get(row.fragmentIndex());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int start =
+        Collections.binarySearch(
+            Lists.transform(rows, MergedHistory::getKey), getKey(row), Values::compare);
+    if (start < 0) {
+      return List.of();
+    }
+    int end = start + 1;
+    while (start > 0 && isSameRow(rows.get(start - 1), row)) {
+      start--;
+    }
+    while (end < rows.size() && isSameRow(rows.get(end), row)) {
+      end++;
+    }
+    return rows.subList(start, end);
   }
 
   /** Ends the input, and returns the changes of the header, the latest first. */
@@ -172,6 +214,10 @@ final class MergedHistory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    spool.close();
+    try (spool) {
+      if (predecessors != null) {
+        predecessors.close();
+      }
+    }
   }
 }

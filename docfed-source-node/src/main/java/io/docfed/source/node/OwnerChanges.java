@@ -32,6 +32,7 @@ final class OwnerChanges {
   private final Store store;
   private final Shard shard;
   private final DocumentId id;
+  private final MergedHistory history;
   private final long mappingSnapshot;
   private final Deadline deadline;
 
@@ -43,10 +44,17 @@ final class OwnerChanges {
   private boolean startsWithHeaderInsert;
 
   /** The row images up to mappingSnapshot may have been read with another mapping. */
-  OwnerChanges(Store store, Shard shard, DocumentId id, long mappingSnapshot, Deadline deadline) {
+  OwnerChanges(
+      Store store,
+      Shard shard,
+      DocumentId id,
+      MergedHistory history,
+      long mappingSnapshot,
+      Deadline deadline) {
     this.store = store;
     this.shard = shard;
     this.id = id;
+    this.history = history;
     this.mappingSnapshot = mappingSnapshot;
     this.deadline = deadline;
   }
@@ -73,11 +81,6 @@ final class OwnerChanges {
       }
     }
     return true;
-  }
-
-  /** An older copy may hold an earlier document with this id, whose images are not added. */
-  void recordEarlierDocument() {
-    shard.source().views().forEach(view -> uncomparedFragments.add(view.fragment().index()));
   }
 
   private boolean tryAddHeaderChange(RowChange header) {
@@ -142,7 +145,7 @@ final class OwnerChanges {
     List<Field> unmatchedFields = new ArrayList<>(getView(latest.fragmentIndex()).fields());
     unmatchedFields.removeIf(
         field -> field.equals(Schema.VERSION_FIELD) || stored.get(field) == null);
-    for (RowChange change : changes) {
+    for (RowChange change : Iterables.concat(changes, history.listPredecessorChanges(latest))) {
       unmatchedFields.removeIf(
           field ->
               matchesImage(stored, change.before(), field)
