@@ -8,7 +8,7 @@
 
 **Cause.** `Adoption.replacesImport` and `LogFollower.tryApplyImport` skip every import up to `forcedSnapshot`, while all amendments are replayed over the final rows.
 
-**Fix.** `ReimportedIds` reads the ids of the logged imports, and the replay skips the amendments that precede a document's import. If the log lacks an import's documents, every deleted id within its bounds counts as imported, so a row that the owner has put back under such an id stays.
+**Fix.** `ReimportedIds` reads the ids of the logged imports, and the replay skips the amendments that precede a document's import. If the log lacks an import's documents, every [dropped](earlier-import-skips-forced-replay.md) id within its bounds counts as imported, so a row that the owner has put back under such an id stays.
 
 **Test.** `ManagedBackupTest.forcedAdoptionKeepsAnImportOfADroppedId`, which failed before the fix.
 

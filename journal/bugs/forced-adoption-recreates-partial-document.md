@@ -54,4 +54,4 @@
 
 **Test.** `OwnerChangesTest.secondAdoptionKeepsNewDocumentsWithTheIdsOfDeletedOnes`, which failed without the fix.
 
-**Cost and limits.** The replay reads those imports, and holds a Bloom filter of about 4 MB. A generated import's ids are not in the log. A source without the header does not see the create.
+**Cost and limits.** The replay reads those imports, and holds a Bloom filter of about 4 MB. Generated imports needed [another fix](second-forced-adoption-overwrites-generated-document.md). A source without the header does not see the create.

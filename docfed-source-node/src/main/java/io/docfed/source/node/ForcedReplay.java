@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +50,7 @@ final class ForcedReplay {
   private final long mappingSnapshot;
   private final long adoptionSnapshot;
   private final Deadline deadline;
-
-  /** The amendments below these numbers concern an earlier document with the same id. */
-  private final Map<DocumentId, Long> importNumbersById;
+  private final ReimportedIds reimportedIds;
 
   /**
    * The last amendment of each document that has its final values, or Long.MAX_VALUE if its
@@ -71,9 +68,8 @@ final class ForcedReplay {
     Map<String, byte[]> metadata = log.readMetadata(deadline);
     mappingSnapshot = DefinitionCheck.findForcedSnapshot(shard.source(), metadata);
     adoptionSnapshot = Adoption.findForcedSnapshot(shard, metadata);
-    importNumbersById =
-        new HashMap<>(
-            ReimportedIds.collect(storage.getSchema(), shard, log, forcedSnapshot, deadline));
+    reimportedIds =
+        ReimportedIds.collect(storage.getSchema(), shard, log, forcedSnapshot, deadline);
   }
 
   void applyAmendment(ShardData data, Commit.Amendment amendment) {
@@ -88,7 +84,8 @@ final class ForcedReplay {
   private boolean tryReplaceChanges(ShardData data, Commit.Amendment amendment, boolean isMerging) {
     DocumentId id = amendment.documentId();
     Long lastNumber = lastNumbersById.getIfPresent(id);
-    if (precedesReuse(amendment) || (lastNumber != null && amendment.getNumber() < lastNumber)) {
+    if (reimportedIds.precedesReuse(amendment)
+        || (lastNumber != null && amendment.getNumber() < lastNumber)) {
       applyChanges(data, amendment, List.of());
       return true;
     }
@@ -100,7 +97,8 @@ final class ForcedReplay {
       OwnerChanges owner =
           new OwnerChanges(data.store, shard, id, history, mappingSnapshot, deadline);
       long mergedNumber = readHistory(id, history, owner);
-      if (!isMerging && (precedesReuse(amendment) || trySkipDocument(id, history, owner))) {
+      if (!isMerging
+          && (reimportedIds.precedesReuse(amendment) || trySkipDocument(id, history, owner))) {
         applyChanges(data, amendment, List.of());
         return true;
       }
@@ -136,10 +134,6 @@ final class ForcedReplay {
     }
   }
 
-  private boolean precedesReuse(Commit.Amendment amendment) {
-    return amendment.getNumber() < importNumbersById.getOrDefault(amendment.documentId(), 0L);
-  }
-
   private boolean trySkipDocument(DocumentId id, MergedHistory history, OwnerChanges owner)
       throws IOException {
     boolean isDeleted = owner.isDocumentDeleted();
@@ -167,7 +161,7 @@ final class ForcedReplay {
       for (Commit commit : page.commits()) {
         if (commit instanceof Commit.Amendment amendment
             && amendment.getNumber() <= forcedSnapshot
-            && amendment.getNumber() > importNumbersById.getOrDefault(amendment.documentId(), 0L)
+            && !reimportedIds.precedesReuse(amendment)
             && lastNumbersById.getIfPresent(amendment.documentId()) == null
             && !tryRewriteDocument(data, fields, amendment.documentId(), refusalsById)) {
           writeIntermediateValues(data, fields, amendment);
@@ -270,14 +264,14 @@ final class ForcedReplay {
       List<Commit.Amendment> page = log.readHistory(id, before, 256, deadline);
       before = page.isEmpty() ? 0 : page.getLast().getNumber();
       for (Commit.Amendment amendment : page) {
-        if (!precedesReuse(amendment) && !owner.tryAddEarlierAmendment(amendment)) {
-          importNumbersById.put(id, amendment.getNumber() + 1);
+        if (!reimportedIds.precedesReuse(amendment) && !owner.tryAddEarlierAmendment(amendment)) {
+          reimportedIds.recordReuse(amendment);
         }
         for (ShardChange part : amendment.changes()) {
           if (!part.shardName().equals(shard.getName())) {
             continue;
           }
-          if (precedesReuse(amendment)) {
+          if (reimportedIds.precedesReuse(amendment)) {
             history.addPredecessorChange(part.change());
           } else {
             lastNumber = Math.max(lastNumber, amendment.getNumber());

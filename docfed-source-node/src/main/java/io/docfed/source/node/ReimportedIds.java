@@ -3,6 +3,7 @@ package io.docfed.source.node;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -15,8 +16,10 @@ import io.docfed.model.value.Document;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.source.wire.LoggedImport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -34,6 +37,9 @@ final class ReimportedIds {
   private final Set<DocumentId> deletedIds = new HashSet<>();
   private final Map<DocumentId, Long> importNumbersById = new HashMap<>();
 
+  /** Each of these has created every id within its bounds. */
+  private final List<Commit.Import> generatedImports = new ArrayList<>();
+
   /** The log lacks the owner's deletes. A false positive has no earlier amendment to skip. */
   private final BloomFilter<Integer> amendedIdHashes =
       BloomFilter.create(Funnels.integerFunnel(), EXPECTED_AMENDED_ID_COUNT);
@@ -48,8 +54,8 @@ final class ReimportedIds {
     this.deadline = deadline;
   }
 
-  /** Returns the number of each such id's last import up to snapshot. */
-  static Map<DocumentId, Long> collect(
+  /** Reads the shard's commits up to snapshot. */
+  static ReimportedIds collect(
       Schema schema, Shard shard, CommitLog log, long snapshot, Deadline deadline) {
     ReimportedIds ids = new ReimportedIds(schema, shard, log, deadline);
     for (LogPosition position = LogPosition.START; position.number() < snapshot; ) {
@@ -59,7 +65,24 @@ final class ReimportedIds {
           .forEach(ids::addCommit);
       position = page.position();
     }
-    return ids.importNumbersById;
+    ids.deletedIds.clear();
+    return ids;
+  }
+
+  /** Returns whether amendment concerns an earlier document with its id. */
+  boolean precedesReuse(Commit.Amendment amendment) {
+    DocumentId id = amendment.documentId();
+    return amendment.getNumber() < importNumbersById.getOrDefault(id, 0L)
+        || generatedImports.stream()
+            .anyMatch(
+                imported ->
+                    amendment.getNumber() < imported.getNumber()
+                        && imported.idBounds().contains(id));
+  }
+
+  /** Records that the id was reused, without an import, after precedingAmendment. */
+  void recordReuse(Commit.Amendment precedingAmendment) {
+    importNumbersById.put(precedingAmendment.documentId(), precedingAmendment.getNumber() + 1);
   }
 
   private void addCommit(Commit commit) {
@@ -86,16 +109,28 @@ final class ReimportedIds {
         part -> part.change().rows().stream().allMatch(row -> row.after() == null));
   }
 
+  /** The shard's commits lack the drop of a document that had no row at the shard. */
+  private boolean isDroppedBefore(DocumentId id, Commit.Import imported) {
+    return log.readHistory(id, imported.getNumber(), 1, deadline).stream()
+        .anyMatch(amendment -> amendment.info().kind() == AmendmentInfo.Kind.DROP);
+  }
+
   private void addImport(Commit.Import imported) {
     byte[] manifest = imported.manifestsByShard().get(shard.getName());
     if (manifest == null) {
       return;
     }
     LoggedImport logged = LoggedImport.tryDecode(manifest);
+    // The first release logged no bounds, which reads as all ids.
+    if (logged == null && manifest.length > 0 && !imported.idBounds().isAll()) {
+      generatedImports.add(imported);
+      return;
+    }
     if (logged == null) {
-      // The log has only the bounds of the ids, so no row within them may be deleted.
+      // The log has only the bounds of the ids, so any dropped id within them may be imported.
       deletedIds.stream()
           .filter(imported.idBounds()::contains)
+          .filter(id -> isDroppedBefore(id, imported))
           .forEach(id -> importNumbersById.put(id, imported.getNumber()));
       return;
     }
