@@ -299,8 +299,18 @@ final class Adoption {
   }
 
   String describeMissingValues(long commitNumber) {
-    return "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup. To adopt this database instead, stop the mediators and the shard's nodes, and create the file %s"
-        .formatted(shard, commitNumber, overrideFile);
+    return appendForceInstructions(
+        "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup"
+            .formatted(shard, commitNumber));
+  }
+
+  String appendForceInstructions(String refusal) {
+    return "%s. To adopt this database instead, stop the mediators and the shard's nodes, and create the file %s"
+        .formatted(refusal, overrideFile);
+  }
+
+  boolean isUpgradePending() {
+    return isUpgradePending;
   }
 
   /** Returns whether another replica has recorded its rows since this node's were accepted. */
@@ -311,8 +321,9 @@ final class Adoption {
   }
 
   String describeDifference() {
-    return "its database did not begin with the rows that shard %s adopted; stop the node, empty its directory, and give it a copy of the adopted database or an empty one. To adopt this database instead, stop the mediators and the shard's nodes, and create the file %s"
-        .formatted(shard, overrideFile);
+    return appendForceInstructions(
+        "its database did not begin with the rows that shard %s adopted; stop the node, empty its directory, and give it a copy of the adopted database or an empty one"
+            .formatted(shard));
   }
 
   /**
@@ -329,9 +340,10 @@ final class Adoption {
     }
   }
 
-  static JournalUpdate addCopyMarker(JournalUpdate update) {
+  static JournalUpdate addCopyMarker(JournalUpdate update, long position) {
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     puts.put(JOURNAL_KEY, COPY_MARKER.getBytes(UTF_8));
+    ReplicaComparison.putCopyPosition(puts, position);
     return new JournalUpdate(puts, update.deletes());
   }
 
@@ -383,9 +395,14 @@ final class Adoption {
   private void saveChecksum(String checksum) {
     storage.run(
         data -> {
-          if (!checksum.equals(data.readJournalText(JOURNAL_KEY))) {
-            data.versions.writeJournal(
-                new JournalUpdate(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)), List.of()));
+          String saved = data.readJournalText(JOURNAL_KEY);
+          if (!checksum.equals(saved)) {
+            Map<String, byte[]> puts = new HashMap<>(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)));
+            // The scan for this checksum has included the rows without a header.
+            if (saved == null && hasNoCommit(data)) {
+              ReplicaComparison.putVerifiedMarker(puts);
+            }
+            data.versions.writeJournal(new JournalUpdate(puts, List.of()));
             data.store.sync();
           }
         });

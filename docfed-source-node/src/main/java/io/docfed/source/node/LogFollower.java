@@ -52,6 +52,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final AdoptionCommits adoptionCommits;
   private final AdoptionPoll adoptionPoll;
   private final AdoptedVersions adoptedVersions;
+  private final ReplicaComparison replicaComparison;
   private final ReplicaCopier copier;
   private final RefusedCommits refusedCommits;
   private final LogPrefetcher prefetcher;
@@ -97,6 +98,11 @@ final class LogFollower implements Runnable, AutoCloseable {
     adoption =
         new Adoption(
             shard, adoptionPoll.isOnlyReplica(), log, state, storage, adoptionCommits, lifetime);
+    replicaComparison = new ReplicaComparison(shard, log, storage, adoptionPoll);
+  }
+
+  ReplicaComparison getReplicaComparison() {
+    return replicaComparison;
   }
 
   AdoptionCommits getAdoptionCommits() {
@@ -286,9 +292,10 @@ final class LogFollower implements Runnable, AutoCloseable {
   }
 
   private void handleMissingRows(Commit.Import commit) throws IOException, InterruptedException {
-    if (adoption.tryForce()) {
-      enterRecovery("it is adopting its database");
-    } else if (AdoptionCommits.isAdoption(commit)) {
+    if (tryForceAdoption()) {
+      return;
+    }
+    if (AdoptionCommits.isAdoption(commit)) {
       enterRecovery(adoption.describeMissingValues(commit.getNumber()));
       pause(COPY_RETRY_MILLIS);
     } else {
@@ -327,7 +334,9 @@ final class LogFollower implements Runnable, AutoCloseable {
   /** Returns whether the log may continue from the store. Otherwise the node is recovering. */
   private boolean checkAdoption(long lastCommit, boolean recordsIfAbsent)
       throws IOException, InterruptedException {
-    switch (adoption.compareRows(lastCommit, recordsIfAbsent)) {
+    Adoption.Result result = adoption.compareRows(lastCommit, recordsIfAbsent);
+    replicaComparison.setAdoptionResult(result);
+    switch (result) {
       case ACCEPTED -> {
         return true;
       }
@@ -343,6 +352,28 @@ final class LogFollower implements Runnable, AutoCloseable {
     return false;
   }
 
+  /** Returns whether the store passes the {@link ReplicaComparison}. */
+  private boolean checkReplicas(Snapshot head) {
+    // The checksum of a forced adoption includes the rows without a header.
+    if (adoption.getChangedSnapshot() >= 0) {
+      return true;
+    }
+    String refusal = replicaComparison.findRefusal(head, adoption.isUpgradePending(), lifetime);
+    if (refusal != null && !tryForceAdoption()) {
+      enterRecovery(adoption.appendForceInstructions(refusal));
+      pause(RETRY_MILLIS);
+    }
+    return refusal == null;
+  }
+
+  private boolean tryForceAdoption() {
+    boolean isForced = adoption.tryForce();
+    if (isForced) {
+      enterRecovery("it is adopting its database");
+    }
+    return isForced;
+  }
+
   private void enterReadyIfCurrent() throws IOException, InterruptedException {
     if (state.isReady()) {
       return;
@@ -355,7 +386,7 @@ final class LogFollower implements Runnable, AutoCloseable {
         return;
       }
       Snapshot head = readySnapshot;
-      if (!checkAdoption(head.getLastCommit(shard), true)) {
+      if (!checkAdoption(head.getLastCommit(shard), true) || !checkReplicas(head)) {
         return;
       }
       if (!adoptedVersions.tryCopy(lifetime)) {

@@ -212,6 +212,7 @@ public final class SourceNode implements AutoCloseable {
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, activation::hasAccepted);
     AdoptionPoll.addRoutes(routes, follower::mayHaveRowsToAdopt);
+    follower.getReplicaComparison().addRoutes(routes);
     transport.listen(node, routes);
     prepareThread.start();
     if (!isReadOnly) {

@@ -86,5 +86,12 @@ public final class SourceMethods {
    */
   public static final int HAS_ROWS_TO_ADOPT = 153;
 
+  /**
+   * Request: a snapshot, the shard's last commit in it, and the fragment indexes of collections.
+   * Response: whether the store is verified against the other replicas, and its item count. It is
+   * empty if the database is empty, or is not the adopted one.
+   */
+  public static final int COUNT_ITEMS = 154;
+
   private SourceMethods() {}
 }
