@@ -10,7 +10,7 @@
 
 **Fix.** If the source holds a header, that checksum skips the ids without one.
 
-**Not fixed.** Such a backup or replica [still lacks those rows](upgraded-replica-lacks-orphan-items.md).
+**Not fixed.** Such a backup still lacks those rows. A replica without them is [refused if another has them](upgraded-replica-lacks-orphan-items.md).
 
 **Test.** `RemappedDatabaseTest.upgradeAcceptsACopyThatLacksTheItemsWithoutAHeader`.
 
