@@ -12,7 +12,7 @@
 
 **Failed attempt.** Without the record of the mapping in the database, this change let a PostgreSQL copy from before a remapping be served with a stale column (`operator/old-copy-after-remapping`). So it depends on that record, and a signature of an earlier release, whose mapping the node does not know, is still verified over the current columns.
 
-**Not fixed.** A table that was rewritten while the node was down, and whose withdrawn column is also gone, [cannot be verified](withdrawn-column-blocks-verification.md). The correction to another type was [fixed later](withdrawn-rename-is-refused.md).
+**Not fixed then.** A table that was rewritten while the node was down, and whose withdrawn column is also gone, [could not be verified](withdrawn-column-blocks-verification.md). The correction to another type was [fixed later](withdrawn-rename-is-refused.md).
 
 **Test.** `AppendedFieldTest.opensAfterTheColumnOfAnAppendedFieldIsCorrected` and `opensAfterTheColumnOfAWithdrawnFieldIsDropped`, which failed without the fix. `refusesOtherValuesIfAColumnOfAnotherTableIsRenamedToo` keeps the case in which the node cannot compare the mappings.
 

@@ -121,7 +121,7 @@ final class ChangeStatements {
    * they are then. A write subtracts them before all its changes, and adds them afterwards.
    */
   List<Sql> listChecksumUpdates(
-      List<DocumentChange> changes, BiFunction<TableChecksums, Sql, Sql> adjustment) {
+      List<DocumentChange> changes, BiFunction<MappedTable, Sql, Sql> adjustment) {
     List<Sql> statements = new ArrayList<>();
     for (MappedTable table : tables) {
       Set<List<@Nullable String>> keys = new LinkedHashSet<>();
@@ -142,7 +142,7 @@ final class ChangeStatements {
                 bindRows(table.listKeyColumns(), List.copyOf(keys)),
                 table.getSqlName(),
                 matchKey(table));
-        statements.add(adjustment.apply(new TableChecksums(settings, table), rows));
+        statements.add(adjustment.apply(table, rows));
       }
     }
     return statements;

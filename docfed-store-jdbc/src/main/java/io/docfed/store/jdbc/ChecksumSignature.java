@@ -83,6 +83,15 @@ record ChecksumSignature(
     return columnNames.equals(other.columnNames) && Objects.equals(zone, other.zone);
   }
 
+  /** Omits the columns of the fields that other lacks. */
+  ChecksumSignature retainFieldsOf(ChecksumSignature other) {
+    List<Integer> retained = fieldIndexes.stream().filter(other.fieldIndexes::contains).toList();
+    return new ChecksumSignature(
+        retained,
+        retained.stream().map(index -> columnNames.get(fieldIndexes.indexOf(index))).toList(),
+        zone);
+  }
+
   /** Returns the names of the columns whose fields the table no longer maps. */
   List<String> listWithdrawnColumns(MappedTable table) {
     int[] indexes = matchColumns(table);

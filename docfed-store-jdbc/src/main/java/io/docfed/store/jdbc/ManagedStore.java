@@ -317,7 +317,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
         connection -> {
           executeAll(connection, listMetadataStatements(write, precondition));
           if (write.attachedImportId() != null) {
-            loads.attach(connection, write.attachedImportId(), write.position(), tables.list());
+            loads.attach(connection, write.attachedImportId(), write.position(), tables);
           }
           return true;
         });
@@ -339,7 +339,9 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
   private List<Sql> listChecksumUpdates(
       StoreWrite write, BiFunction<TableChecksums, Sql, Sql> adjustment) {
     return new ChangeStatements(settings, tables.list())
-        .listChecksumUpdates(write.changes(), adjustment);
+        .listChecksumUpdates(
+            write.changes(),
+            (table, rows) -> adjustment.apply(tables.createChecksums(table), rows));
   }
 
   private List<Sql> listMetadataStatements(StoreWrite write, Sql precondition) {

@@ -9,7 +9,9 @@ import io.docfed.store.jdbc.table.MappedTable;
 import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -46,6 +48,9 @@ final class ManagedTables {
    */
   private final Sql sameStateCondition;
 
+  /** By fragment index, as of the opening of the store. See {@link TableChecksums}. */
+  private final Map<Integer, ChecksumSignature> fallbackSignatures = new HashMap<>();
+
   private volatile Binding binding;
 
   /** Installs the side tables and the guard, and verifies the rows, in the writer's transaction. */
@@ -67,8 +72,21 @@ final class ManagedTables {
           new TableChecksums(settings, table, remapping).hasEarlierColumns(connection);
     }
     for (MappedTable table : binding.tables()) {
-      new TableChecksums(settings, table, remapping).verifyRows(connection, hasEarlierColumns);
+      TableChecksums checksums = new TableChecksums(settings, table, remapping);
+      checksums.verifyRows(connection, hasEarlierColumns);
+      ChecksumSignature fallback = checksums.readFallbackSignature(connection);
+      if (fallback != null) {
+        fallbackSignatures.put(table.getMapping().getFragment().index(), fallback);
+      }
     }
+  }
+
+  TableChecksums createChecksums(MappedTable table) {
+    return new TableChecksums(
+        settings,
+        table,
+        Remapping.NONE,
+        fallbackSignatures.get(table.getMapping().getFragment().index()));
   }
 
   private static Sql requireEqual(String actual, String expected) {
@@ -165,7 +183,7 @@ final class ManagedTables {
     }
     Binding next = bindTables(connection);
     for (MappedTable table : next.tables()) {
-      TableChecksums checksums = new TableChecksums(settings, table);
+      TableChecksums checksums = createChecksums(table);
       if (checksums.needsLongScan(connection)) {
         throw writer.invalidate(
             "table %s was altered, so the node verifies its rows".formatted(table.getSqlName()));

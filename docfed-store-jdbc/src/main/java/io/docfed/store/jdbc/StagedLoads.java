@@ -92,8 +92,9 @@ final class StagedLoads {
   }
 
   /** Moves the finished loads into the owner's tables. An id that is live keeps its document. */
-  void attach(Connection connection, String importId, long position, List<MappedTable> tables)
+  void attach(Connection connection, String importId, long position, ManagedTables managedTables)
       throws SQLException {
+    List<MappedTable> tables = managedTables.list();
     List<String> loadNames = listFinished(connection, importId);
     if (loadNames.isEmpty()) {
       return;
@@ -111,7 +112,7 @@ final class StagedLoads {
           .execute(connection);
     }
     for (MappedTable table : tables) {
-      insertRows(connection, loadNames, table);
+      insertRows(connection, loadNames, table, managedTables.createChecksums(table));
     }
     Sql.of("ANALYZE (SKIP_LOCKED) {}", settings.getSideTable(SideTables.DOCUMENTS))
         .execute(connection);
@@ -128,7 +129,8 @@ final class StagedLoads {
         .execute(connection);
   }
 
-  private void insertRows(Connection connection, List<String> loadNames, MappedTable table)
+  private void insertRows(
+      Connection connection, List<String> loadNames, MappedTable table, TableChecksums checksums)
       throws SQLException {
     boolean rebuildsIndexes =
         settings.createsTables()
@@ -139,9 +141,7 @@ final class StagedLoads {
     }
     copyRows(connection, loadNames, table);
     for (String name : loadNames) {
-      new TableChecksums(settings, table)
-          .addRows(Sql.of("({}) t", selectRows(name, table)))
-          .execute(connection);
+      checksums.addRows(Sql.of("({}) t", selectRows(name, table))).execute(connection);
     }
     if (rebuildsIndexes) {
       OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());

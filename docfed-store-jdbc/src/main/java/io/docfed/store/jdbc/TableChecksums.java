@@ -26,6 +26,10 @@ import org.slf4j.LoggerFactory;
  * <p>A side table holds the sum of each table's row hashes, which every write adjusts, and the
  * table's {@link Layout}. After a change of the layout that can affect rows, a scan must give the
  * same sum.
+ *
+ * <p>An edit that adds a column can be withdrawn, and the column dropped. So a <i>fallback</i> sum
+ * covers only the earlier fields. Its row has the complement of the fragment's index, and {@link
+ * UnmappedTables} deletes it once no edit is pending.
  */
 final class TableChecksums {
   private static final Logger LOG = LoggerFactory.getLogger(TableChecksums.class);
@@ -130,12 +134,19 @@ final class TableChecksums {
   private final MappedTable table;
   private final Remapping remapping;
   private final String sideTable;
-
-  TableChecksums(PostgresSettings settings, MappedTable table) {
-    this(settings, table, Remapping.NONE);
-  }
+  private final @Nullable ChecksumSignature fallbackSignature;
 
   TableChecksums(PostgresSettings settings, MappedTable table, Remapping remapping) {
+    this(settings, table, remapping, null);
+  }
+
+  /** A write needs the result of {@link #readFallbackSignature} as fallbackSignature. */
+  TableChecksums(
+      PostgresSettings settings,
+      MappedTable table,
+      Remapping remapping,
+      @Nullable ChecksumSignature fallbackSignature) {
+    this.fallbackSignature = fallbackSignature;
     this.remapping = remapping;
     this.settings = settings;
     this.table = table;
@@ -169,6 +180,16 @@ final class TableChecksums {
   }
 
   private Sql adjustChecksum(String operator, Sql rows) {
+    if (fallbackSignature != null) {
+      return Sql.of(
+          "UPDATE {} SET checksum = checksum {} CASE WHEN fragment >= 0 THEN ({}) ELSE ({}) END WHERE fragment IN ({}, {})",
+          sideTable,
+          operator,
+          sumHashes(rows),
+          sumHashes(rows, fallbackSignature.listValues(table, false)),
+          getFragmentIndex(),
+          getFallbackIndex());
+    }
     return Sql.of(
         "UPDATE {} SET checksum = checksum {} ({}) WHERE fragment = {}",
         sideTable,
@@ -250,9 +271,8 @@ final class TableChecksums {
                 ? entry.layout()
                 : entry.layout().withdrawColumns(withdrawnNames, layout))) {
       LOG.info("Verifying the rows of table {}", table.getSqlName());
-      if (!sumHashes(selectAllRows(), entry.signature().listValues(table, readsEarlierColumns))
-          .queryStrings(connection)
-          .contains(entry.checksum())) {
+      if (!matchesRows(connection, entry, readsEarlierColumns)
+          && !matchesFallback(connection, entry, readsEarlierColumns)) {
         throw Database.createUnreachable(
             settings,
             "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database%s"
@@ -275,16 +295,74 @@ final class TableChecksums {
       }
       LOG.info("Computing the checksum of table {}", table.getSqlName());
       checksum = sumHashes(selectAllRows()).queryStrings(connection).getFirst();
+      replaceFallback(connection, entry, layout);
     }
+    writeEntry(connection, getFragmentIndex(), new Entry(layout, signature, checksum));
+  }
 
+  private boolean matchesRows(Connection connection, Entry entry, boolean readsEarlierColumns)
+      throws SQLException {
+    return sumHashes(selectAllRows(), entry.signature().listValues(table, readsEarlierColumns))
+        .queryStrings(connection)
+        .contains(entry.checksum());
+  }
+
+  /**
+   * Returns whether a withdrawn column of entry is gone, and the fallback sum verifies all fields
+   * of entry that are still mapped.
+   */
+  private boolean matchesFallback(Connection connection, Entry entry, boolean readsEarlierColumns)
+      throws SQLException {
+    Entry fallback = readEntry(connection, getFallbackIndex());
+    return fallback != null
+        && !table
+            .getCatalog()
+            .columns()
+            .keySet()
+            .containsAll(entry.signature().listWithdrawnColumns(table))
+        && fallback
+            .signature()
+            .fieldIndexes()
+            .containsAll(
+                entry.signature().retainFieldsOf(ChecksumSignature.of(table)).fieldIndexes())
+        && matchesRows(connection, fallback, readsEarlierColumns);
+  }
+
+  /** Sums the fields that precede all pending edits, unless the table maps no others. */
+  private void replaceFallback(Connection connection, @Nullable Entry replaced, Layout layout)
+      throws SQLException {
+    ChecksumSignature earlier = readFallbackSignature(connection);
+    Sql.of("DELETE FROM {} WHERE fragment = {}", sideTable, getFallbackIndex()).execute(connection);
+    if (replaced == null) {
+      return;
+    }
+    ChecksumSignature current = ChecksumSignature.of(table);
+    ChecksumSignature fallback =
+        current.retainFieldsOf(earlier == null ? replaced.signature() : earlier);
+    if (!fallback.fieldIndexes().isEmpty() && !fallback.equals(current)) {
+      String checksum =
+          sumHashes(selectAllRows(), fallback.listValues(table, false))
+              .queryStrings(connection)
+              .getFirst();
+      writeEntry(connection, getFallbackIndex(), new Entry(layout, fallback, checksum));
+    }
+  }
+
+  @Nullable ChecksumSignature readFallbackSignature(Connection connection) throws SQLException {
+    Entry fallback = readEntry(connection, getFallbackIndex());
+    return fallback == null ? null : fallback.signature();
+  }
+
+  private void writeEntry(Connection connection, int index, Entry entry) throws SQLException {
+    Layout layout = entry.layout();
     Sql.of(
             "DELETE FROM {} WHERE fragment = {}; INSERT INTO {} VALUES ({}, {}, {}, {})",
             sideTable,
-            getFragmentIndex(),
+            index,
             sideTable,
-            getFragmentIndex(),
-            Sql.bind(signature.format(), "text"),
-            Sql.bind(checksum, "numeric"),
+            index,
+            Sql.bind(entry.signature().format(), "text"),
+            Sql.bind(entry.checksum(), "numeric"),
             Sql.join(
                 ", ",
                 Stream.of(
@@ -338,6 +416,10 @@ final class TableChecksums {
 
   /** Returns null if the fragment has no sum yet, or that of a table that is replaced by force. */
   private @Nullable Entry readEntry(Connection connection) throws SQLException {
+    return readEntry(connection, getFragmentIndex());
+  }
+
+  private @Nullable Entry readEntry(Connection connection, int index) throws SQLException {
     if (remapping.forcesTable(table.getMapping())) {
       return null;
     }
@@ -346,7 +428,7 @@ final class TableChecksums {
         Sql.of(
                 "SELECT relation_ids, columns, files, column_versions, signature, checksum FROM {} WHERE fragment = {}",
                 sideTable,
-                getFragmentIndex())
+                index)
             .queryRows(
                 connection,
                 row ->
@@ -355,6 +437,10 @@ final class TableChecksums {
                         ChecksumSignature.parse(row.getString(5)).withFieldsOf(earlierMapping),
                         row.getString(6)));
     return entries.isEmpty() ? null : entries.getFirst();
+  }
+
+  private int getFallbackIndex() {
+    return ~getFragmentIndex();
   }
 
   private int getFragmentIndex() {

@@ -139,6 +139,46 @@ class AppendedFieldTest extends ManagedFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verifiesARewrittenTableWithoutTheColumnOfAWithdrawnField(boolean isCorrected) {
+    source.execute("ALTER TABLE orders ADD remark text DEFAULT 'other'");
+    source.openManaged("", directory).close();
+    TestSource wider = appendField("memo", "VARCHAR");
+    if (isCorrected) {
+      wider.openManaged("mapping: {orders: {fields: {memo: remark}}}", directory).close();
+    }
+    try (Store store = wider.openManaged("", directory)) {
+      store.write(createWrite(5, updateFirstOrder(Row.of(1L, "N", 150L), Row.of(5L, "N", 250L))));
+    }
+    try (Store store = wider.openManaged("", directory)) {
+      store.write(createWrite(6, createOrder(2, "N", 10), createOrder(3, "N", 20)));
+      stageAndCheck(store, "replayed", createImport(4, "N", 30));
+      store.write(new StoreWrite(7, List.of(), "replayed", Map.of(), List.of(), true));
+    }
+    source.execute("ALTER TABLE orders DROP memo, ALTER total TYPE numeric USING total * 2");
+    assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+    source.execute("ALTER TABLE orders ALTER total TYPE numeric USING total / 2");
+    try (Store store = source.openManaged("", directory)) {
+      assertThat(source.readValues(store, "total")).containsExactly("2.50", "0.10", "0.20", "0.30");
+    }
+  }
+
+  @Test
+  void refusesARewrittenTableWithoutTheColumnOfAFieldInEffect() {
+    source.openManaged("", directory).close();
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      store.releaseUnmappedTables();
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+    }
+    source.execute("VACUUM FULL orders");
+    wider.openManaged("", directory).close();
+    source.execute("ALTER TABLE orders DROP memo");
+    source.execute("VACUUM FULL orders");
+    assertFails(() -> source.openManaged("", directory), ErrorCode.SOURCE_UNREACHABLE, "differ");
+  }
+
   @Test
   void opensAfterTheColumnOfAnAppendedFieldIsCorrected() {
     source.execute("ALTER TABLE orders ADD remark text DEFAULT 'other'");
