@@ -180,6 +180,55 @@ class RemappedDatabaseTest {
       }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upgradeRefusesACopyThatLacksVisibleItems(boolean hasAppendedField) throws Exception {
+      server.execute("postgres", "CREATE DATABASE root TEMPLATE shop");
+      server.execute(
+          "shop",
+          """
+          CREATE TABLE items (id bigint, number int, note text, PRIMARY KEY (id, number));
+          INSERT INTO items VALUES (1, 1, 'a'), (2, 1, NULL);
+          DELETE FROM orders WHERE id = 2""");
+      original.withObject("/fields").put("other", "VARCHAR?");
+      original.withObject("/collections/items").put("number", "INTEGER");
+      original.withObject("/sources").set("root", original.at("/sources/shop").deepCopy());
+      original
+          .withObject("/sources/root/store")
+          .set("options", YAML.valueToTree(server.getStoreOptions("root")));
+      original.withObject("/sources/shop").put("view", "SELECT id, other, items FROM orders");
+      try (LocalFederation federation = LocalFederation.start(original, List.of(), 1)) {
+        commitAmendment(federation, 1, "{set: {other: new}}");
+        assertThat(
+                federation
+                    .getClient(0)
+                    .sendQuery("SELECT other FROM orders WHERE id = 1")
+                    .getColumn("other"))
+            .containsExactly("new");
+        revertToEarlierRelease(federation);
+        server.execute("shop", "SET docfed.writer = on; DELETE FROM docfed.checksums");
+        server.execute("postgres", "CREATE DATABASE dump TEMPLATE shop");
+        server.execute("postgres", "CREATE DATABASE intact TEMPLATE shop");
+        server.execute("dump", "SET docfed.writer = on; DELETE FROM items WHERE id = 2");
+        ObjectNode upgraded = original.deepCopy();
+        if (hasAppendedField) {
+          upgraded.withObject("/collections/items").put("note", "VARCHAR?");
+          registerViews(federation, upgraded);
+        }
+        federation.restartNodes(upgraded, NODE, "mediator-1");
+
+        ObjectNode store = upgraded.withObject("/sources/shop/store");
+        federation.eraseNode(NODE);
+        store.set("options", YAML.valueToTree(server.getStoreOptions("dump")));
+        federation.startNode(NODE, upgraded);
+        waitForStatus(federation, "lacks the values");
+
+        federation.eraseNode(NODE);
+        store.set("options", YAML.valueToTree(server.getStoreOptions("intact")));
+        federation.restartNodes(upgraded, NODE);
+      }
+    }
+
     @Test
     void upgradeToleratesAnUnreadableValueOfAnEarlierAppendedField() throws Exception {
       try (LocalFederation federation = startWithAmendments()) {

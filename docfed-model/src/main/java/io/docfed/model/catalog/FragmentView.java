@@ -2,6 +2,7 @@ package io.docfed.model.catalog;
 
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import java.util.List;
@@ -26,5 +27,10 @@ public record FragmentView(Fragment fragment, List<Field> fields, List<FieldFilt
   /** Returns whether the view selects the row, and has a field for each of its non-null values. */
   public boolean coversRow(Row row) {
     return selects(row) && row.project(fields).equals(row);
+  }
+
+  /** Returns whether each document that has items at the source has a row of this view. */
+  public boolean listsAllDocuments() {
+    return fragment.isHeader() && (fields.contains(Schema.VERSION_FIELD) || !selection.isEmpty());
   }
 }

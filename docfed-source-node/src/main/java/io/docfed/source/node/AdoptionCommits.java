@@ -13,10 +13,13 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.ValueChecksum.Scope;
+import io.docfed.source.store.ReadOptions;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
@@ -251,11 +254,14 @@ final class AdoptionCommits {
     SourceViews registered = ViewRegistry.findViews(schema, shard.source(), metadata);
     List<List<Field>> earlierFields =
         listEarlierViews(metadata).stream().map(AdoptionCommits::listFields).toList();
+    List<Field> keyFields =
+        registered == null ? List.of() : listKeysIfHeadersAreAbsent(registered, deadline);
     List<Field> fields =
         listFields(registered == null ? List.of() : registered.views()).stream()
             .filter(
                 field ->
                     hasReplacedRows
+                        || keyFields.contains(field)
                         || earlierFields.stream().anyMatch(earlier -> !earlier.contains(field)))
             .toList();
     if (registered != null && !fields.isEmpty()) {
@@ -274,6 +280,26 @@ final class AdoptionCommits {
       }
     }
     markUpgraded(deadline);
+  }
+
+  /**
+   * Returns the collections' key fields if the store has items that are visible without a row in
+   * its part of the header. The backups of earlier releases omit those items.
+   */
+  private List<Field> listKeysIfHeadersAreAbsent(SourceViews views, Deadline deadline) {
+    FragmentView first = views.views().getFirst();
+    if (views.views().size() == 1 || !first.fragment().isHeader() || first.listsAllDocuments()) {
+      return List.of();
+    }
+    ReadOptions options = ReadOptions.createLatest(deadline);
+    boolean hasAllHeaders =
+        storage.call(
+            data ->
+                data.store.count(Selection.of(), options)
+                    == data.store.count(Selection.of(Atom.of(first.fragment())), options));
+    return hasAllHeaders
+        ? List.of()
+        : views.views().stream().skip(1).map(view -> view.fragment().getKeyField()).toList();
   }
 
   /** A change that was prepared earlier must not commit during a scan. */
@@ -381,7 +407,8 @@ final class AdoptionCommits {
 
   /**
    * Excludes the rows that were selected after {@code views}. The upgrade's import also excludes
-   * the rows without a header, which the backups and copies of earlier releases omit.
+   * the rows without a header, which the backups and copies of earlier releases omit, unless they
+   * may be visible.
    */
   private Scope createScope(String importId, @Nullable SourceViews views) {
     SourceViews current = SourceViews.of(shard.source());
@@ -391,7 +418,9 @@ final class AdoptionCommits {
             && !new Widening(views, current).listAffectedFields().isEmpty();
     return new Scope(
         isWidened ? Objects.requireNonNull(views).views() : List.of(),
-        importId.equals(formatImportId(shard, UPGRADE_NAME)));
+        importId.equals(formatImportId(shard, UPGRADE_NAME))
+            && views != null
+            && views.views().getFirst().listsAllDocuments());
   }
 
   @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.

@@ -154,9 +154,7 @@ public final class MappedTable {
    * header part that is neither the root nor a partition, and still have items there.
    */
   public boolean listsAllDocuments() {
-    return isHeader()
-        && (mapping.view().fields().contains(Schema.VERSION_FIELD)
-            || !mapping.view().selection().isEmpty());
+    return mapping.view().listsAllDocuments();
   }
 
   /** Returns whether {@link #getRelation} is a whole table, which TABLESAMPLE needs. */
