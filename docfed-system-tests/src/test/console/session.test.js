@@ -31,8 +31,12 @@ testInBrowser("OpenID Connect signs in with PKCE, and returns to the draft after
     expiresIn: -3600,
     scopesOrTransform: (_, payload) => Object.assign(payload, CLAIMS),
   });
+  // The editor's delayed lookup of the status must not get the 401 before the preview does.
+  await page.route("**/v1/query", (route) => route.abort());
   await page.evaluate((token) => sessionStorage.setItem("docfed.token", token), expiredToken);
   await clickButton(page, "Preview");
+  await getButton(page, PROVIDER_BUTTON).waitFor();
+  await page.unrouteAll();
   await clickButton(page, PROVIDER_BUTTON);
   await previewAndCommit(page);
   await waitForText(getCard(page, "History"), "Update by olga");
