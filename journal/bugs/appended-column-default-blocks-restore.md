@@ -8,8 +8,12 @@
 
 **Cause.** `RowUpsert` and `CopyLoad` omit the columns that a logged row predates, so a replay takes the current default, not that of the first insert.
 
-**Open.** One fix was tried: before a replay, read the log ahead for adoption commits with checksum 0, and up to each insert NULL into the nullable columns of its fields. The script and a new system test passed with it. It was left out because the existing system tests could not be run in time.
+**Fix.** Before a replay, `EmptyFields` reads the log ahead for adoption commits with checksum 0, which says that their fields were NULL in every row. Up to such a commit, the store inserts NULL into those columns. Existing rows are not changed, and the checksum is still compared. A `NOT NULL` column keeps its default, because its table may have been empty at the edit. MongoDB and the embedded store have no defaults.
 
 **Rejected without a trial.** Always writing NULL brings back [replayed-import-erases-default](replayed-import-erases-default.md). Clearing the columns at the adoption commit could erase the owner's values after a later remapping.
 
-**Test.** The script of this name, as an expected failure.
+**Limit.** The fields of one edit share a checksum. If any had values, the replay takes the defaults for all, and the manual asks for a new backup. So it does for edits before a forced adoption or mapping.
+
+**Test.** `AppendedDefaultTest`, which failed before the fix, and `AppendedFieldTest.insertThatPrecedesAnEmptyFieldWritesNullIfAllowed`.
+
+**Cost.** A recovering node of an external database with an appended field reads its missing commits twice. The time was not measured. No format changes.

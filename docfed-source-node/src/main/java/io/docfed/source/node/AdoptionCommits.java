@@ -373,12 +373,28 @@ final class AdoptionCommits {
     return manifest.readSignedVarLong() != 0 && !isWithdrawn(commit, deadline);
   }
 
-  /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
-  boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
+  /** Returns the fields that the commit has recorded as NULL in every row. */
+  List<Field> listEmptyFields(Commit.Import commit, Deadline deadline) {
     ByteReader manifest =
         new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
-    List<Field> fields = new ArrayList<>();
     int fieldCount = manifest.readVarInt();
+    List<Field> fields = readFields(manifest, fieldCount);
+    long checksum = manifest.readSignedVarLong();
+    if (manifest.getRemaining() > 0) {
+      var _ = manifest.readByteArray();
+    }
+    boolean isWidening = manifest.getRemaining() > 0;
+    return checksum != 0
+            || isWidening
+            || fields.size() < fieldCount
+            || isWithdrawn(commit, deadline)
+        ? List.of()
+        : fields;
+  }
+
+  /** Omits the fields that the source's views lack. */
+  private List<Field> readFields(ByteReader manifest, int fieldCount) {
+    List<Field> fields = new ArrayList<>();
     for (int i = 0; i < fieldCount; i++) {
       int fragmentIndex = manifest.readVarInt();
       int fieldIndex = manifest.readVarInt();
@@ -386,6 +402,15 @@ final class AdoptionCommits {
           .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
           .forEach(fields::add);
     }
+    return fields;
+  }
+
+  /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
+  boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    int fieldCount = manifest.readVarInt();
+    List<Field> fields = readFields(manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
     // An edit can be withdrawn until every shard has recorded it.
     if (fields.size() < fieldCount) {

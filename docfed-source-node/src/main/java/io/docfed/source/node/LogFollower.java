@@ -50,6 +50,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private final PartitionGate partitionGate;
   private final Adoption adoption;
   private final AdoptionCommits adoptionCommits;
+  private final EmptyFields emptyFields;
   private final AdoptionPoll adoptionPoll;
   private final AdoptedVersions adoptedVersions;
   private final ReplicaComparison replicaComparison;
@@ -95,6 +96,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
     adoptionCommits =
         new AdoptionCommits(storage.getSchema(), shard, log, state, storage, adoptionPoll);
+    emptyFields = new EmptyFields(shard, log, adoptionCommits);
     adoption =
         new Adoption(
             shard, adoptionPoll.isOnlyReplica(), log, state, storage, adoptionCommits, lifetime);
@@ -124,6 +126,7 @@ final class LogFollower implements Runnable, AutoCloseable {
   private void reopenStore() {
     needsReopen = true;
     mayLackReservations = true;
+    emptyFields.discardScan();
     storage.reopen();
     needsReopen = false;
     if (!shard.source().readOnly()) {
@@ -212,6 +215,9 @@ final class LogFollower implements Runnable, AutoCloseable {
     if (unloggedImport != 0) {
       copyReplica(unloggedImport, "imported or adopted by commit " + unloggedImport);
       return;
+    }
+    if (!state.isReady()) {
+      emptyFields.scanLogOnce(page, adoption.getChangedSnapshot(), lifetime);
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
       String refusal = refusedCommits.findRefusal(pending.getFirst(), position, lifetime);
@@ -447,6 +453,12 @@ final class LogFollower implements Runnable, AutoCloseable {
   }
 
   private int writePrefix(List<Commit> commits) {
+    if (!emptyFields.isEmpty()) {
+      storage.run(
+          data ->
+              data.store.setEmptyFields(
+                  emptyFields.listFieldsAfter(commits.getFirst().getNumber())));
+    }
     return switch (commits.getFirst()) {
       case Commit.Amendment amendment when adoption.precedesForcedAdoption(amendment) -> {
         storage.run(data -> adoption.replayAmendment(data, amendment));

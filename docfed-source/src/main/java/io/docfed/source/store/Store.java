@@ -5,6 +5,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
@@ -13,6 +14,7 @@ import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -77,6 +79,12 @@ public interface Store extends AutoCloseable {
   default boolean hasWholeDocumentWrites() {
     return false;
   }
+
+  /**
+   * Sets the appended fields that get NULL instead of their column's default when a later write or
+   * load inserts a row that predates them.
+   */
+  default void setEmptyFields(Set<Field> fields) {}
 
   /** Makes all earlier writes durable. May overlap a write, which it should not delay. */
   void sync();

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.store.jdbc.table.MappedColumn;
@@ -44,7 +45,7 @@ final class ChangeStatements {
    * Returns the statements in an order that foreign keys from items to their header allow, and then
    * their {@link WriteChecks}. Throws INVALID_REQUEST for a value that a column would change.
    */
-  List<Sql> listStatements(DocumentChange change) {
+  List<Sql> listStatements(DocumentChange change, Set<Field> emptyFields) {
     List<Sql> deletes = new ArrayList<>();
     List<Sql> upserts = new ArrayList<>();
     List<Sql> checks = new ArrayList<>();
@@ -59,10 +60,7 @@ final class ChangeStatements {
         if (after == null) {
           deletedRows.add(table.formatKey(change.id(), Objects.requireNonNull(row.before())));
         } else {
-          long columnCount =
-              table.listColumns().stream()
-                  .filter(column -> after.hasField(column.getMapping().getField()))
-                  .count();
+          long columnCount = table.countWrittenColumns(after, emptyFields);
           writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
           if (table.isHeader() && after.get(Schema.VERSION_FIELD) instanceof Long version) {
             upserts.add(setVersion(change.id(), version));

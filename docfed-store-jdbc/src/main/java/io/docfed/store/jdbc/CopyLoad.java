@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -38,6 +40,7 @@ final class CopyLoad implements BulkLoad {
   private final StagedLoads loads;
   private final List<MappedTable> tables;
   private final String importId;
+  private final Set<Field> emptyFields;
   private final String name = "load_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final StringBuilder idBuffer = new StringBuilder();
   private final Map<RowTarget, StringBuilder> rowBuffers = new LinkedHashMap<>();
@@ -56,7 +59,12 @@ final class CopyLoad implements BulkLoad {
   }
 
   CopyLoad(
-      PostgresSettings settings, Database database, List<MappedTable> tables, String importId) {
+      PostgresSettings settings,
+      Database database,
+      List<MappedTable> tables,
+      String importId,
+      Set<Field> emptyFields) {
+    this.emptyFields = emptyFields;
     this.settings = settings;
     this.database = database;
     this.tables = tables;
@@ -79,7 +87,7 @@ final class CopyLoad implements BulkLoad {
             codesByColumn.put(columns.get(index), literal);
           }
         }
-        int columnCount = countWrittenColumns(columns, row);
+        int columnCount = countWrittenColumns(table, row);
         appendLine(
             rowBuffers.computeIfAbsent(new RowTarget(i, columnCount), _ -> new StringBuilder()),
             literals.subList(0, columnCount));
@@ -92,14 +100,11 @@ final class CopyLoad implements BulkLoad {
             Objects.toString(version, "0")));
   }
 
-  /**
-   * A replayed import takes the defaults of the columns that were mapped after it, as it first did.
-   */
-  private int countWrittenColumns(List<MappedColumn> columns, Row row) {
+  /** A copy has final values, so it takes no default. */
+  private int countWrittenColumns(MappedTable table, Row row) {
     return importId.startsWith(BulkLoad.COPY_ID_PREFIX)
-        ? columns.size()
-        : (int)
-            columns.stream().filter(column -> row.hasField(column.getMapping().getField())).count();
+        ? table.listColumns().size()
+        : table.countWrittenColumns(row, emptyFields);
   }
 
   /** Appends CSV, in which only an empty value without quotes is NULL. */

@@ -32,6 +32,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -64,6 +65,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
 
   private final ManagedTables tables;
 
+  private volatile Set<Field> emptyFields = Set.of();
   private volatile long position;
   private volatile long importPosition;
   private volatile long checkNanos = System.nanoTime();
@@ -333,7 +335,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
   }
 
   private List<Sql> listStatements(DocumentChange change) {
-    return new ChangeStatements(settings, tables.list()).listStatements(change);
+    return new ChangeStatements(settings, tables.list()).listStatements(change, emptyFields);
   }
 
   private List<Sql> listChecksumUpdates(
@@ -582,7 +584,12 @@ final class ManagedStore extends PostgresStore implements ConcurrentTrialStore {
 
   @Override
   public BulkLoad beginLoad(String importId) {
-    return new CopyLoad(settings, database, tables.list(), importId);
+    return new CopyLoad(settings, database, tables.list(), importId, emptyFields);
+  }
+
+  @Override
+  public void setEmptyFields(Set<Field> fields) {
+    emptyFields = fields;
   }
 
   @Override

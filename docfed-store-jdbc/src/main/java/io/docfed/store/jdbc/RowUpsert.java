@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one document's rows of one table. An existing row gets only the values that its change
- * sets, and a new one takes the defaults of the columns that were mapped after the change.
+ * sets, and a new one takes the defaults of the columns beyond {@link
+ * MappedTable#countWrittenColumns}.
  */
 final class RowUpsert {
   private final MappedTable table;
@@ -28,7 +29,7 @@ final class RowUpsert {
   /** The relation {@code r}. Its last column has a digit for each other one: 1 if it is set. */
   private final Sql relation;
 
-  /** The columns are a prefix of the table's, whose fields all the rows have. */
+  /** The columns are a prefix of the table's. A new row gets NULL in those that it predates. */
   RowUpsert(
       MappedTable table,
       WriteChecks checks,

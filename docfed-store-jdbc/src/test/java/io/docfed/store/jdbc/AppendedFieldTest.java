@@ -15,6 +15,7 @@ import io.docfed.store.jdbc.table.Sql;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,24 @@ class AppendedFieldTest extends ManagedFixture {
       stageAndCheck(store, "replayed", createImport(2, "N", 10));
       store.write(new StoreWrite(5, List.of(), "replayed", Map.of(), List.of(), true));
       assertThat(wider.readValues(store, "memo")).containsExactly("kept", "new");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP NOT NULL, null", "SET NOT NULL, new"})
+  void insertThatPrecedesAnEmptyFieldWritesNullIfAllowed(String alteration, String expected) {
+    source.execute("ALTER TABLE orders ALTER memo " + alteration);
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      store.setEmptyFields(Set.of(wider.schema.getHeader().fields().getLast()));
+      store.write(
+          createWrite(
+              5,
+              updateFirstOrder(Row.of(1L, "N", 150L), Row.of(5L, "N", 250L)),
+              createOrder(2, "N", 10)));
+      stageAndCheck(store, "replayed", createImport(3, "N", 10));
+      store.write(new StoreWrite(6, List.of(), "replayed", Map.of(), List.of(), true));
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept", expected, expected);
     }
   }
 

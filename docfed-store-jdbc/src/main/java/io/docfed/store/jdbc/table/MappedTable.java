@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,22 @@ public final class MappedTable {
   /** Returns the columns that identify a row. */
   public List<MappedColumn> listKeyColumns() {
     return listColumns().subList(0, isHeader() ? 1 : 2);
+  }
+
+  /**
+   * Returns how many leading columns an insert of the row names. The columns that the row predates
+   * take their defaults, except the nullable ones of emptyFields that directly follow its values.
+   */
+  public int countWrittenColumns(Row row, Set<Field> emptyFields) {
+    List<MappedColumn> all = listColumns();
+    int count =
+        (int) all.stream().filter(column -> row.hasField(column.getMapping().getField())).count();
+    while (count < all.size()
+        && !all.get(count).column.isDeclaredNotNull()
+        && emptyFields.contains(all.get(count).getMapping().getField())) {
+      count++;
+    }
+    return count;
   }
 
   public static String joinNames(List<MappedColumn> columns) {
