@@ -10,6 +10,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.systemtests.fixture.CommitPause;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
@@ -131,6 +132,29 @@ class UpgradedReplicaTest {
     assertThat(queryItemNumbers()).containsExactly("1", "7");
     federation.startNode(COPY_NODE, createConfig("copy"));
     waitForRefusal(COPY_NODE, "did not begin with the rows");
+  }
+
+  @Test
+  void doesNotWaitForAReplicaThatNeedsACopyOfAnImport() throws Exception {
+    replaceDatabase(COPY_NODE, "dump");
+    federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
+    waitForReadiness(COPY_NODE, ClusterConnection.Readiness::isReady);
+    // This waits until the mediator reaches both replicas.
+    createOrder();
+    CommitPause.omitNextImportManifests();
+    federation
+        .getClusterFile()
+        .importDocuments(List.of(YAML.readTree("{id: 2, total: 2, items: [{number: 2}]}")));
+    assertThat(queryItemNumbers()).containsExactly("1", "2", "7");
+    federation.stopSource("shop");
+    server.execute(
+        "original",
+        "SET docfed.writer = on; DELETE FROM docfed.journal WHERE key = 'verified-position'");
+
+    replaceDatabase(COPY_NODE, "backup");
+    waitForRefusal(COPY_NODE, "lacks the documents imported");
+    federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
+    assertThat(queryItemNumbers()).containsExactly("1", "2", "7");
   }
 
   private ObjectNode createConfig(String database) throws Exception {

@@ -301,6 +301,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     if (tryForceAdoption()) {
       return;
     }
+    replicaComparison.setMissingCommit(commit.getNumber());
     if (AdoptionCommits.isAdoption(commit)) {
       enterRecovery(adoption.describeMissingValues(commit.getNumber()));
       pause(COPY_RETRY_MILLIS);

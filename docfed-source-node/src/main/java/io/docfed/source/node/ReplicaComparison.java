@@ -86,6 +86,7 @@ final class ReplicaComparison {
   private final AdoptionPoll poll;
   private final List<Integer> collectionIndexes;
   private volatile Adoption.@Nullable Result adoptionResult;
+  private volatile long missingCommit;
   private @Nullable Scan lastScan;
   private @Nullable Difference difference;
 
@@ -119,6 +120,14 @@ final class ReplicaComparison {
 
   void setAdoptionResult(Adoption.Result adoptionResult) {
     this.adoptionResult = adoptionResult;
+  }
+
+  /**
+   * Excludes the store from comparisons until it has applied commitNumber, whose rows it lacks. It
+   * can copy them only from a ready replica, so no replica may wait for its count.
+   */
+  void setMissingCommit(long commitNumber) {
+    missingCommit = commitNumber;
   }
 
   /**
@@ -201,6 +210,7 @@ final class ReplicaComparison {
     return storage.call(
         data -> {
           if ((result != null && result != Adoption.Result.ACCEPTED)
+              || data.versions.getPosition() < missingCommit
               || (data.versions.getPosition() == 0 && !data.hasDocuments(deadline))) {
             return new byte[0];
           }

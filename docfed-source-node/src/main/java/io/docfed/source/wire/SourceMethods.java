@@ -89,7 +89,7 @@ public final class SourceMethods {
   /**
    * Request: a snapshot, the shard's last commit in it, and the fragment indexes of collections.
    * Response: whether the store is verified against the other replicas, and its item count. It is
-   * empty if the database is empty, or is not the adopted one.
+   * empty if the database is empty, lacks an import's rows, or is not the adopted one.
    */
   public static final int COUNT_ITEMS = 154;
 
