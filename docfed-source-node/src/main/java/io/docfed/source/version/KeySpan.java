@@ -1,7 +1,9 @@
 package io.docfed.source.version;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Values;
 import java.util.HashMap;
@@ -13,20 +15,36 @@ import org.jspecify.annotations.Nullable;
 record KeySpan(int fragmentIndex, Object minKey, Object maxKey) {
   private static final int MIN_SUMMARIZED_ROW_COUNT = 64;
   private static final int MIN_SUMMARIZED_ITEM_BYTES = 4 << 10;
+  private static final int SPAN_BYTES = 32;
+  private static final int MIN_ITEM_TO_SPAN_RATIO = 256;
 
-  /** Returns one span for each fragment of the rows, or null if the items are few and small. */
+  /**
+   * Returns null if the items are few and small. Otherwise returns one span for each fragment, or
+   * for each row if those spans, which stay on the heap, are much smaller than the items.
+   */
   static @Nullable List<KeySpan> summarize(List<RowChange> rows) {
-    if (rows.size() < MIN_SUMMARIZED_ROW_COUNT
-        && estimateItemBytes(rows) < MIN_SUMMARIZED_ITEM_BYTES) {
+    long itemBytes = estimateItemBytes(rows);
+    if (rows.size() < MIN_SUMMARIZED_ROW_COUNT && itemBytes < MIN_SUMMARIZED_ITEM_BYTES) {
       return null;
     }
+    List<KeySpan> spans = Lists.transform(rows, KeySpan::createRowSpan);
+    long spanBytes =
+        spans.stream().mapToLong(span -> SPAN_BYTES + SqlValues.estimateBytes(span.minKey)).sum();
+    return spanBytes * MIN_ITEM_TO_SPAN_RATIO <= itemBytes
+        ? List.copyOf(spans)
+        : mergeByFragment(spans);
+  }
+
+  /** Returns one span for each fragment. */
+  static List<KeySpan> mergeByFragment(List<KeySpan> spans) {
     Map<Integer, KeySpan> spansByFragmentIndex = new HashMap<>();
-    for (RowChange row : rows) {
-      Object key = PatchedRows.getKey(row);
-      spansByFragmentIndex.merge(
-          row.fragmentIndex(), new KeySpan(row.fragmentIndex(), key, key), KeySpan::mergeSpan);
-    }
+    spans.forEach(span -> spansByFragmentIndex.merge(span.fragmentIndex, span, KeySpan::mergeSpan));
     return List.copyOf(spansByFragmentIndex.values());
+  }
+
+  private static KeySpan createRowSpan(RowChange row) {
+    Object key = PatchedRows.getKey(row);
+    return new KeySpan(row.fragmentIndex(), key, key);
   }
 
   private static long estimateItemBytes(List<RowChange> rows) {

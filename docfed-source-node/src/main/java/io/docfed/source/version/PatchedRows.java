@@ -185,13 +185,15 @@ final class PatchedRows extends AbstractIterator<Row> {
       revisions.add(new IndexedRevision(revisions.size(), revision, null));
       return;
     }
-    for (KeySpan span : revision.keySpans) {
-      if (span.fragmentIndex() == projection.getFragment().index()
-          && !isBeforeWindow(span.maxKey())
-          && !isAfterWindow(span.minKey())) {
-        revisions.add(new IndexedRevision(revisions.size(), revision, span.minKey()));
-      }
-    }
+    revision.keySpans.stream()
+        .filter(
+            span ->
+                span.fragmentIndex() == projection.getFragment().index()
+                    && !isBeforeWindow(span.maxKey())
+                    && !isAfterWindow(span.minKey()))
+        .map(KeySpan::minKey)
+        .min(Values::compare)
+        .ifPresent(key -> revisions.add(new IndexedRevision(revisions.size(), revision, key)));
   }
 
   /**

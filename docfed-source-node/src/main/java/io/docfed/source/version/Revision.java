@@ -14,7 +14,7 @@ final class Revision {
   /** The import that had added the changed document, or 0 if all snapshots include it. */
   final long importPosition;
 
-  /** One for each changed fragment, or null if any row may have changed. */
+  /** Together they cover each changed row. Null if any row may have changed. */
   final @Nullable List<KeySpan> keySpans;
 
   final int encodedSize;

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Supplier;
@@ -317,8 +318,10 @@ public final class VersionedStore {
     deletes.write(output);
     writeJournal(new JournalUpdate(Map.of(key, output.toByteArray()), List.of()));
     // The journal's record of a staged image holds at most one span.
-    List<KeySpan> spans = KeySpan.summarize(deletes.rows());
-    return new StagedImage(key, spans != null && spans.size() == 1 ? spans.getFirst() : null);
+    List<KeySpan> spans =
+        KeySpan.mergeByFragment(
+            Objects.requireNonNullElse(KeySpan.summarize(deletes.rows()), List.of()));
+    return new StagedImage(key, spans.size() == 1 ? spans.getFirst() : null);
   }
 
   /**

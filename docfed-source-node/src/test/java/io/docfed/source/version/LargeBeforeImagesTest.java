@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +87,32 @@ class LargeBeforeImagesTest {
             Deadline.createUnlimited());
     assertThat(result.readRows(0, 0, ALL_ITEMS)).containsExactly(modelItems.get(300L));
     assertThat(partReadCount).hasValueLessThan(parts.size() / 8);
+  }
+
+  @Test
+  void windowDecodesOnlyTheScatteredDeletesThatHaveAKeyInIt() {
+    String text = "x".repeat(50_000);
+    LongStream.range(0, 600).forEach(key -> modelItems.put(key, Row.of(key, text, key)));
+    importModel();
+    for (long key = 0; key < 300; key++) {
+      List<RowChange> deletes =
+          List.of(
+              new RowChange(1, modelItems.get(key + 300), null),
+              new RowChange(1, modelItems.get(key), null));
+      versions.apply(key + 2, List.of(new DocumentChange(ID, deletes)));
+    }
+    // A reopened store reads the changes from the journal.
+    versions = new VersionedStore(SOURCE, store, true);
+    AtomicInteger revisionReadCount = new AtomicInteger();
+    store.journalScanHook = revisionReadCount::incrementAndGet;
+
+    FetchResult result =
+        versions.execute(
+            new Subquery.Fetch(IdList.of(ID), List.of(ALL_ITEMS), null, 1),
+            1,
+            Deadline.createUnlimited());
+    assertThat(result.getTotalCount(0, 0)).isEqualTo(600);
+    assertThat(revisionReadCount).hasValueBetween(1, 2 * modelItems.size());
   }
 
   @ParameterizedTest
