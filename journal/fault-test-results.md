@@ -206,3 +206,12 @@ A model tester who wrote none of the code recorded clients' requests on one load
 No write was lost, and no answer was wrong. The checker reported ten commit numbers that belong to no document's history. Four were confirmed as fences, which change no document. The log with the other six was already deleted, and no acknowledgement named them. The mixed runs had one replica and no imports.
 
 Two delays were not investigated: a PostgreSQL source stayed `recovering` for about 15 s after some lost connections, and the MongoDB source three times for about 30 s.
+
+## An independent check of commit 1a182ce6
+
+Another model tester repeated the check on one loaded machine, with faults of docfed's nodes only. The checker found no violation.
+
+| stores | views | seconds | records | commits | faults |
+|---|---|---|---|---|---|
+| embedded | yes | 300 | 19,149 | 3,960 | 51 |
+| mixed, one replica | no | 270 | 7,006 | 453 | 60 |
