@@ -24,7 +24,7 @@
     <module>docfed-source</module>
     <module>docfed-source-node</module>
     <module>docfed-store-embedded</module>
-    <module>docfed-store-jdbc</module>
+    <module>docfed-store-postgresql</module>
     <module>docfed-store-mongodb</module>
     <module>docfed-store-http</module>
     <module>docfed-mediator</module>

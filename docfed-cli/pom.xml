@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-store-jdbc</artifactId>
+      <artifactId>docfed-store-postgresql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -23,11 +23,11 @@ final class BulkBenchmark {
       Thread.currentThread().join();
     }
     Peer peer = transport.connect(node);
-    Lane lane = arguments.length > 4 ? Lane.valueOf(arguments[4]) : Lane.BULK;
+    TrafficClass trafficClass = arguments.length > 4 ? TrafficClass.valueOf(arguments[4]) : TrafficClass.BULK;
     LongAdder bulkBytes = new LongAdder();
     for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
       Thread.startVirtualThread(() -> {
-        try (ResponseStream stream = peer.openStream(lane, STREAM, new byte[0], Deadline.createUnlimited())) {
+        try (ResponseStream stream = peer.openStream(trafficClass, STREAM, new byte[0], Deadline.createUnlimited())) {
           while (true) { bulkBytes.add(stream.readItem().length); }
         } catch (InterruptedException e) {
           throw new IllegalStateException(e);
@@ -44,7 +44,7 @@ final class BulkBenchmark {
     List<Long> nanos = new ArrayList<>();
     for (Deadline end = Deadline.afterMillis(seconds * 1000L); !end.isExpired(); Thread.sleep(2)) {
       long start = System.nanoTime();
-      peer.call(Lane.INTERACTIVE, CALL, new byte[0], Deadline.createUnlimited());
+      peer.call(TrafficClass.INTERACTIVE, CALL, new byte[0], Deadline.createUnlimited());
       nanos.add(System.nanoTime() - start);
     }
     return nanos.stream().mapToDouble(value -> value / 1e6).sorted().toArray();

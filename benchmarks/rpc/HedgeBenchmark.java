@@ -30,7 +30,7 @@ final class HedgeBenchmark {
     for (int i = 0; i < 300 * 35; i++) {
       LockSupport.parkNanos(1_000_000_000 / 300);
       if (i % 300 == 0) {
-        peers.get(i / 300 % 2).send(Lane.INTERACTIVE, STALL, new byte[0], Deadline.createUnlimited(), ResponseListener.createCompleting(new CompletableFuture<>()));
+        peers.get(i / 300 % 2).send(TrafficClass.INTERACTIVE, STALL, new byte[0], Deadline.createUnlimited(), ResponseListener.createCompleting(new CompletableFuture<>()));
       }
       byte millis = (byte) (random.nextInt(100) < 88 ? 3 : 80);
       boolean isMeasured = millis == 3 && i >= 300 * 15;

@@ -3,7 +3,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.rpc.CertificateAuthority;
 import io.docfed.rpc.Credentials;
-import io.docfed.rpc.Lane;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.Routes;
@@ -162,7 +162,7 @@ public final class RpcBenchmark {
       int first = ThreadLocalRandom.current().nextInt(SERVER_COUNT);
       for (int i = 0; i < size; i++) {
         Peer peer = peers.get((first + i) % SERVER_COUNT);
-        peer.send(Lane.INTERACTIVE, 1, new byte[100], deadline, listener);
+        peer.send(TrafficClass.INTERACTIVE, 1, new byte[100], deadline, listener);
       }
       Uninterruptibles.awaitUninterruptibly(answered);
     }

@@ -274,7 +274,7 @@ final class ClientConnection extends FramedConnection {
       abort("the node at its address has another name or cluster secret", false);
       return;
     }
-    boolean isBulk = link.lane == Lane.BULK;
+    boolean isBulk = link.trafficClass == TrafficClass.BULK;
     beginFrame(Frames.PROOF, 0, Frames.PROOF_BYTES + 1)
         .writeBytes(credentials.computeProof(Frames.PROOF, node.name(), nonce, serverNonce))
         .writeByte(
@@ -312,7 +312,7 @@ final class ClientConnection extends FramedConnection {
     if (failureReason != null || isIdle()) {
       return;
     }
-    if (InactivityTimeout.isExceeded(++silentTicks, link.lane, !authenticated)) {
+    if (InactivityTimeout.isExceeded(++silentTicks, link.trafficClass, !authenticated)) {
       abort("no answer for " + silentTicks * InactivityTimeout.TICK_MILLIS + " ms", true);
       return;
     }

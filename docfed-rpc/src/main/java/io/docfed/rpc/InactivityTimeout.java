@@ -24,10 +24,12 @@ final class InactivityTimeout {
 
   private InactivityTimeout() {}
 
-  static boolean isExceeded(int silentTicks, Lane lane, boolean duringHandshake) {
+  static boolean isExceeded(int silentTicks, TrafficClass trafficClass, boolean duringHandshake) {
     int limit =
         MIN_TICKS
-            * (lane != Lane.INTERACTIVE ? BULK_FACTOR : duringHandshake ? HANDSHAKE_FACTOR : 1);
+            * (trafficClass != TrafficClass.INTERACTIVE
+                ? BULK_FACTOR
+                : duringHandshake ? HANDSHAKE_FACTOR : 1);
     if (silentTicks < limit) {
       return false;
     }

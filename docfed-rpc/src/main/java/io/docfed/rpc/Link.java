@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The succession of connections for one lane of one peer.
+ * The succession of connections for one traffic class of one peer.
  *
  * <p>After a refusal or a reset, the next call simply connects again, which fails quickly and
  * detects a restarted peer immediately. After an inactivity timeout that would make every call
@@ -20,7 +20,7 @@ final class Link {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  final Lane lane;
+  final TrafficClass trafficClass;
   volatile long lastReadNanos = System.nanoTime();
   private final Transport transport;
   private final Topology.Node node;
@@ -34,8 +34,8 @@ final class Link {
   private volatile long attemptNanos;
   private boolean closed;
 
-  Link(Transport transport, Topology.Node node, Lane lane, Outbox outbox) {
-    this.lane = lane;
+  Link(Transport transport, Topology.Node node, TrafficClass trafficClass, Outbox outbox) {
+    this.trafficClass = trafficClass;
     this.outbox = outbox;
     this.transport = transport;
     this.node = node;

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * A thread-safe client for one other node. Connections open on first use and after a failure.
  *
  * <p>Every call ends at its deadline, and within 200 ms of that deadline's cancellation. A peer
- * that sends nothing for a second (longer on the bulk lane, and while this machine is
+ * that sends nothing for a second (longer on the bulk traffic class, and while this machine is
  * oversubscribed) fails its calls, and further calls fail immediately until it answers again. A
  * request that has been sent is never sent again here.
  */
@@ -25,9 +25,9 @@ public final class Peer implements AutoCloseable {
   Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
     this.transport = transport;
     this.node = node;
-    interactive = new Link(transport, node, Lane.INTERACTIVE, interactiveOutbox);
-    bulk = new Link(transport, node, Lane.BULK, bulkOutbox);
-    fileCopy = new Link(transport, node, Lane.FILE_COPY, bulkOutbox);
+    interactive = new Link(transport, node, TrafficClass.INTERACTIVE, interactiveOutbox);
+    bulk = new Link(transport, node, TrafficClass.BULK, bulkOutbox);
+    fileCopy = new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox);
   }
 
   public Topology.Node getNode() {
@@ -36,13 +36,17 @@ public final class Peer implements AutoCloseable {
 
   /** Starts a call without blocking. {@code payload} must not change afterwards. */
   public ClientCall send(
-      Lane lane, int method, byte[] payload, Deadline deadline, ResponseListener listener) {
-    return send(lane, method, payload, deadline, QueryId.getCurrent(), listener);
+      TrafficClass trafficClass,
+      int method,
+      byte[] payload,
+      Deadline deadline,
+      ResponseListener listener) {
+    return send(trafficClass, method, payload, deadline, QueryId.getCurrent(), listener);
   }
 
   /** Starts a call on behalf of {@code queryId}, whatever id this thread has bound. */
   public ClientCall send(
-      Lane lane,
+      TrafficClass trafficClass,
       int method,
       byte[] payload,
       Deadline deadline,
@@ -51,7 +55,7 @@ public final class Peer implements AutoCloseable {
     Frames.checkPayloadSize(payload);
     ClientCall call = new ClientCall(method, payload, deadline, queryId, listener);
     Link link =
-        switch (lane) {
+        switch (trafficClass) {
           case INTERACTIVE -> interactive;
           case BULK -> bulk;
           case FILE_COPY -> fileCopy;
@@ -65,10 +69,10 @@ public final class Peer implements AutoCloseable {
    *
    * @throws DocfedException as {@link ResponseListener#onFailure} describes
    */
-  public byte[] call(Lane lane, int method, byte[] payload, Deadline deadline) {
+  public byte[] call(TrafficClass trafficClass, int method, byte[] payload, Deadline deadline) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     ResponseListener listener = ResponseListener.createCompleting(response);
-    ClientCall call = send(lane, method, payload, deadline, listener);
+    ClientCall call = send(trafficClass, method, payload, deadline, listener);
     Runnable canceller =
         () -> {
           call.cancel();
@@ -92,8 +96,9 @@ public final class Peer implements AutoCloseable {
   }
 
   /** Starts a call to a method that was added with {@link Routes#addStream}. */
-  public ResponseStream openStream(Lane lane, int method, byte[] payload, Deadline deadline) {
-    return new ResponseStream(this, lane, method, payload, deadline);
+  public ResponseStream openStream(
+      TrafficClass trafficClass, int method, byte[] payload, Deadline deadline) {
+    return new ResponseStream(this, trafficClass, method, payload, deadline);
   }
 
   /**

@@ -28,8 +28,12 @@ public final class ResponseStream implements AutoCloseable {
   /** The credit that is due. It starts below zero if the window is less than the server assumes. */
   private int consumedBytes;
 
-  ResponseStream(Peer peer, Lane lane, int method, byte[] payload, Deadline deadline) {
-    windowBytes = lane == Lane.FILE_COPY ? FILE_COPY_WINDOW_BYTES : Frames.STREAM_WINDOW_BYTES;
+  ResponseStream(
+      Peer peer, TrafficClass trafficClass, int method, byte[] payload, Deadline deadline) {
+    windowBytes =
+        trafficClass == TrafficClass.FILE_COPY
+            ? FILE_COPY_WINDOW_BYTES
+            : Frames.STREAM_WINDOW_BYTES;
     consumedBytes = windowBytes - Frames.STREAM_WINDOW_BYTES;
     ResponseListener listener =
         new ResponseListener() {
@@ -48,7 +52,7 @@ public final class ResponseStream implements AutoCloseable {
             queue.add(new End(failure));
           }
         };
-    call = peer.send(lane, method, payload, deadline, listener);
+    call = peer.send(trafficClass, method, payload, deadline, listener);
   }
 
   /**

@@ -73,7 +73,8 @@ class FrameFuzzTest {
         Random random = new Random(seed);
         try (Peer peer = transport.connect(node);
             ResponseStream stream =
-                peer.openStream(Lane.INTERACTIVE, 1, Frames.EMPTY, Deadline.createUnlimited())) {
+                peer.openStream(
+                    TrafficClass.INTERACTIVE, 1, Frames.EMPTY, Deadline.createUnlimited())) {
           try (Socket socket = listener.accept()) {
             byte[] hello =
                 socket.getInputStream().readNBytes(Frames.HEADER_BYTES + 1 + Frames.NONCE_BYTES);

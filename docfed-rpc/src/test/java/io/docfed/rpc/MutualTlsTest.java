@@ -45,7 +45,7 @@ class MutualTlsTest {
       serverTransport.listen(node, new Routes().addInline(1, echo));
       return clientTransport
           .connect(node)
-          .call(Lane.INTERACTIVE, 1, MESSAGE, Deadline.createUnlimited());
+          .call(TrafficClass.INTERACTIVE, 1, MESSAGE, Deadline.createUnlimited());
     }
   }
 

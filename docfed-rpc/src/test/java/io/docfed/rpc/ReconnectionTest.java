@@ -50,44 +50,46 @@ class ReconnectionTest {
     proxy.close();
   }
 
-  private static void assertEchoes(Peer client, Lane lane) {
-    assertThat(client.call(lane, ECHO, MESSAGE, Deadline.createUnlimited())).isEqualTo(MESSAGE);
+  private static void assertEchoes(Peer client, TrafficClass trafficClass) {
+    assertThat(client.call(trafficClass, ECHO, MESSAGE, Deadline.createUnlimited()))
+        .isEqualTo(MESSAGE);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"INTERACTIVE", "BULK"})
-  void nodeThatAnswersOneConnectionIsReachedOnAnotherThatTimedOut(Lane lane) throws Exception {
-    assertEchoes(peer, lane);
+  void nodeThatAnswersOneConnectionIsReachedOnAnotherThatTimedOut(TrafficClass trafficClass)
+      throws Exception {
+    assertEchoes(peer, trafficClass);
     proxy.setModes(Mode.DISCARD, Mode.DISCARD);
-    assertThatThrownBy(() -> assertEchoes(peer, lane)).hasMessageContaining("no answer");
+    assertThatThrownBy(() -> assertEchoes(peer, trafficClass)).hasMessageContaining("no answer");
     // Lets the next connection attempt reach the proxy while it discards.
     Thread.sleep(300);
     proxy.setModes(Mode.DISCARD, Mode.FORWARD);
 
-    assertEchoes(transport.connect(proxy.getNode()), Lane.INTERACTIVE);
+    assertEchoes(transport.connect(proxy.getNode()), TrafficClass.INTERACTIVE);
 
-    assertEchoes(peer, lane);
+    assertEchoes(peer, trafficClass);
   }
 
   @ParameterizedTest
   @EnumSource
-  void firstCallAfterAPowerLossSucceedsAndRunsOnce(Lane lane) throws Exception {
-    assertEchoes(peer, lane);
+  void firstCallAfterAPowerLossSucceedsAndRunsOnce(TrafficClass trafficClass) throws Exception {
+    assertEchoes(peer, trafficClass);
     proxy.setModes(Mode.RESET, Mode.FORWARD);
     Thread.sleep(1100);
 
-    assertEchoes(peer, lane);
+    assertEchoes(peer, trafficClass);
 
     assertThat(echoCount).hasValue(2);
   }
 
   @Test
   void peerIsStalledFromAnUnansweredPingUntilItsCallsFail() throws Exception {
-    assertEchoes(peer, Lane.INTERACTIVE);
+    assertEchoes(peer, TrafficClass.INTERACTIVE);
     proxy.setModes(Mode.DISCARD, Mode.DISCARD);
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     peer.send(
-        Lane.INTERACTIVE,
+        TrafficClass.INTERACTIVE,
         HANG,
         MESSAGE,
         Deadline.createUnlimited(),

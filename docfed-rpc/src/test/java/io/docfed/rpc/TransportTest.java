@@ -99,7 +99,7 @@ class TransportTest {
   }
 
   private byte[] call(int method) {
-    return peer.call(Lane.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited());
+    return peer.call(TrafficClass.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited());
   }
 
   private static void assertFails(Runnable action, ErrorCode expected) {
@@ -120,8 +120,8 @@ class TransportTest {
                   for (int i = 0; i < 100; i++) {
                     byte[] payload = new byte[random.nextInt(1 << random.nextInt(20))];
                     random.nextBytes(payload);
-                    Lane lane = Lane.values()[i % 2];
-                    assertThat(peer.call(lane, ECHO, payload, Deadline.createUnlimited()))
+                    TrafficClass trafficClass = TrafficClass.values()[i % 2];
+                    assertThat(peer.call(trafficClass, ECHO, payload, Deadline.createUnlimited()))
                         .isEqualTo(payload);
                   }
                 }));
@@ -144,11 +144,12 @@ class TransportTest {
         for (int index = 0; index < payload.length; index++) {
           payload[index] = (byte) random.nextInt(valueCount);
         }
-        assertThat(client.call(Lane.INTERACTIVE, ECHO, payload, Deadline.createUnlimited()))
+        assertThat(client.call(TrafficClass.INTERACTIVE, ECHO, payload, Deadline.createUnlimited()))
             .isEqualTo(payload);
       }
       try (ResponseStream stream =
-          client.openStream(Lane.BULK, STREAM, Ints.toByteArray(100), Deadline.createUnlimited())) {
+          client.openStream(
+              TrafficClass.BULK, STREAM, Ints.toByteArray(100), Deadline.createUnlimited())) {
         for (int i = 0; i < 100; i++) {
           assertThat(stream.readItem()).hasSize(ITEM_BYTES).startsWith(i);
         }
@@ -193,7 +194,7 @@ class TransportTest {
           }
         };
     for (int i = 0; i < callCount; i++) {
-      target.send(Lane.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited(), listener);
+      target.send(TrafficClass.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited(), listener);
     }
     outcomes.await();
     return failures;
@@ -205,7 +206,7 @@ class TransportTest {
     assertFails(() -> call(99), ErrorCode.INVALID_REQUEST);
     byte[] oversized = new byte[Transport.MAX_PAYLOAD_BYTES + 1];
     assertFails(
-        () -> peer.call(Lane.BULK, ECHO, oversized, Deadline.createUnlimited()),
+        () -> peer.call(TrafficClass.BULK, ECHO, oversized, Deadline.createUnlimited()),
         ErrorCode.LIMIT_EXCEEDED);
     assertThat(call(ECHO)).isEqualTo(MESSAGE);
   }
@@ -221,7 +222,7 @@ class TransportTest {
     assertThat(call(ECHO)).isEqualTo(MESSAGE);
     Deadline afterInactivityTimeout = Deadline.after(Duration.ofMillis(1500));
     assertFails(
-        () -> peer.call(Lane.INTERACTIVE, HANG, MESSAGE, afterInactivityTimeout),
+        () -> peer.call(TrafficClass.INTERACTIVE, HANG, MESSAGE, afterInactivityTimeout),
         ErrorCode.TIMEOUT);
     cancelled.await();
     assertThat(peer.isAvailable()).isTrue();
@@ -230,7 +231,7 @@ class TransportTest {
   @Test
   void disconnectCancelsTheCallAtTheServer() throws InterruptedException {
     ResponseStream stream =
-        peer.openStream(Lane.INTERACTIVE, HANG, MESSAGE, Deadline.createUnlimited());
+        peer.openStream(TrafficClass.INTERACTIVE, HANG, MESSAGE, Deadline.createUnlimited());
     started.await();
     peer.close();
     cancelled.await();
@@ -243,7 +244,7 @@ class TransportTest {
     int windowItemCount = Frames.STREAM_WINDOW_BYTES / ITEM_BYTES + 1;
     try (ResponseStream stream =
         peer.openStream(
-            Lane.BULK, STREAM, Ints.toByteArray(itemCount), Deadline.createUnlimited())) {
+            TrafficClass.BULK, STREAM, Ints.toByteArray(itemCount), Deadline.createUnlimited())) {
       for (int i = 0; i < itemCount; i++) {
         assertThat(stream.readItem()[0]).isEqualTo((byte) i);
         assertThat(call(ECHO)).isEqualTo(MESSAGE);
@@ -260,7 +261,10 @@ class TransportTest {
     int windowItemCount = ResponseStream.FILE_COPY_WINDOW_BYTES / ITEM_BYTES + 1;
     try (ResponseStream stream =
         peer.openStream(
-            Lane.FILE_COPY, STREAM, Ints.toByteArray(itemCount), Deadline.createUnlimited())) {
+            TrafficClass.FILE_COPY,
+            STREAM,
+            Ints.toByteArray(itemCount),
+            Deadline.createUnlimited())) {
       for (int i = 0; i < itemCount; i++) {
         assertThat(stream.readItem()[0]).isEqualTo((byte) i);
         assertThat(call(ECHO)).isEqualTo(MESSAGE);
@@ -275,7 +279,7 @@ class TransportTest {
   void closingAStreamStopsItsProducer() throws InterruptedException {
     byte[] infiniteStream = Ints.toByteArray(Integer.MAX_VALUE);
     try (ResponseStream stream =
-        peer.openStream(Lane.BULK, STREAM, infiniteStream, Deadline.createUnlimited())) {
+        peer.openStream(TrafficClass.BULK, STREAM, infiniteStream, Deadline.createUnlimited())) {
       assertThat(stream.readItem()).hasSize(ITEM_BYTES);
     }
     cancelled.await();

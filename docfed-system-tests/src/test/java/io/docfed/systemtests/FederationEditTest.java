@@ -14,7 +14,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.ClusterFile;

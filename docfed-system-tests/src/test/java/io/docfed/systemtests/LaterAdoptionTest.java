@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
@@ -155,7 +155,7 @@ class LaterAdoptionTest {
       federation.eraseNode(NODE);
       server.execute(
           "north", "DROP SCHEMA docfed CASCADE; DELETE FROM lines WHERE n IN (0, 300, 599)");
-      // The sequence makes one write of the last part fail after its trial, so the node resumes.
+      // The sequence makes one write of the last part fail after its dry run, so the node resumes.
       server.execute(
           "north",
           """

@@ -12,7 +12,7 @@ import io.docfed.model.value.Document;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentDecoder;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;

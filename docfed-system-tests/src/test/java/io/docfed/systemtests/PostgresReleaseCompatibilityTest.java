@@ -1,7 +1,7 @@
 package io.docfed.systemtests;
 
 import com.google.common.io.Resources;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;

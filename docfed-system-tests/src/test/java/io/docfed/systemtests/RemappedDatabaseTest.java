@@ -21,7 +21,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.wire.SourceViews;
-import io.docfed.store.jdbc.LocalPostgres;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.MongoDatabases;

@@ -9,9 +9,9 @@ import io.docfed.commitlog.protocol.QuorumRead;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.io.Codecs;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -216,7 +216,9 @@ final class QuorumReader {
               }
             };
         Deadline deadline = Deadline.after(RemoteConnection.UNAVAILABLE_TIMEOUT);
-        members.get(i).send(Lane.INTERACTIVE, Methods.READ_HEAD, request, deadline, listener);
+        members
+            .get(i)
+            .send(TrafficClass.INTERACTIVE, Methods.READ_HEAD, request, deadline, listener);
       }
     }
   }

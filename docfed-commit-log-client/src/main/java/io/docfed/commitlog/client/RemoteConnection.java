@@ -16,10 +16,10 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.ClientCall;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,22 +65,24 @@ final class RemoteConnection implements LogConnection {
 
   @Override
   public Decision propose(Command command, Deadline deadline) {
-    Lane lane = command.isUpload() ? Lane.BULK : Lane.INTERACTIVE;
+    TrafficClass trafficClass = command.isUpload() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
     return DecisionCodec.decodeDecision(
-        callLeader(lane, Methods.PROPOSE, command.encode(), deadline));
+        callLeader(trafficClass, Methods.PROPOSE, command.encode(), deadline));
   }
 
   @Override
   public <R> R query(Query<R> query, long minimumNumber, Deadline deadline) {
-    Lane lane =
+    TrafficClass trafficClass =
         query instanceof Query.ChunkContent || query instanceof Query.ImportChunk
-            ? Lane.BULK
-            : Lane.INTERACTIVE;
+            ? TrafficClass.BULK
+            : TrafficClass.INTERACTIVE;
     byte[] request = query.encodeRequest(minimumNumber);
-    return query.readAnswer(new ByteReader(callLeader(lane, Methods.QUERY, request, deadline)));
+    return query.readAnswer(
+        new ByteReader(callLeader(trafficClass, Methods.QUERY, request, deadline)));
   }
 
-  private byte[] callLeader(Lane lane, int method, byte[] request, Deadline deadline) {
+  private byte[] callLeader(
+      TrafficClass trafficClass, int method, byte[] request, Deadline deadline) {
     long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
     if (reader.getLeaderIndex() < 0) {
       readHead(deadline, expiryNanos);
@@ -91,7 +93,12 @@ final class RemoteConnection implements LogConnection {
       ClientCall call =
           members
               .get(leaderIndex)
-              .send(lane, method, request, deadline, ResponseListener.createCompleting(response));
+              .send(
+                  trafficClass,
+                  method,
+                  request,
+                  deadline,
+                  ResponseListener.createCompleting(response));
       String reason = "its leader did not answer";
       try {
         while (reader.getLeaderIndex() == leaderIndex && System.nanoTime() - expiryNanos < 0) {

@@ -3,8 +3,8 @@ package io.docfed.commitlog.protocol;
 import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import java.util.stream.LongStream;
 
 /**
@@ -28,7 +28,7 @@ public record LogNodeStatus(
 
   public static LogNodeStatus fetch(Peer peer, Deadline deadline) {
     ByteReader input =
-        new ByteReader(peer.call(Lane.INTERACTIVE, Methods.STATUS, new byte[0], deadline));
+        new ByteReader(peer.call(TrafficClass.INTERACTIVE, Methods.STATUS, new byte[0], deadline));
     return new LogNodeStatus(
         input.readBoolean(),
         input.readBoolean(),

@@ -23,11 +23,11 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksDirectories;
@@ -73,7 +73,10 @@ public final class CommitLogBackup {
       try (Peer peer = transport.connect(member);
           ResponseStream stream =
               peer.openStream(
-                  Lane.BULK, Methods.BACKUP, request.toByteArray(), Deadline.createUnlimited());
+                  TrafficClass.BULK,
+                  Methods.BACKUP,
+                  request.toByteArray(),
+                  Deadline.createUnlimited());
           OutputStream output = Files.newOutputStream(file)) {
         for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
           output.write(item);

@@ -8,9 +8,9 @@ import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -101,7 +101,7 @@ final class MemberDisks {
     for (Peer peer : peers) {
       if (pendingPeers.add(peer)) {
         peer.send(
-            Lane.INTERACTIVE,
+            TrafficClass.INTERACTIVE,
             Methods.DISK_REPORT,
             new byte[0],
             Deadline.after(REPORT_TIMEOUT),

@@ -24,12 +24,12 @@ import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.TrafficClass;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -188,7 +188,7 @@ final class RaftNetwork {
         };
     requireNonNull(peers.get(memberName), memberName)
         .send(
-            method == RaftMethod.GET_FILE ? Lane.BULK : Lane.INTERACTIVE,
+            method == RaftMethod.GET_FILE ? TrafficClass.BULK : TrafficClass.INTERACTIVE,
             method.getNumber(),
             request.toByteArray(),
             Deadline.afterMillis(Math.max(timeoutMillis, MIN_CALL_TIMEOUT_MILLIS)),

@@ -8,8 +8,8 @@ import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.io.Codecs;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -95,7 +95,7 @@ final class Recovery implements Runnable {
                   _ ->
                       ProbeAnswer.decode(
                           peer.call(
-                              Lane.INTERACTIVE,
+                              TrafficClass.INTERACTIVE,
                               Methods.PROBE,
                               request,
                               Deadline.after(PROBE_TIMEOUT)))));
@@ -152,7 +152,7 @@ final class Recovery implements Runnable {
   private static EntryDigest fetchEntryDigest(Peer peer, long index) {
     return EntryDigest.decode(
         peer.call(
-            Lane.INTERACTIVE,
+            TrafficClass.INTERACTIVE,
             Methods.ENTRY_DIGEST,
             Longs.toByteArray(index),
             Deadline.after(PROBE_TIMEOUT)));

@@ -8,8 +8,8 @@ import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.DeletedChunks;
 import io.docfed.model.Deadline;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.storage.RocksKeyValueStore;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +136,8 @@ final class SpaceReclaimer implements Runnable {
     Peer leader = leaderId == null ? null : peers.get(leaderId.getIp());
     if (leader != null) {
       var _ =
-          leader.call(Lane.INTERACTIVE, Methods.PROPOSE, command, Deadline.after(MEMBER_TIMEOUT));
+          leader.call(
+              TrafficClass.INTERACTIVE, Methods.PROPOSE, command, Deadline.after(MEMBER_TIMEOUT));
     }
   }
 

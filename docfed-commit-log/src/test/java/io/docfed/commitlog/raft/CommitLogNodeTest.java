@@ -29,10 +29,10 @@ import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import java.io.File;
 import java.io.IOException;
@@ -267,7 +267,7 @@ class CommitLogNodeTest {
           cluster
               .connectTo(leaderIndex)
               .call(
-                  Lane.BULK,
+                  TrafficClass.BULK,
                   RaftMethod.GET_FILE.getNumber(),
                   request.toByteArray(),
                   createDeadline());
@@ -303,7 +303,8 @@ class CommitLogNodeTest {
   void refusesMalformedAndOversizedEntriesWithoutAppendingThem() {
     Peer leader = cluster.connectTo(cluster.waitForLeader());
     assertThatThrownBy(
-            () -> leader.call(Lane.BULK, Methods.PROPOSE, new byte[] {99}, createDeadline()))
+            () ->
+                leader.call(TrafficClass.BULK, Methods.PROPOSE, new byte[] {99}, createDeadline()))
         .hasMessageContaining("unknown command tag 99");
     assertThatThrownBy(
             () -> log.putMetadata("key", new byte[LogMember.MAX_COMMAND_BYTES], createDeadline()))

@@ -126,7 +126,7 @@ final class BatchWriter {
     try {
       calls.awaitWrites();
     } catch (DocfedException e) {
-      // The trial of a large amendment delays the other writes of its shard.
+      // The dry run of a large amendment delays the other writes of its shard.
       uploadDeadlines.forEach(Deadline::cancel);
       throw e;
     }

@@ -222,17 +222,17 @@ final class DocumentDraft {
    * Throws if a source would refuse them.
    */
   void previewChanges(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
-    PreviewTrial trial = reader.createPreviewTrial();
+    PreviewDryRun dryRun = reader.createPreviewDryRun();
     computeChanges(
         request,
         guard,
         (source, change) -> {
-          trial.accept(source, change);
+          dryRun.accept(source, change);
           sink.accept(source, change);
         });
     // A source would try such a create on the rows of a hidden document with its id.
     if (!(guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create)) {
-      trial.checkAtSources();
+      dryRun.checkAtSources();
     }
   }
 

@@ -5,10 +5,10 @@ import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,7 @@ final class DocumentLeases {
     for (Peer peer : otherMediators) {
       responses.add(new CompletableFuture<>());
       peer.send(
-          Lane.INTERACTIVE,
+          TrafficClass.INTERACTIVE,
           METHOD,
           request.toByteArray(),
           Deadline.after(CALL_TIMEOUT),

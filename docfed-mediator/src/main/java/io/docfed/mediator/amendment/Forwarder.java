@@ -16,8 +16,8 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Values;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -95,7 +95,10 @@ final class Forwarder implements AutoCloseable {
       AmendmentOutcome outcome =
           decodeOutcome(
               owner.call(
-                  Lane.INTERACTIVE, METHOD, request.encode(), Deadline.after(FORWARD_TIMEOUT)));
+                  TrafficClass.INTERACTIVE,
+                  METHOD,
+                  request.encode(),
+                  Deadline.after(FORWARD_TIMEOUT)));
       ErrorCode refusal =
           outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
               ? requireNonNull(error).getCode()

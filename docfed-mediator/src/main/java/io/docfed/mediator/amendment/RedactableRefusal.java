@@ -36,7 +36,7 @@ final class RedactableRefusal extends DocfedException {
     return new RedactableRefusal(code, message, Disclosure.PLACEMENT, redactedMessage, null);
   }
 
-  /** Wraps the error with which a source answered a prepare or a trial. */
+  /** Wraps the error with which a source answered a prepare or a dry run. */
   static RedactableRefusal wrapSourceError(DocfedException error) {
     return new RedactableRefusal(
         error.getCode(),

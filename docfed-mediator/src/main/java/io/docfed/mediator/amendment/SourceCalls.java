@@ -29,7 +29,7 @@ final class SourceCalls<T> {
     return awaitResults(UnaryOperator.identity());
   }
 
-  /** Like {@link #awaitAll}, for prepares and trials, whose errors may quote stored values. */
+  /** Like {@link #awaitAll}, for prepares and dry runs, whose errors may quote stored values. */
   void awaitWrites() {
     awaitResults(RedactableRefusal::wrapSourceError);
   }

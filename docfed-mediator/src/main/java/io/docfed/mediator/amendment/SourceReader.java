@@ -208,8 +208,8 @@ final class SourceReader {
     }
   }
 
-  PreviewTrial createPreviewTrial() {
-    return new PreviewTrial(context, id, snapshot);
+  PreviewDryRun createPreviewDryRun() {
+    return new PreviewDryRun(context, id, snapshot);
   }
 
   private boolean setsPartitioningField(AmendmentRequest request) {

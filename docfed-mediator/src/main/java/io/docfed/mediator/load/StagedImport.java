@@ -183,7 +183,7 @@ final class StagedImport implements AutoCloseable {
               // The fence has rejected this attempt, but an earlier one may have passed it.
               mayHaveCommitted = isRetry;
               checkMetadata(idBounds, metadata);
-              repeatInvalidatedTrials(metadata);
+              repeatInvalidatedDryRuns(metadata);
               mayHaveCommitted = true;
             },
             commitDeadline);
@@ -217,7 +217,7 @@ final class StagedImport implements AutoCloseable {
   }
 
   /** Throws if a shard has lost its part, and may have given the part's values to another write. */
-  private void repeatInvalidatedTrials(Map<String, byte[]> metadata) {
+  private void repeatInvalidatedDryRuns(Map<String, byte[]> metadata) {
     parts.forEach(
         (shard, part) -> {
           String invalidationId = ReservationRegistry.getInvalidationId(shard, metadata);

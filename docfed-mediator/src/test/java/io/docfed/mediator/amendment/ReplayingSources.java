@@ -66,7 +66,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   final AtomicLong fetchedRowCount = new AtomicLong();
   final AtomicInteger largestPrepareRowCount = new AtomicInteger();
 
-  /** If set, every prepare and every trial fails with it. */
+  /** If set, every prepare and every dry run fails with it. */
   volatile DocfedException refusal;
 
   /** If set, every prepare of a large amendment fails with it. */

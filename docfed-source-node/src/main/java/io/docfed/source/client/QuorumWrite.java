@@ -3,8 +3,8 @@ package io.docfed.source.client;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.WriteAcknowledgement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,12 @@ final class QuorumWrite {
     this.requiredCount = requiredCount;
   }
 
-  void send(List<Replica> targets, Lane lane, int method, byte[] request, Deadline deadline) {
+  void send(
+      List<Replica> targets,
+      TrafficClass trafficClass,
+      int method,
+      byte[] request,
+      Deadline deadline) {
     synchronized (this) {
       pendingCount = targets.size();
     }
@@ -54,7 +59,7 @@ final class QuorumWrite {
               recordFailure(failure);
             }
           };
-      replica.peer.send(lane, method, request, deadline, listener);
+      replica.peer.send(trafficClass, method, request, deadline, listener);
     }
   }
 

@@ -8,8 +8,8 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Document;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.ResponseStream;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
@@ -74,7 +74,7 @@ final class RemoteImport implements ShardImport {
       streams.put(
           replica,
           replica.peer.openStream(
-              Lane.BULK, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
+              TrafficClass.BULK, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
     }
     Map<Replica, ImportDigest> digests = new HashMap<>();
     try {
@@ -130,7 +130,7 @@ final class RemoteImport implements ShardImport {
     new QuorumWrite(replicaSet)
         .send(
             replicaSet.replicas,
-            Lane.INTERACTIVE,
+            TrafficClass.INTERACTIVE,
             SourceMethods.RENEW_IMPORT,
             Codecs.encode(output -> output.writeString(importId)),
             Deadline.after(DISCARD_TIMEOUT));
@@ -143,7 +143,7 @@ final class RemoteImport implements ShardImport {
     QuorumWrite write = new QuorumWrite(replicaSet);
     write.send(
         replicaSet.replicas,
-        Lane.BULK,
+        TrafficClass.BULK,
         SourceMethods.DISCARD_IMPORT,
         request.toByteArray(),
         Deadline.after(DISCARD_TIMEOUT));
@@ -154,7 +154,7 @@ final class RemoteImport implements ShardImport {
     List<Replica> targets = List.copyOf(liveReplicas);
     checkQuorum(targets);
     QuorumWrite write = new QuorumWrite(replicaSet, getQuorum());
-    write.send(targets, Lane.BULK, method, request, deadline);
+    write.send(targets, TrafficClass.BULK, method, request, deadline);
     return write;
   }
 

@@ -12,8 +12,8 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import io.docfed.source.wire.SourceMethods;
 import io.netty.util.HashedWheelTimer;
@@ -106,9 +106,10 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
       Deadline deadline) {
     ByteWriter request = beginPrepareRequest(replicaSet.shard, snapshot);
     changes.forEach(change -> change.write(request));
-    Lane lane = request.size() > 64 << 10 ? Lane.BULK : Lane.INTERACTIVE;
+    TrafficClass trafficClass =
+        request.size() > 64 << 10 ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
     QuorumWrite write = new QuorumWrite(replicaSet, requiredCount);
-    write.send(replicaSet.replicas, lane, method, request.toByteArray(), deadline);
+    write.send(replicaSet.replicas, trafficClass, method, request.toByteArray(), deadline);
     return write.quorumReached;
   }
 
@@ -123,7 +124,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     long startNanos = System.nanoTime();
     write.send(
         replicaSet.replicas,
-        Lane.BULK,
+        TrafficClass.BULK,
         SourceMethods.PREPARE_UPLOADED,
         request.toByteArray(),
         deadline);
@@ -142,7 +143,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     new QuorumWrite(replicaSet)
         .send(
             replicaSet.replicas,
-            Lane.INTERACTIVE,
+            TrafficClass.INTERACTIVE,
             SourceMethods.LEASE_UPLOADED,
             Codecs.encode(id::write),
             lease);

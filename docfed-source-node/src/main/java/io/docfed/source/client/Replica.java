@@ -3,9 +3,9 @@ package io.docfed.source.client;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -114,7 +114,7 @@ final class Replica {
           }
         };
     peer.send(
-        Lane.INTERACTIVE,
+        TrafficClass.INTERACTIVE,
         request.method(),
         request.payload(),
         Deadline.after(MIRROR_TIMEOUT),

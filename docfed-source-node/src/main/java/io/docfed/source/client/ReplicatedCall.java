@@ -5,9 +5,9 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.ClientCall;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import java.util.ArrayList;
@@ -158,10 +158,10 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
     }
 
     void send() {
-      Lane lane = request.bulk() ? Lane.BULK : Lane.INTERACTIVE;
+      TrafficClass trafficClass = request.bulk() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
       ClientCall sent =
           replica.peer.send(
-              lane,
+              trafficClass,
               request.method(),
               request.payload(),
               request.deadline(),

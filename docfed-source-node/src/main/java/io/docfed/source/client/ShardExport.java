@@ -9,9 +9,9 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseStream;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.SourceMethods;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,10 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
   private ShardExport(Peer peer, ByteWriter request) {
     stream =
         peer.openStream(
-            Lane.BULK, SourceMethods.EXPORT, request.toByteArray(), Deadline.createUnlimited());
+            TrafficClass.BULK,
+            SourceMethods.EXPORT,
+            request.toByteArray(),
+            Deadline.createUnlimited());
     snapshot = Longs.fromByteArray(Objects.requireNonNull(readItem(stream)));
   }
 
@@ -53,7 +56,7 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
     ByteReader input =
         new ByteReader(
             peer.call(
-                Lane.BULK,
+                TrafficClass.BULK,
                 SourceMethods.LIST_UNMAPPED_DATA,
                 new byte[0],
                 Deadline.createUnlimited()));

@@ -3,8 +3,8 @@ package io.docfed.source.client;
 import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.SourceMethods;
 import java.util.stream.LongStream;
 
@@ -50,7 +50,8 @@ public record SourceNodeStatus(
   /** Asks a source node for its status. */
   public static SourceNodeStatus fetch(Peer peer, Deadline deadline) {
     ByteReader input =
-        new ByteReader(peer.call(Lane.INTERACTIVE, SourceMethods.STATUS, new byte[0], deadline));
+        new ByteReader(
+            peer.call(TrafficClass.INTERACTIVE, SourceMethods.STATUS, new byte[0], deadline));
     return new SourceNodeStatus(
         State.valueOf(input.readString()),
         input.readString(),

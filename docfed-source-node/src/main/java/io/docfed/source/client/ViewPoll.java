@@ -5,10 +5,10 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceMethods;
@@ -95,7 +95,10 @@ public record ViewPoll(
       try (Peer peer = transport.connect(node)) {
         byte[] response =
             peer.call(
-                Lane.BULK, SourceMethods.KNOWS_VIEWS, definition.encode(), Deadline.after(TIMEOUT));
+                TrafficClass.BULK,
+                SourceMethods.KNOWS_VIEWS,
+                definition.encode(),
+                Deadline.after(TIMEOUT));
         return Optional.of(response[0] == 1);
       } catch (DocfedException _) {
         return Optional.empty();

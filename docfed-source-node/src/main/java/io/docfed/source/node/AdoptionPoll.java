@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import io.docfed.source.wire.SourceMethods;
 import java.time.Duration;
@@ -46,7 +46,7 @@ record AdoptionPoll(Transport transport, List<Topology.Node> replicas) {
       try (Peer peer = transport.connect(replica)) {
         byte[] response =
             peer.call(
-                Lane.BULK,
+                TrafficClass.BULK,
                 SourceMethods.HAS_ROWS_TO_ADOPT,
                 adoptionId.getBytes(UTF_8),
                 Deadline.after(TIMEOUT));

@@ -105,7 +105,7 @@ final class ImportStaging {
   /** The nanoTime of the last message of each finished import. */
   private final Map<String, Long> finishedActivityNanos = new ConcurrentHashMap<>();
 
-  /** The imports whose trial would be invalid after any change to a store with triggers. */
+  /** The imports whose dry run would be invalid after any change to a store with triggers. */
   private final Set<String> exclusiveIds = ConcurrentHashMap.newKeySet();
 
   private volatile long attachmentNanos = System.nanoTime();

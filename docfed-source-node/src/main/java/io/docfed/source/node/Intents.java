@@ -11,7 +11,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.ChangeDependence;
-import io.docfed.source.store.ConcurrentTrialStore;
+import io.docfed.source.store.ConcurrentDryRunStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
@@ -33,7 +33,7 @@ final class Intents {
   private static final String PREFIX = "intent/";
   private static final int MAX_COUNT = 200_000;
 
-  /** Above this many, undecided changes slow each trial down noticeably. */
+  /** Above this many, undecided changes slow each dry run down noticeably. */
   private static final int MAX_IDLE_UNDECIDED_COUNT = 16;
 
   /** An intent that is still undecided after this time has most likely been abandoned. */
@@ -53,8 +53,8 @@ final class Intents {
   /**
    * @param needsMajority whether the changes can conflict with those of other documents
    */
-  record Trial(List<ConstraintValue> reservedValues, boolean needsMajority) {
-    static final Trial INDEPENDENT = new Trial(List.of(), false);
+  record DryRun(List<ConstraintValue> reservedValues, boolean needsMajority) {
+    static final DryRun INDEPENDENT = new DryRun(List.of(), false);
   }
 
   private final Store store;
@@ -66,7 +66,7 @@ final class Intents {
   /** Held from the check of a change until its values are reserved. */
   private final Object checkLock = new Object();
 
-  private final ChangeTrials trials;
+  private final ChangeDryRuns dryRuns;
 
   /** Covers the commits that can have overtaken a prepare. */
   private final Cache<DocumentId, Long> lastCommitsById =
@@ -74,7 +74,7 @@ final class Intents {
 
   private volatile int intentCount;
 
-  /** The store's rule version before the trial of the oldest intent that can commit. */
+  /** The store's rule version before the dry run of the oldest intent that can commit. */
   private volatile long ruleVersion;
 
   /** When an intent last kept another change from being accepted, or null if that is long ago. */
@@ -84,7 +84,7 @@ final class Intents {
     this.imports = imports;
     this.store = store;
     this.versions = versions;
-    trials = new ChangeTrials(store);
+    dryRuns = new ChangeDryRuns(store);
   }
 
   void load() {
@@ -105,7 +105,7 @@ final class Intents {
                   : new DocumentChange(DocumentId.read(input), List.of());
           reservations.reserve(change.id(), values);
           if (tracksChanges) {
-            trials.addLoaded(snapshot, change);
+            dryRuns.addLoaded(snapshot, change);
           }
           track(List.of(new Intent(key, change.id(), snapshot, values, System.nanoTime())));
         });
@@ -115,7 +115,7 @@ final class Intents {
     return intentCount;
   }
 
-  /** Encodes the intent of a change that has passed its trial into puts, for {@link #save}. */
+  /** Encodes the intent of a change that has passed its dry run into puts, for {@link #save}. */
   Intent encodeIntent(
       long snapshot,
       DocumentChange change,
@@ -136,9 +136,10 @@ final class Intents {
    * Has the store try a document's consecutive changes, and reserves what they need. The caller
    * must save an intent with those values.
    *
-   * @param isLarge whether the changes may not be kept in memory. Later trials read the list again
+   * @param isLarge whether the changes may not be kept in memory. Later dry runs read the list
+   *     again
    */
-  Trial checkAndReserve(
+  DryRun checkAndReserve(
       long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
     checkCapacity();
     boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
@@ -149,10 +150,10 @@ final class Intents {
       long checkedPosition = versions.getPosition();
       if (hasTriggers) {
         imports.checkNoExclusiveImport();
-        if (trials.hasAbandonedLargeChange(id)) {
+        if (dryRuns.hasAbandonedLargeChange(id)) {
           recordConflict();
         }
-        trials.checkRepeatable(id, checkedPosition);
+        dryRuns.checkRepeatable(id, checkedPosition);
       }
       long startNanos = System.nanoTime();
       List<ConstraintValue> values;
@@ -162,14 +163,14 @@ final class Intents {
         // The store has judged other rows than the changes expect. The log will reject them, and
         // the mediator then tries again.
         if (e.getCode() == ErrorCode.INVALID_REQUEST && getLastCommit(id) > snapshot) {
-          return Trial.INDEPENDENT;
+          return DryRun.INDEPENDENT;
         }
         throw e;
       }
       try {
         reservations.checkAvailable(id, values, checkedPosition);
         if (hasTriggers) {
-          trials.checkAfterUndecided(id, changes, checkedPosition);
+          dryRuns.checkAfterUndecided(id, changes, checkedPosition);
         }
       } catch (DocfedException e) {
         recordConflict();
@@ -178,14 +179,14 @@ final class Intents {
       reservations.reserve(id, values);
       if (hasTriggers) {
         if (isLarge) {
-          trials.addLargeUndecided(id, snapshot, changes, System.nanoTime() - startNanos);
+          dryRuns.addLargeUndecided(id, snapshot, changes, System.nanoTime() - startNanos);
         } else {
-          trials.addUndecided(id, snapshot, changes);
+          dryRuns.addUndecided(id, snapshot, changes);
         }
         // A slow replica may get the prepare after its commit.
-        trials.markDecided(id, getLastCommit(id));
+        dryRuns.markDecided(id, getLastCommit(id));
       }
-      return new Trial(values, hasTriggers || !values.isEmpty());
+      return new DryRun(values, hasTriggers || !values.isEmpty());
     }
   }
 
@@ -202,21 +203,21 @@ final class Intents {
    */
   boolean acceptsDuringLargeCommit(List<DocumentChange> changes, Deadline deadline) {
     checkCapacity();
-    return ((ConcurrentTrialStore) store).acceptsIndependently(changes, deadline);
+    return ((ConcurrentDryRunStore) store).acceptsIndependently(changes, deadline);
   }
 
   /** Like {@link #save}, during a large commit. */
   void saveDuringLargeCommit(List<Intent> intents, Map<String, byte[]> puts) {
-    ((ConcurrentTrialStore) store).saveJournalRecords(puts);
+    ((ConcurrentDryRunStore) store).saveJournalRecords(puts);
     track(intents);
   }
 
-  /** See {@link ChangeTrials#recordLease}. */
+  /** See {@link ChangeDryRuns#recordLease}. */
   void recordLease(DocumentId id, Deadline lease) {
-    trials.recordLease(id, lease);
+    dryRuns.recordLease(id, lease);
   }
 
-  /** Keeps the intents from committing if the store's rules have changed since their trials. */
+  /** Keeps the intents from committing if the store's rules have changed since their dry runs. */
   void fenceIfRulesChanged(Runnable fence) {
     long currentVersion = intentCount == 0 ? ruleVersion : store.readRuleVersion();
     if (intentCount > 0 && currentVersion != ruleVersion) {
@@ -245,7 +246,7 @@ final class Intents {
     }
     Long conflict = conflictNanos;
     long maxAgeNanos =
-        conflict == null && trials.getUndecidedCount() <= MAX_IDLE_UNDECIDED_COUNT
+        conflict == null && dryRuns.getUndecidedCount() <= MAX_IDLE_UNDECIDED_COUNT
             ? MAX_AGE_NANOS
             : STALE_NANOS;
     long nowNanos = System.nanoTime();
@@ -272,7 +273,7 @@ final class Intents {
   /** Returns whether a store with triggers has yet to apply a change whose check has begun. */
   boolean hasUndecidedChanges() {
     synchronized (checkLock) {
-      return trials.hasUndecided(versions.getPosition());
+      return dryRuns.hasUndecided(versions.getPosition());
     }
   }
 
@@ -296,7 +297,7 @@ final class Intents {
    */
   synchronized List<String> removeDecided(DocumentId id, long commitNumber) {
     lastCommitsById.put(id, commitNumber);
-    trials.markDecided(id, commitNumber);
+    dryRuns.markDecided(id, commitNumber);
     List<String> keys = new ArrayList<>();
     intentsById.computeIfPresent(
         id, (_, intents) -> removeBelow(intents, commitNumber, keys) ? null : intents);
@@ -313,7 +314,7 @@ final class Intents {
 
   /** Deletes the intents below {@code horizon}. Every commit that the log holds must be applied. */
   void expire(long horizon) {
-    trials.expire(horizon);
+    dryRuns.expire(horizon);
     List<String> keys = new ArrayList<>();
     synchronized (this) {
       intentsById.values().removeIf(intents -> removeBelow(intents, horizon, keys));

@@ -15,7 +15,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.ViewRegistry;
-import io.docfed.source.store.ConcurrentTrialStore;
+import io.docfed.source.store.ConcurrentDryRunStore;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoggedImport;
@@ -418,7 +418,8 @@ final class LogFollower implements Runnable, AutoCloseable {
 
   /**
    * Keeps the writes that this node has acknowledged with its previous store from committing.
-   * Returns false if one has committed meanwhile, which the node must apply before its next trial.
+   * Returns false if one has committed meanwhile, which the node must apply before its next dry
+   * run.
    */
   private boolean invalidateEarlierReservations() {
     long lastCommit = 0;
@@ -439,7 +440,7 @@ final class LogFollower implements Runnable, AutoCloseable {
     try {
       Commit first = commits.getFirst();
       if (!LogPrefetcher.isLarge(first)
-          || !storage.call(data -> data.store instanceof ConcurrentTrialStore)) {
+          || !storage.call(data -> data.store instanceof ConcurrentDryRunStore)) {
         return writePrefix(commits);
       }
       return state.largeCommitGate.applyCommit(

@@ -17,9 +17,9 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import io.docfed.source.wire.SourceMethods;
 import io.docfed.source.wire.SubqueryCodec;
@@ -278,7 +278,8 @@ final class PartitionCheck {
       try {
         Peer peer = peers.computeIfAbsent(node, transport::connect);
         return SubqueryCodec.decodeResult(
-                find, peer.call(Lane.BULK, SourceMethods.PARTITION_SUBQUERY, request, deadline))
+                find,
+                peer.call(TrafficClass.BULK, SourceMethods.PARTITION_SUBQUERY, request, deadline))
             .ids();
       } catch (DocfedException e) {
         failure = e;

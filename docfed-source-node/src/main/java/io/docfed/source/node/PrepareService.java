@@ -173,16 +173,16 @@ final class PrepareService implements Runnable, AutoCloseable {
   }
 
   /**
-   * Runs the trial of a request. One that another write keeps out is queued again, until that write
-   * has committed or is abandoned.
+   * Runs the dry run of a request. One that another write keeps out is queued again, until that
+   * write has committed or is abandoned.
    */
-  private void runOrDefer(Request request, Runnable trial, Consumer<Request> enqueuer) {
+  private void runOrDefer(Request request, Runnable dryRun, Consumer<Request> enqueuer) {
     request
         .call()
         .runHandler(
             _ -> {
               try {
-                trial.run();
+                dryRun.run();
               } catch (Reservations.ReservedValueException e) {
                 long waitedNanos = System.nanoTime() - request.startNanos();
                 if (waitedNanos > RESERVATION_TIMEOUT.toNanos()) {
@@ -195,7 +195,7 @@ final class PrepareService implements Runnable, AutoCloseable {
             });
   }
 
-  private Intents.Trial runTrial(
+  private Intents.DryRun runDryRun(
       ShardData data, long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
     return data.imports.callWithoutAbandonedImports(
         log, "", () -> data.intents.checkAndReserve(snapshot, id, changes, isLarge));
@@ -265,16 +265,16 @@ final class PrepareService implements Runnable, AutoCloseable {
             }
             boolean needsMajority = false;
             for (Map.Entry<DocumentId, List<DocumentChange>> entry : changesById.entrySet()) {
-              Intents.Trial trial =
+              Intents.DryRun dryRun =
                   isAhead
-                      ? Intents.Trial.INDEPENDENT
-                      : runTrial(data, snapshot, entry.getKey(), entry.getValue(), false);
-              List<ConstraintValue> values = trial.reservedValues();
+                      ? Intents.DryRun.INDEPENDENT
+                      : runDryRun(data, snapshot, entry.getKey(), entry.getValue(), false);
+              List<ConstraintValue> values = dryRun.reservedValues();
               for (DocumentChange change : entry.getValue()) {
                 intents.add(data.intents.encodeIntent(snapshot, change, values, puts));
                 values = List.of();
               }
-              needsMajority |= trial.needsMajority();
+              needsMajority |= dryRun.needsMajority();
             }
             accepted.put(call, WriteAcknowledgement.of(needsMajority));
           },
@@ -314,7 +314,7 @@ final class PrepareService implements Runnable, AutoCloseable {
           || !data.intents.acceptsDuringLargeCommit(
               Stream.concat(earlier.stream(), entry.getValue().stream()).toList(),
               call.getDeadline())) {
-        // Only a trial after the pending commits can refuse the changes, or reserve their values.
+        // Only a dry run after the pending commits can refuse the changes, or reserve their values.
         state.runAfterCommit(
             awaitedCommit,
             call.getDeadline(),
@@ -332,7 +332,7 @@ final class PrepareService implements Runnable, AutoCloseable {
     input.readVarLong();
     DocumentId id = DocumentId.read(input);
     List<ChangePart> parts = Codecs.readList(input, ChangePart::read);
-    // The trials of other amendments can read the changes after this call has ended.
+    // The dry runs of other amendments can read the changes after this call has ended.
     AtomicBoolean hasEnded = new AtomicBoolean();
     List<DocumentChange> changes =
         Lists.transform(
@@ -346,7 +346,7 @@ final class PrepareService implements Runnable, AutoCloseable {
               try {
                 return checkChange(log.readChange(part, deadline));
               } catch (DocfedException e) {
-                // The mediator has discarded the chunks, so the trial waits for their fence.
+                // The mediator has discarded the chunks, so the dry run waits for their fence.
                 throw hasEnded.get() && e.getCode() == ErrorCode.SNAPSHOT_EXPIRED
                     ? Reservations.ReservedValueException.createForTriggers("a large amendment")
                     : e;
@@ -368,7 +368,7 @@ final class PrepareService implements Runnable, AutoCloseable {
 
   /**
    * Returns whether the changes need a majority. Each access to the list reads a chunk from the
-   * log. A trial of all chunks delays the shard's commits, so independent ones are tried singly.
+   * log. A dry run of all chunks delays the shard's commits, so independent ones are tried singly.
    */
   private boolean saveIntents(
       ShardData data, long snapshot, DocumentId id, List<DocumentChange> changes) {
@@ -391,12 +391,12 @@ final class PrepareService implements Runnable, AutoCloseable {
    */
   private boolean saveTried(
       ShardData data, long snapshot, List<DocumentChange> changes, DocumentChange savedChange) {
-    Intents.Trial trial = runTrial(data, snapshot, savedChange.id(), changes, true);
-    saveIntent(data, snapshot, savedChange, trial.reservedValues());
-    if (trial.needsMajority()) {
+    Intents.DryRun dryRun = runDryRun(data, snapshot, savedChange.id(), changes, true);
+    saveIntent(data, snapshot, savedChange, dryRun.reservedValues());
+    if (dryRun.needsMajority()) {
       ReservationRegistry.registerShard(log, shard, Deadline.after(RESERVATION_TIMEOUT));
     }
-    return trial.needsMajority();
+    return dryRun.needsMajority();
   }
 
   private static void saveIntent(

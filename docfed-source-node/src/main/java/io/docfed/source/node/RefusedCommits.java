@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node answer for the other documents while its database refuses a commit, such as after a
- * new constraint. A failed write closes the store, so the node repeats it only when a trial passes.
- * Used by one thread.
+ * new constraint. A failed write closes the store, so the node repeats it only when a dry run
+ * passes. Used by one thread.
  */
 final class RefusedCommits {
-  /** A write can pass where its trial fails, by overriding a constraint or waiting for a lock. */
+  /** A write can pass where its dry run fails, by overriding a constraint or waiting for a lock. */
   private static final long WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Shard shard;

@@ -60,7 +60,7 @@ record ReplayBatch(
 
   void applyTo(ShardData data) {
     // Triggers and deferred constraints would judge a shared transaction differently from the
-    // trials.
+    // dry runs.
     if (amendments.size() > 1 && data.store.getChangeDependence() != ChangeDependence.VALUES) {
       amendments.forEach(amendment -> collectPrefix(List.of(amendment)).applyTo(data));
       return;

@@ -19,10 +19,10 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.SourceMethods;
@@ -176,7 +176,8 @@ final class ReplicaComparison {
       try (Peer peer = poll.transport().connect(replica)) {
         response =
             new ByteReader(
-                peer.call(Lane.BULK, SourceMethods.COUNT_ITEMS, request.encode(), deadline));
+                peer.call(
+                    TrafficClass.BULK, SourceMethods.COUNT_ITEMS, request.encode(), deadline));
       } catch (DocfedException _) {
         refusal =
             "its database is from an earlier release, and it waits to compare its item count with %s; start that node, with an empty database and directory if its own are lost"

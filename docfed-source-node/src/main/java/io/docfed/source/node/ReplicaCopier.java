@@ -12,10 +12,10 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.ResponseStream;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.wire.DirectoryTransfer;
@@ -134,7 +134,7 @@ final class ReplicaCopier {
     request.writeVarLong(minCommit);
     try (ResponseStream stream =
         replica.openStream(
-            Lane.FILE_COPY, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
+            TrafficClass.FILE_COPY, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
       // The first item also says that the replica is ready.
       byte[] header = stream.readItem();
       boolean mustDeleteStore = false;
@@ -155,7 +155,7 @@ final class ReplicaCopier {
       if (e.getCode() == ErrorCode.SOURCE_ERROR) {
         // The replica holds the damage, unless it arose here.
         replica.send(
-            Lane.BULK,
+            TrafficClass.BULK,
             SourceMethods.VERIFY_FILES,
             new byte[0],
             Deadline.createUnlimited(),

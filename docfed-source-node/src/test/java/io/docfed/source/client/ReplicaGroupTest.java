@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Credentials;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,7 +35,8 @@ class ReplicaGroupTest {
         Transport client = new Transport(CREDENTIALS, 1)) {
       List<Peer> peers =
           List.of(client.connect(listen(first, "first")), client.connect(listen(second, "second")));
-      peers.forEach(peer -> peer.call(Lane.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
+      peers.forEach(
+          peer -> peer.call(TrafficClass.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
       ReplicaGroup group = new ReplicaGroup(peers);
       while (group.slowCallBudget.tryAcquire()) {
         group.stallBudget.recordCall();

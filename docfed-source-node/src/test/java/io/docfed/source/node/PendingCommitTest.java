@@ -166,8 +166,8 @@ class PendingCommitTest {
       commitLargeChange();
       awaitBlockedWrite();
     }
-    List<Integer> trialSizes = new CopyOnWriteArrayList<>();
-    cluster.getStore(0).trialHook = changes -> trialSizes.add(changes.size());
+    List<Integer> dryRunSizes = new CopyOnWriteArrayList<>();
+    cluster.getStore(0).dryRunHook = changes -> dryRunSizes.add(changes.size());
     int journalSize = cluster.getStore(0).getJournalSize();
 
     // This amendment read its snapshot before the large commit.
@@ -189,7 +189,7 @@ class PendingCommitTest {
       recordState();
     }
 
-    assertThat(trialSizes).containsExactly(1, 1, 1, 2, 3);
+    assertThat(dryRunSizes).containsExactly(1, 1, 1, 2, 3);
     assertThat(cluster.getStore(0).getJournalSize()).isEqualTo(journalSize + 5);
     writePermits.release(1_000_000);
     awaitAppliedCommits();
@@ -213,7 +213,7 @@ class PendingCommitTest {
       commitBlockedImport(DocumentId.of(100), deadline);
     }
     Snapshot snapshot = cluster.readSnapshot();
-    store.trialHook =
+    store.dryRunHook =
         _ -> {
           if (store.getPosition() >= snapshot.number()) {
             throw new DocfedException(ErrorCode.INVALID_REQUEST, "refused after the commit");

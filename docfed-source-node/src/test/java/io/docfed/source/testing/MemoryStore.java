@@ -24,7 +24,7 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
-import io.docfed.source.store.ConcurrentTrialStore;
+import io.docfed.source.store.ConcurrentDryRunStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.StoreWrite;
@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * the contract allows: writes can apply during a read, and an amended document loses its import
  * position.
  */
-public final class MemoryStore implements ConcurrentTrialStore {
+public final class MemoryStore implements ConcurrentDryRunStore {
   private record StoredDocument(Document document, long importPosition) {}
 
   /** Runs in a read before each document is examined. */
@@ -66,8 +66,8 @@ public final class MemoryStore implements ConcurrentTrialStore {
   /** The values that every change and import needs. */
   public volatile List<ConstraintValue> constraintValues = List.of();
 
-  /** Runs in each trial, which it may fail. */
-  public volatile Consumer<List<DocumentChange>> trialHook = _ -> {};
+  /** Runs in each dry run, which it may fail. */
+  public volatile Consumer<List<DocumentChange>> dryRunHook = _ -> {};
 
   public volatile ChangeDependence changeDependence = ChangeDependence.VALUES;
 
@@ -125,7 +125,7 @@ public final class MemoryStore implements ConcurrentTrialStore {
 
   @Override
   public List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
-    trialHook.accept(changes);
+    dryRunHook.accept(changes);
     return constraintValues;
   }
 

@@ -92,16 +92,16 @@ final class ImportStaging {
       Bson isFinished = Aggregates.match(matchFinishedLoads(importId));
       Bson toRow = Aggregates.replaceRoot("$" + ROW);
       new OwnerValidator(database, fragment).checkPipeline(stagedName, List.of(isFinished, toRow));
-      String trialName = side.getTrialName(importId);
+      String dryRunName = side.getDryRunName(importId);
       new OwnerIndexes(database, fragment)
           .checkRows(
-              trialName,
+              dryRunName,
               () ->
                   merge(
                       stagedName,
                       isFinished,
                       toRow,
-                      trialName,
+                      dryRunName,
                       List.of(SideCollections.ID),
                       MergeOptions.WhenMatched.REPLACE));
     }
@@ -157,7 +157,7 @@ final class ImportStaging {
 
   private List<String> listStagedNames(String importId) {
     return Stream.concat(
-            Stream.of(side.getStagedIdsName(importId), side.getTrialName(importId)),
+            Stream.of(side.getStagedIdsName(importId), side.getDryRunName(importId)),
             fragments.stream()
                 .map(fragment -> side.getStagedRowsName(importId, fragment.getFragment())))
         .toList();

@@ -148,7 +148,7 @@ final class ManagedMongoStore extends MongoStore {
         () ->
             fragments.forEach(
                 fragment -> new UnselectedRows(database, fragment).checkInserts(changes)));
-    return callTransaction(() -> ChangeTrial.checkChanges(database, fragments, changes));
+    return callTransaction(() -> ChangeDryRun.checkChanges(database, fragments, changes));
   }
 
   /**

@@ -91,9 +91,9 @@ final class OwnerIndexes {
    * Throws INVALID_REQUEST if a text or geospatial index refuses one of the rows, and SOURCE_ERROR
    * if the collection has an index that is not allowed.
    *
-   * @param rowInserter fills the collection trialName, which has those indexes
+   * @param rowInserter fills the collection dryRunName, which has those indexes
    */
-  void checkRows(String trialName, Runnable rowInserter) {
+  void checkRows(String dryRunName, Runnable rowInserter) {
     indexes.forEach(index -> ManagedSetup.checkIndex(database, fragment, index));
     BsonArray specialIndexes =
         new BsonArray(
@@ -105,18 +105,18 @@ final class OwnerIndexes {
     if (specialIndexes.isEmpty()) {
       return;
     }
-    database.getCollection(trialName).drop();
+    database.getCollection(dryRunName).drop();
     database
         .getDatabase()
         .runCommand(
-            new BsonDocument("createIndexes", new BsonString(trialName))
+            new BsonDocument("createIndexes", new BsonString(dryRunName))
                 .append("indexes", specialIndexes));
     try {
       rowInserter.run();
     } catch (MongoCommandException e) {
       throw Database.isTransient(e) ? e : createRefusal(database, fragment, e.getCode());
     } finally {
-      database.getCollection(trialName).drop();
+      database.getCollection(dryRunName).drop();
     }
   }
 }

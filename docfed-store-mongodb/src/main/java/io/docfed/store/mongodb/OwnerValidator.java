@@ -24,7 +24,7 @@ import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 
 /**
- * Has the server evaluate a collection's own validator on the rows of a trial or a staged import.
+ * Has the server evaluate a collection's own validator on the rows of a dry run or a staged import.
  * The writes themselves bypass validation, because the guard would refuse them.
  */
 final class OwnerValidator {

@@ -82,7 +82,7 @@ record SideCollections(Source source) {
   }
 
   /** Holds a fragment's staged rows while the owner's indexes are tried on them. */
-  String getTrialName(String importId) {
+  String getDryRunName(String importId) {
     return getStagedPrefix(importId) + "trial";
   }
 

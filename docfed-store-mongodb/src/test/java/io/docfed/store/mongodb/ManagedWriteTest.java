@@ -154,7 +154,7 @@ class ManagedWriteTest extends PaymentsFixture {
   }
 
   @Test
-  void needsReopeningAfterATrialThatMeetsAnAbandonedTransaction() {
+  void needsReopeningAfterADryRunThatMeetsAnAbandonedTransaction() {
     List<DocumentChange> changes = List.of(createChange(1, 0L));
     try (Store store = openStore(false)) {
       // 112 is WriteConflict.
@@ -169,7 +169,7 @@ class ManagedWriteTest extends PaymentsFixture {
   }
 
   @Test
-  void staysOpenAfterATrialThatMeetsALockedCollection() {
+  void staysOpenAfterADryRunThatMeetsALockedCollection() {
     List<DocumentChange> changes = List.of(createChange(1, 0L));
     try (Store store = openStore(false)) {
       // 24 is LockTimeout.
@@ -193,7 +193,7 @@ class ManagedWriteTest extends PaymentsFixture {
               () -> other.getCollection("payments").insertOne(session, new BsonDocument()))
           .isInstanceOfSatisfying(
               MongoServerException.class,
-              e -> assertThat(ChangeTrial.isCollectionBusy(e)).isTrue());
+              e -> assertThat(ChangeDryRun.isCollectionBusy(e)).isTrue());
     }
   }
 

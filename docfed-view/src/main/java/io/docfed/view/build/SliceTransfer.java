@@ -9,11 +9,11 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Values;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.DirectoryTransfer;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.storage.StoredView;
@@ -119,7 +119,8 @@ public final class SliceTransfer {
     try {
       ByteReader input =
           new ByteReader(
-              peer.call(Lane.INTERACTIVE, LIST_METHOD, request, Deadline.after(LIST_TIMEOUT)));
+              peer.call(
+                  TrafficClass.INTERACTIVE, LIST_METHOD, request, Deadline.after(LIST_TIMEOUT)));
       while (input.getRemaining() > 0) {
         offers.add(new PeerSlice(peer, IdRange.read(input), (String) Values.read(input)));
       }
@@ -136,7 +137,9 @@ public final class SliceTransfer {
     request.writeString(viewName);
     request.writeString(requireNonNull(offer.sliceName()));
     try (ResponseStream stream =
-        offer.peer().openStream(Lane.FILE_COPY, COPY_METHOD, request.toByteArray(), deadline)) {
+        offer
+            .peer()
+            .openStream(TrafficClass.FILE_COPY, COPY_METHOD, request.toByteArray(), deadline)) {
       DirectoryTransfer.receiveFiles(stream, directory, _ -> {}, _ -> {});
     }
   }

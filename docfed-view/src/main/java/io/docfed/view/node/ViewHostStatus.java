@@ -4,8 +4,8 @@ import io.docfed.model.Deadline;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
-import io.docfed.rpc.Lane;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,8 @@ public record ViewHostStatus(
   static final int METHOD = 300;
 
   public static ViewHostStatus fetch(Peer peer, Deadline deadline) {
-    ByteReader input = new ByteReader(peer.call(Lane.INTERACTIVE, METHOD, new byte[0], deadline));
+    ByteReader input =
+        new ByteReader(peer.call(TrafficClass.INTERACTIVE, METHOD, new byte[0], deadline));
     return new ViewHostStatus(
         input.readBoolean(),
         input.readBoolean() ? ViewLayout.read(input) : null,

@@ -1,0 +1,18 @@
+package io.docfed.rpc;
+
+/**
+ * A class of traffic. Each traffic class has its own connection, so large frames never delay small
+ * ones.
+ */
+public enum TrafficClass {
+  INTERACTIVE,
+
+  /** Its send buffer is limited, so that it yields to other traffic: see {@link BulkWindow}. */
+  BULK,
+
+  /**
+   * For one stream of files at a time. Only that stream's credit limits the bytes in flight, since
+   * the largest send buffer that a process may set is too small to fill a link.
+   */
+  FILE_COPY
+}

@@ -1,0 +1,22 @@
+package io.docfed.source.store;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A store that can prepare amendments during a long {@link #write} of other documents. Neither
+ * method waits for that write.
+ */
+public interface ConcurrentDryRunStore extends Store {
+  /**
+   * Returns true only if {@link #checkChanges} accepts the changes of one document, whatever
+   * happens to other documents: they involve no trigger and no {@link ConstraintValue}. Writes
+   * nothing.
+   */
+  boolean acceptsIndependently(List<DocumentChange> changes, Deadline deadline);
+
+  /** Adds journal records whose keys no running write has, and makes them durable. */
+  void saveJournalRecords(Map<String, byte[]> puts);
+}

@@ -1,5 +1,0 @@
-/** Binds a view to tables and columns, and writes exact SQL conditions on them. */
-@NullMarked
-package io.docfed.store.jdbc.table;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,214 @@
+package io.docfed.store.postgresql;
+
+import com.google.common.collect.Lists;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import io.docfed.store.postgresql.table.MappedColumn;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the statements that apply one document's changes to the owner's tables. */
+final class ChangeStatements {
+  /** A join of fewer rows is quick under any plan. */
+  private static final int MIN_ANALYZED_ROW_COUNT = 500;
+
+  /** A table is analyzed after a change unless it has this many times the written rows. */
+  private static final int ANALYZED_SIZE_FACTOR = 10;
+
+  private final List<MappedTable> tables;
+  private final PostgresSettings settings;
+  private final String documentTable;
+
+  ChangeStatements(PostgresSettings settings, List<MappedTable> tables) {
+    this.settings = settings;
+    this.tables = tables;
+    documentTable = settings.getSideTable(SideTables.DOCUMENTS);
+  }
+
+  /**
+   * Returns the statements in an order that foreign keys from items to their header allow, and then
+   * their {@link WriteChecks}. Throws INVALID_REQUEST for a value that a column would change.
+   */
+  List<Sql> listStatements(DocumentChange change, Set<Field> emptyFields) {
+    List<Sql> deletes = new ArrayList<>();
+    List<Sql> upserts = new ArrayList<>();
+    List<Sql> checks = new ArrayList<>();
+    for (MappedTable table : tables) {
+      List<List<@Nullable String>> deletedRows = new ArrayList<>();
+      Map<Long, List<RowChange>> writtenRowsByColumnCount = new TreeMap<>();
+      for (RowChange row : change.rows()) {
+        if (row.fragmentIndex() != table.getMapping().getFragment().index()) {
+          continue;
+        }
+        Row after = row.after();
+        if (after == null) {
+          deletedRows.add(table.formatKey(change.id(), Objects.requireNonNull(row.before())));
+        } else {
+          long columnCount = table.countWrittenColumns(after, emptyFields);
+          writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
+          if (table.isHeader() && after.get(Schema.VERSION_FIELD) instanceof Long version) {
+            upserts.add(setVersion(change.id(), version));
+          }
+        }
+      }
+      WriteChecks tableChecks = new WriteChecks(settings, table);
+      if (!deletedRows.isEmpty()) {
+        Sql keys = bindRows(table.listKeyColumns(), deletedRows);
+        deletes.addFirst(
+            Sql.of(
+                "DELETE FROM {} t USING {} WHERE {}", table.getSqlName(), keys, matchKey(table)));
+        // PostgreSQL itself refuses most rules in the statement of RowUpsert.
+        checks.add(tableChecks.refuseRules());
+        checks.add(tableChecks.requireDeleted(keys, listBoundValues(table.listKeyColumns())));
+      }
+      writtenRowsByColumnCount.forEach(
+          (columnCount, rows) -> {
+            RowUpsert upsert =
+                new RowUpsert(
+                    table,
+                    tableChecks,
+                    table.listColumns().subList(0, columnCount.intValue()),
+                    change.id(),
+                    rows);
+            upserts.add(upsert.formatStatement());
+            if (rows.size() >= MIN_ANALYZED_ROW_COUNT) {
+              upserts.add(analyzeIfSmall(table, rows.size()));
+            }
+            checks.add(upsert.formatCheck());
+          });
+    }
+    if (!deletes.isEmpty()) {
+      upserts.add(deleteIdIfEmpty(change.id()));
+    }
+    return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
+  }
+
+  /**
+   * While a table's statistics are missing or say that it is nearly empty, its cached plans use no
+   * index. Their time can then be quadratic in the rows of a large amendment.
+   */
+  private static Sql analyzeIfSmall(MappedTable table, long writtenRowCount) {
+    Sql block =
+        Sql.of(
+            "BEGIN IF EXISTS (SELECT FROM pg_class WHERE oid = {}::regclass AND relkind = 'r' AND reltuples < {})"
+                + " THEN ANALYZE (SKIP_LOCKED) {}; END IF; END",
+            Sql.quoteLiteral(table.getSqlName()),
+            ANALYZED_SIZE_FACTOR * writtenRowCount,
+            table.getSqlName());
+    return Sql.of("DO {}", Sql.quoteLiteral(block.text()));
+  }
+
+  /**
+   * Returns, for each changed table, the statement that adjusts its checksum by the changed rows as
+   * they are then. A write subtracts them before all its changes, and adds them afterwards.
+   */
+  List<Sql> listChecksumUpdates(
+      List<DocumentChange> changes, BiFunction<MappedTable, Sql, Sql> adjustment) {
+    List<Sql> statements = new ArrayList<>();
+    for (MappedTable table : tables) {
+      Set<List<@Nullable String>> keys = new LinkedHashSet<>();
+      for (DocumentChange change : changes) {
+        for (RowChange row : change.rows()) {
+          if (row.fragmentIndex() == table.getMapping().getFragment().index()) {
+            keys.add(
+                table.formatKey(
+                    change.id(),
+                    Objects.requireNonNull(row.after() == null ? row.before() : row.after())));
+          }
+        }
+      }
+      if (!keys.isEmpty()) {
+        Sql rows =
+            Sql.of(
+                "{} JOIN {} t ON {}",
+                bindRows(table.listKeyColumns(), List.copyOf(keys)),
+                table.getSqlName(),
+                matchKey(table));
+        statements.add(adjustment.apply(table, rows));
+      }
+    }
+    return statements;
+  }
+
+  /** Returns the relation {@code r} with the text columns c0, c1, ... */
+  static Sql bindRows(List<MappedColumn> columns, List<List<@Nullable String>> rows) {
+    return bindRows(columns.size(), rows);
+  }
+
+  static Sql bindRows(int columnCount, List<List<@Nullable String>> rows) {
+    List<Sql> arrays = new ArrayList<>();
+    for (int i = 0; i < columnCount; i++) {
+      int index = i;
+      // The subquery hides the row count, so that one plan serves every change.
+      arrays.add(
+          Sql.of(
+              "(SELECT {})",
+              Sql.bindArray(rows.stream().map(row -> row.get(index)).toList(), "text")));
+    }
+    return Sql.of(
+        "unnest({}) r({})",
+        Sql.join(", ", arrays),
+        IntStream.range(0, columnCount).mapToObj(i -> "c" + i).collect(Collectors.joining(", ")));
+  }
+
+  /** Returns the expressions of the columns of {@link #bindRows}. */
+  static List<String> listBoundValues(List<MappedColumn> columns) {
+    return IntStream.range(0, columns.size()).mapToObj(i -> "r.c" + i).toList();
+  }
+
+  static Sql matchKey(MappedTable table) {
+    return WriteChecks.matchKey(table, listBoundValues(table.listKeyColumns()));
+  }
+
+  private Sql setVersion(DocumentId id, long version) {
+    return Sql.of(
+        "INSERT INTO {} VALUES ({}, {}, 0) ON CONFLICT (id) DO UPDATE SET version = excluded.version",
+        documentTable,
+        bindId(id),
+        Sql.bindLong(version));
+  }
+
+  private Sql deleteIdIfEmpty(DocumentId id) {
+    return Sql.of(
+        "DELETE FROM {} v WHERE v.id = {} AND NOT ({})",
+        documentTable,
+        bindId(id),
+        matchLive(tables, "v.id"));
+  }
+
+  /** Returns a condition that holds if a table has a row of the document. */
+  static Sql matchLive(List<MappedTable> tables, String id) {
+    return Sql.join(
+        " OR ",
+        Lists.transform(
+            tables,
+            table ->
+                Sql.of(
+                    "EXISTS (SELECT FROM {} t WHERE {})",
+                    table.getSqlName(),
+                    table.getIdentity().matchExpression("t", id))));
+  }
+
+  /** Side tables hold external ids. */
+  private Sql bindId(DocumentId id) {
+    return Sql.bind(
+        tables.getFirst().getMapping().toExternalId(id).toString(),
+        id instanceof DocumentId.Text ? "text" : "bigint");
+  }
+}

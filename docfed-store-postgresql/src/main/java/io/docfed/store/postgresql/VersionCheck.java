@@ -1,0 +1,79 @@
+package io.docfed.store.postgresql;
+
+import io.docfed.store.postgresql.table.CatalogVersion;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Checks whether a read-only source's tables' definitions are the bound ones, mostly without
+ * reading the catalog, which takes longer than a quick subquery.
+ *
+ * <p>The server converts the literal {@code 'now'} when it analyzes a prepared statement, and
+ * analyzes it again after any DDL on a relation that it names. So a time that has passed the full
+ * comparison once proves that nothing has changed since. Thread-safe.
+ */
+final class VersionCheck implements ReadPipeline.Postcondition {
+  private static final int MAX_TIME_COUNT = 1024;
+
+  /**
+   * The files that hold the rows of some relations: theirs, their partitions', and those of the
+   * tables that a view reads. No snapshot hides a new file.
+   */
+  private static final String FILES =
+      """
+      (WITH RECURSIVE r(id) AS (SELECT unnest({}) UNION SELECT child FROM r, LATERAL (
+          SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+          UNION ALL SELECT refobjid FROM pg_rewrite w JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
+            WHERE ev_class = id AND ev_type = '1' AND refclassid = 'pg_class'::regclass) c(child))
+        SELECT string_agg(concat(id, '/', pg_relation_filenode(id)), ' ' ORDER BY id) FROM r)""";
+
+  private final CatalogVersion version;
+  private final Sql comparison;
+  private final Set<Double> verifiedTimes = ConcurrentHashMap.newKeySet();
+
+  VersionCheck(Connection connection, CatalogVersion version) throws SQLException {
+    this.version = version;
+    Sql files = Sql.of(FILES, version.arguments().getFirst());
+    comparison =
+        Sql.of(
+            "SELECT WHERE {} = {} AND {} = {}",
+            CatalogVersion.formatExpression(version.arguments()),
+            Sql.quoteLiteral(version.text()),
+            files,
+            Sql.quoteLiteral(Sql.of("SELECT {}", files).queryStrings(connection).getFirst()));
+  }
+
+  /** Reads the catalog. */
+  boolean isCurrent(Connection connection) throws SQLException {
+    return comparison.queryExists(connection);
+  }
+
+  @Override
+  public Sql getSelectList() {
+    return Sql.of(
+        "date_part('epoch', 'now'::timestamptz), cardinality({}) + cardinality({})",
+        version.arguments().get(0),
+        version.arguments().get(1));
+  }
+
+  @Override
+  public boolean holds(Connection connection, ResultSet row, int firstIndex) throws SQLException {
+    double analysisTime = row.getDouble(firstIndex);
+    // A change of an enum's labels invalidates no statement.
+    if (!version.hasEnums() && verifiedTimes.contains(analysisTime)) {
+      return true;
+    }
+    if (!isCurrent(connection)) {
+      return false;
+    }
+    if (verifiedTimes.size() >= MAX_TIME_COUNT) {
+      verifiedTimes.clear();
+    }
+    verifiedTimes.add(analysisTime);
+    return true;
+  }
+}

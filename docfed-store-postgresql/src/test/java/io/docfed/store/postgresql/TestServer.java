@@ -1,0 +1,125 @@
+package io.docfed.store.postgresql;
+
+import com.google.common.io.MoreFiles;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.store.postgresql.table.Sql;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A real server for one test class, in a time zone that differs from the tests' own. */
+final class TestServer implements BeforeAllCallback, AfterAllCallback {
+  private final AtomicInteger databaseCount = new AtomicInteger();
+  private @Nullable LocalPostgres server;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+    Assumptions.assumeTrue(LocalPostgres.findPrograms().isPresent(), "PostgreSQL is not installed");
+    server =
+        new LocalPostgres(
+            Files.createTempDirectory("docfed-postgres"),
+            findFreePort(),
+            "fsync=off",
+            "timezone=Asia/Kathmandu");
+    server.start();
+  }
+
+  /** Stays below the ephemeral ports, so that the port is still free after a restart. */
+  private static int findFreePort() {
+    while (true) {
+      try (ServerSocket socket =
+          new ServerSocket(
+              ThreadLocalRandom.current().nextInt(32_500, 32_768),
+              1,
+              InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException _) {
+        // The port is in use.
+      }
+    }
+  }
+
+  /** Signals the server's own processes. */
+  void sendSignal(String signal) throws IOException, InterruptedException {
+    long pid =
+        Long.parseLong(
+            Files.readAllLines(get().getDataDirectory().resolve("postmaster.pid")).getFirst());
+    List<String> command =
+        new ArrayList<>(
+            List.of("sh", "-c", "kill -s " + signal + " \"$@\"", "sh", String.valueOf(pid)));
+    ProcessHandle.of(pid)
+        .orElseThrow()
+        .children()
+        .forEach(child -> command.add(String.valueOf(child.pid())));
+    new ProcessBuilder(command).start().waitFor();
+  }
+
+  LocalPostgres get() {
+    return Objects.requireNonNull(server);
+  }
+
+  /** Creates a database, runs the statements in it, and returns its name. */
+  String createDatabase(String sql) {
+    String name = "test" + databaseCount.incrementAndGet();
+    execute("postgres", "CREATE DATABASE " + name);
+    execute(name, sql);
+    return name;
+  }
+
+  void execute(String database, String sql) {
+    try {
+      get().execute(database, sql);
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  List<String> queryStrings(String database, String sql) {
+    try (Connection connection = get().connect(database)) {
+      return Sql.of(sql).queryStrings(connection);
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns the only shard of the source, stored in the database with further options in YAML. */
+  Shard configureShard(Source source, String database, boolean readOnly, String options) {
+    Map<String, Object> all = get().getStoreOptions(database);
+    all.putAll(ConfigNode.parse("options", options).toPlainMap());
+    StoreConfig store =
+        new StoreConfig(
+            PostgresStoreProvider.TYPE,
+            source.store().compositeIndexes(),
+            source.store().storedSums(),
+            all);
+    return new Shard(
+        0,
+        new Source(source.name(), source.views(), source.capabilities(), readOnly, 1, 1, store),
+        0);
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    if (server != null) {
+      server.crash();
+      MoreFiles.deleteRecursively(Objects.requireNonNull(server.getDataDirectory().getParent()));
+    }
+  }
+}
