@@ -88,8 +88,21 @@ type Amendment = Changes & {
   amendment_id?: string;
 };
 
-/** The input for one row. `original` is null for a new item, and `texts` holds only what differs from it. */
-type RowEdit = { fragment: string; original: Row | null; texts: Record<string, string>; isDeleted: boolean };
+/** The input for one row. */
+type RowEdit = {
+  fragment: string;
+  /** The latest stored row that the draft knows, or null for a new item. */
+  original: Row | null;
+  /** The text of each field that was typed in, also if it equals `original`, which a rebase replaces. */
+  texts: Record<string, string>;
+  isDeleted: boolean;
+  /** The row when its editor was opened. Set by the first rebase. */
+  base?: Row;
+  /** Whether another amendment has deleted the item. */
+  isAbsent?: boolean;
+  /** Whether the user has chosen to add the absent item again. */
+  isReinserted?: boolean;
+};
 
 /** `unresolved` is an amendment that was sent, and whose outcome is unknown. */
 type Draft = { version: string; reason: string; edits: RowEdit[]; unresolved?: Amendment };

@@ -6,9 +6,10 @@ import { createHistory } from "../document/history.js";
 import { createButton, createCard, createElement, revealElement, setChildren } from "../dom.js";
 import { focusFirstProblem } from "../values/value-input.js";
 import { amendmentEvents, deleteDraft, findDraft, resolveDraft, saveDraft, watchDrafts } from "./drafts.js";
-import { markInvalidValue, markRepeatedKeys, markExistingKeys } from "./refusals.js";
+import { markInvalidValue, markRepeatedKeys, markExistingKeys, readVersion } from "./refusals.js";
 import { rebaseDraft } from "./rebase.js";
 import { createRowEditor, formatRowTitle } from "./row-editor.js";
+import { splitUnavailableEdits } from "./unavailable-edits.js";
 
 /** Covers the mediator's queue and its wait for the commit log. */
 const COMMIT_TIMEOUT_MILLIS = 60_000;
@@ -62,7 +63,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
     createElement(
       "div.bar",
       createElement("label.bar.spacer", "Reason", reason),
-      createButton("Discard", () => confirm("Discard this draft?") && discardDraft()),
+      createButton("Discard", discardDraft),
       createButton("Preview", showPreview, ".primary"),
     ),
   );
@@ -91,10 +92,39 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
       const fragment = schema.fragments.find(({ name }) => name === edit.fragment);
       if (fragment) addEditor(fragment, edit);
     }
-    element.hidden = editors.length === 0;
-    inputs.inert = draft.unresolved !== undefined;
-    setChildren(outcome, draft.unresolved && createUnknownOutcomeBanner(draft.unresolved));
+    const blocker = draft.unresolved ? createUnknownOutcomeBanner(draft.unresolved) : createUnavailableEditsBanner();
+    element.hidden = editors.length === 0 && !blocker;
+    inputs.inert = blocker !== null;
+    setChildren(outcome, blocker);
     return true;
+  }
+
+  /** Returns null if the editors show the whole draft. */
+  function createUnavailableEditsBanner() {
+    const { availableDraft, descriptions } = splitUnavailableEdits(schema, draft);
+    if (descriptions.length === 0) return null;
+    return createBanner(
+      "warning",
+      "These edits cannot be saved, because their fields have been removed or hidden from you:",
+      createElement(
+        "ul",
+        descriptions.map((description) => createElement("li", description)),
+      ),
+      createButton("Remove them from the draft", () => replaceDraft(availableDraft)),
+    );
+  }
+
+  /** @param {Draft} newDraft @param {Parameters<typeof reload>[0]} [reloadOptions] */
+  function replaceDraft(newDraft, reloadOptions) {
+    if (loadDraft()) {
+      return;
+    } else if (newDraft.edits.length === 0) {
+      deleteDraft(user, id);
+    } else if (!trySaveDraft(newDraft)) {
+      return;
+    }
+    storedText = JSON.stringify(findDraft(user, id));
+    reload(reloadOptions);
   }
 
   /** An edit is compared with the page's row, so the page must not be older than the draft. */
@@ -145,11 +175,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   }
 
   function discardDraft() {
-    if (!loadDraft()) {
-      deleteDraft(user, id);
-      storedText = "null";
-      reload();
-    }
+    if (confirm("Discard this draft, in all tabs?")) replaceDraft({ ...draft, edits: [] });
   }
 
   /** @param {...Child} content */
@@ -160,7 +186,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
 
   /** @param {Fragment} fragment @param {RowEdit} edit */
   function addEditor(fragment, edit) {
-    const editor = createRowEditor(fragment, edit, () => {
+    const editor = createRowEditor(fragment, edit, recordEdit, () => {
       editors.splice(editors.indexOf(editor), 1);
       editor.element.remove();
       recordEdit();
@@ -174,7 +200,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   /** Opens the editor of a row, or of a new item if `original` is null. @param {Fragment} fragment @param {Row | null} original */
   function editRow(fragment, original) {
     followOtherTabs();
-    if (draft.unresolved) {
+    if (inputs.inert) {
       revealElement(outcome);
       return;
     }
@@ -186,6 +212,9 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
   }
 
   async function showPreview() {
+    if (inputs.inert) {
+      return;
+    }
     const signal = AbortSignal.any([pageSignal, renewSignal()]);
     /** @type {Changes} */
     const changes = {};
@@ -194,8 +223,8 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
     setChildren(outcome);
     if (focusFirstProblem(editorList)) {
       return;
-    } else if (Object.keys(changes).length === 0) {
-      showOutcome(createBanner("info", "No value has been changed yet."));
+    } else if (editors.some((editor) => editor.needsDecision())) {
+      showOutcome(createBanner("error", "Decide on each deleted item above: add it again, or drop your edit."));
       return;
     }
     const body = {
@@ -206,11 +235,17 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
       ...changes,
     };
     setChildren(outcome, createElement("progress", { ariaLabel: "Loading the preview" }));
+    const collisionNotes = editors.map((editor) => editor.describeCollision());
     try {
+      if (Object.keys(changes).length === 0) {
+        await showEmptyPreview(collisionNotes, signal);
+        return;
+      }
       /** @type {ChangeList} */
       const preview = await callApi("amendment-previews?numbers_as_strings=true", { body, signal });
       const amendment = { ...body, amendment_id: generateAmendmentId() };
       showOutcome(
+        collisionNotes,
         createChangeTable(schema, preview.changes),
         preview.changes_truncated && createElement("p.muted", "Further rows change, and are not shown."),
         createButton("Commit", () => commitAmendment(amendment), ".primary"),
@@ -220,14 +255,19 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
     }
   }
 
+  /** A typed value that equals the draft's row may differ from a later version's. @param {Child} collisionNotes @param {AbortSignal} signal */
+  async function showEmptyPreview(collisionNotes, signal) {
+    if ((await readVersion(schema, id, undefined, signal)) === draft.version) {
+      showOutcome(collisionNotes, createBanner("info", "No value has been changed yet."));
+    } else {
+      await showConflict(signal);
+    }
+  }
+
   /** Lists the amendments since the draft began. The next preview expects a version that the list includes. @param {AbortSignal} signal */
   async function showConflict(signal) {
     const rebased = await rebaseDraft(schema, id, draft, signal);
-    const repeatPreview = () => {
-      if (!loadDraft() && trySaveDraft(rebased)) {
-        reload({ showsPreview: true });
-      }
-    };
+    const repeatPreview = () => replaceDraft(rebased, { showsPreview: true });
     showOutcome(
       createBanner(
         "error",

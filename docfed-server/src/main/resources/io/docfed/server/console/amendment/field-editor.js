@@ -75,6 +75,8 @@ export function createFieldEditor(fragment, field, edit) {
     getCaseSensitivity: () => (isChanged() ? "whole" : "none"),
   });
   control.setText(edit.texts[field.name] ?? originalText);
+  let hasInput = field.name in edit.texts;
+  input.element.addEventListener("input", () => (hasInput = true));
   control.input.id = generateElementId();
   const label = createElement(
     "label",
@@ -93,6 +95,8 @@ export function createFieldEditor(fragment, field, edit) {
     ),
     getText: control.getText,
     isChanged,
+    /** Beside `nullChoice`, a stored text of no characters means that it is checked. */
+    isTyped: () => isChanged() || (hasInput && !nullChoice),
     /** Returns undefined after showing a problem. */
     readValue() {
       const value = input.readValue();

@@ -2,11 +2,15 @@
 import { runQuery } from "../api.js";
 import { formatDocumentScope, getKeyField, quoteName } from "../schema.js";
 
-/** @param {Schema} schema @param {string} id @param {RowEdit} edit @param {number} snapshot @param {AbortSignal} signal */
-async function readOriginal(schema, id, { fragment: fragmentName, original }, snapshot, signal) {
-  const fragment = schema.fragments.find(({ name }) => name === fragmentName);
+/**
+ * @param {Schema} schema @param {string} id @param {RowEdit} edit @param {number} snapshot @param {AbortSignal} signal
+ * @returns {Promise<RowEdit>}
+ */
+async function rebaseEdit(schema, id, edit, snapshot, signal) {
+  const { original } = edit;
+  const fragment = schema.fragments.find(({ name }) => name === edit.fragment);
   if (!fragment || !original) {
-    return original;
+    return edit;
   }
   const columns = fragment.fields.filter(({ name }) => name in original).map(({ name }) => quoteName(name));
   const keyName = fragment.kind === "header" ? null : getKeyField(fragment).name;
@@ -14,8 +18,11 @@ async function readOriginal(schema, id, { fragment: fragmentName, original }, sn
   const statement = keyName
     ? { sql: `${sql} AND ${quoteName(keyName)} = $2`, parameters: [id, original[keyName]] }
     : { sql, parameters: [id] };
-  // The next preview shows what becomes of an edit whose row was deleted.
-  return (await runQuery({ ...statement, snapshot }, signal)).rows[0] ?? original;
+  const [row] = (await runQuery({ ...statement, snapshot }, signal)).rows;
+  // Without a header the document is dropped, which the next preview reports.
+  const isAbsent = !row && keyName !== null;
+  const base = edit.base ?? original;
+  return { ...edit, original: row ?? original, base, isAbsent, isReinserted: isAbsent && edit.isReinserted };
 }
 
 /**
@@ -25,8 +32,6 @@ async function readOriginal(schema, id, { fragment: fragmentName, original }, sn
 export async function rebaseDraft(schema, id, draft, signal) {
   const sql = `SELECT _version ${formatDocumentScope(schema, schema.type)}`;
   const { rows, snapshot } = await runQuery({ sql, parameters: [id] }, signal);
-  const edits = await Promise.all(
-    draft.edits.map(async (edit) => ({ ...edit, original: await readOriginal(schema, id, edit, snapshot, signal) })),
-  );
+  const edits = await Promise.all(draft.edits.map((edit) => rebaseEdit(schema, id, edit, snapshot, signal)));
   return { ...draft, version: rows[0]?._version ?? draft.version, edits };
 }

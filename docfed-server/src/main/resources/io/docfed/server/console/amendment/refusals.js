@@ -54,11 +54,9 @@ export function markInvalidValue(error, editors) {
   const pattern = /^(?:(insert|upsert)\.(\w+)\[(\d+)\]: \2\.)?(\w+): ".*" (.+)$/s;
   const match = error instanceof ApiError && error.code === "INVALID_REQUEST" && pattern.exec(error.message);
   if (match) {
-    const [, operation, collection, index = 0, fieldName, problem] = match;
-    const candidates = editors.filter(({ fragment, isNew, readValues }) =>
-      collection
-        ? fragment.name === collection && isNew === (operation === "insert") && Object.keys(readValues()).length > 0
-        : fragment.kind === "header",
+    const [, operation = "set", collection, index = 0, fieldName, problem] = match;
+    const candidates = editors.filter(
+      ({ fragment, getOperation }) => getOperation() === operation && (!collection || fragment.name === collection),
     );
     candidates[Number(index)]?.showProblem(fieldName, `This value ${problem}.`);
   }

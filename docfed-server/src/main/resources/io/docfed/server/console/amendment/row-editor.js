@@ -1,7 +1,8 @@
 // Edits a header or an item, or adds or deletes an item.
-import { createButton, createElement } from "../dom.js";
+import { createButton, createElement, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
 import { getKeyField } from "../schema.js";
+import { createCollisionNote } from "./collision.js";
 import { createFieldEditor } from "./field-editor.js";
 
 /** @typedef {ReturnType<typeof createRowEditor>} RowEditor */
@@ -12,9 +13,10 @@ export function formatRowTitle(fragment, original) {
   return `${formatName(fragment.name)} ${original ? original[getKeyField(fragment).name] : "(new item)"}`;
 }
 
-/** @param {Fragment} fragment @param {RowEdit} edit @param {() => void} onRemove */
-export function createRowEditor(fragment, edit, onRemove) {
-  const { original } = edit;
+/** @param {Fragment} fragment @param {RowEdit} edit @param {() => void} onEdit @param {() => void} onRemove */
+export function createRowEditor(fragment, edit, onEdit, onRemove) {
+  const { original, isAbsent } = edit;
+  let { isReinserted } = edit;
   const keyName = fragment.kind === "header" ? null : getKeyField(fragment).name;
   const title = formatRowTitle(fragment, original);
   const fieldEditors = fragment.fields
@@ -27,22 +29,61 @@ export function createRowEditor(fragment, edit, onRemove) {
   );
   const deletion = createElement("input", { type: "checkbox", checked: edit.isDeleted });
   deletion.oninput = () => (fields.hidden = deletion.checked);
+  const collisionSlot = createElement("div");
   const element = createElement(
     "fieldset",
+    { oninput: showCollision },
     createElement("legend", title),
+    collisionSlot,
     fields,
     createElement(
       "div.bar",
       original && keyName !== null && createElement("label", deletion, " Delete this item"),
       createElement("span.spacer"),
-      createButton("Remove from the amendment", onRemove, ".link"),
+      createButton("Remove from the amendment", confirmRemoval, ".link"),
     ),
   );
 
   /** @returns {RowEdit} */
   function getEdit() {
-    const texts = fieldEditors.filter((editor) => editor.isChanged()).map((editor) => [editor.name, editor.getText()]);
-    return { fragment: fragment.name, original, texts: Object.fromEntries(texts), isDeleted: deletion.checked };
+    const texts = fieldEditors.filter((editor) => editor.isTyped()).map((editor) => [editor.name, editor.getText()]);
+    return { ...edit, texts: Object.fromEntries(texts), isDeleted: deletion.checked, isReinserted };
+  }
+
+  function confirmRemoval() {
+    if (!fieldEditors.some((editor) => editor.isTyped()) || confirm(`Discard your edits of ${title}?`)) onRemove();
+  }
+
+  function needsDecision() {
+    return Boolean(isAbsent && !isReinserted && !deletion.checked);
+  }
+
+  function describeCollision() {
+    const changedNames = fieldEditors.filter((editor) => editor.isChanged()).map(({ name }) => name);
+    return createCollisionNote(fragment, title, getEdit(), deletion.checked ? [] : changedNames);
+  }
+
+  function showCollision() {
+    const note = describeCollision();
+    if (needsDecision()) {
+      note?.append(createButton("Add it again", reinsertItem), createButton("Drop my edit", onRemove));
+    }
+    setChildren(collisionSlot, note);
+  }
+
+  function reinsertItem() {
+    isReinserted = true;
+    showCollision();
+    onEdit();
+    focus();
+  }
+
+  /** Returns the field of the amendment that this editor adds to, or null if it changes nothing. */
+  function getOperation() {
+    if (deletion.checked) return isAbsent ? null : "delete";
+    if (!original || isAbsent) return "insert";
+    if (!fieldEditors.some((editor) => editor.isChanged())) return null;
+    return keyName === null ? "set" : "upsert";
   }
 
   /** Returns the changed values, or all of a new item. A field with a problem shows it, and is undefined. @returns {Row} */
@@ -55,15 +96,16 @@ export function createRowEditor(fragment, edit, onRemove) {
   function addChanges(changes) {
     fieldEditors.forEach((editor) => editor.showProblem());
     const values = readValues();
-    const hasValues = Object.keys(values).length > 0;
-    if (keyName === null) {
-      if (hasValues) changes.set = values;
-    } else if (!original) {
-      ((changes.insert ??= {})[fragment.name] ??= []).push(values);
-    } else if (deletion.checked) {
-      ((changes.delete ??= {})[fragment.name] ??= []).push(original[keyName]);
-    } else if (hasValues) {
-      ((changes.upsert ??= {})[fragment.name] ??= []).push({ [keyName]: original[keyName], ...values });
+    const operation = getOperation();
+    const key = original && keyName ? original[keyName] : null;
+    if (operation === "set") {
+      changes.set = values;
+    } else if (operation === "delete") {
+      ((changes.delete ??= {})[fragment.name] ??= []).push(key);
+    } else if (operation !== null) {
+      const storedFields = operation === "insert" ? fragment.fields : [getKeyField(fragment)];
+      const storedValues = original ? storedFields.map(({ name }) => [name, original[name]]) : [];
+      ((changes[operation] ??= {})[fragment.name] ??= []).push({ ...Object.fromEntries(storedValues), ...values });
     }
   }
 
@@ -79,5 +121,19 @@ export function createRowEditor(fragment, edit, onRemove) {
     element.scrollIntoView({ block: "nearest" });
   }
 
-  return { element, fragment, title, isNew: !original, getEdit, readValues, addChanges, showProblem, focus };
+  showCollision();
+  return {
+    element,
+    fragment,
+    title,
+    isNew: !original,
+    getEdit,
+    getOperation,
+    needsDecision,
+    describeCollision,
+    readValues,
+    addChanges,
+    showProblem,
+    focus,
+  };
 }
