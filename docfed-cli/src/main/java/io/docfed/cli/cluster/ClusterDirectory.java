@@ -7,7 +7,7 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.model.config.ConfigException;
-import io.docfed.source.node.DefinitionFile;
+import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

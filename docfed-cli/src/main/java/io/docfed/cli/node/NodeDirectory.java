@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
-import io.docfed.source.node.DefinitionFile;
+import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -22,7 +22,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.SourceClient;
-import io.docfed.source.node.CapabilityCheck;
+import io.docfed.source.node.read.CapabilityCheck;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;

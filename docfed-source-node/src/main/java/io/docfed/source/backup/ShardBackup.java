@@ -6,7 +6,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Transport;
-import io.docfed.source.node.ShardStorage;
+import io.docfed.source.node.storage.ShardStorage;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

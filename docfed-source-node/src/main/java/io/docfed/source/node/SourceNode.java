@@ -15,6 +15,24 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.ViewPoll;
+import io.docfed.source.node.apply.LogFollower;
+import io.docfed.source.node.baseline.AdoptedVersions;
+import io.docfed.source.node.baseline.AdoptionPoll;
+import io.docfed.source.node.baseline.PartitionCheck;
+import io.docfed.source.node.baseline.PartitionValidator;
+import io.docfed.source.node.baseline.RowAttachment;
+import io.docfed.source.node.definition.DefinitionActivation;
+import io.docfed.source.node.definition.DefinitionCheck;
+import io.docfed.source.node.definition.DefinitionFile;
+import io.docfed.source.node.definition.RangeActivation;
+import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.lifecycle.ProgressMonitor;
+import io.docfed.source.node.prepare.PrepareService;
+import io.docfed.source.node.prepare.RuleMonitor;
+import io.docfed.source.node.read.SubqueryService;
+import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.transfer.TransferService;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
@@ -34,7 +52,7 @@ public final class SourceNode implements AutoCloseable {
   private final Transport transport;
   private final CommitLog log;
   private final LogFollower follower;
-  private final ViewActivation activation;
+  private final DefinitionActivation activation;
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
@@ -64,8 +82,8 @@ public final class SourceNode implements AutoCloseable {
             .filter(replica -> !replica.equals(node))
             .toList();
     List<Peer> replicas = replicaNodes.stream().map(transport::connect).toList();
-    PartitionGate partitionGate =
-        new PartitionGate(
+    PartitionValidator partitionGate =
+        new PartitionValidator(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
     AdoptedVersions adoptedVersions = new AdoptedVersions(federation, shard, log, storage);
     follower =
@@ -87,12 +105,12 @@ public final class SourceNode implements AutoCloseable {
             federation, shard, log, new DefinitionFile(storage.getDirectory()), polls);
     storage.setOpenCheck(definitionCheck::checkStoredMapping);
     activation =
-        new ViewActivation(
+        new DefinitionActivation(
             federation,
             shard,
             log,
             state,
-            new ViewActivation.Steps(
+            new DefinitionActivation.Steps(
                 definitionCheck,
                 new RangeActivation(
                     federation,

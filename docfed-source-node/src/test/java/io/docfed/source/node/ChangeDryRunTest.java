@@ -20,6 +20,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
+import io.docfed.source.node.prepare.ChangeDryRuns;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.rpc.Peer;
+import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.transfer.ReplicaCopier;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;

@@ -61,7 +61,7 @@ import java.util.function.BooleanSupplier;
 /**
  * The replicas of one shard on loopback sockets, an in-memory commit log, and the expected data.
  */
-final class ShardCluster implements AutoCloseable {
+public final class ShardCluster implements AutoCloseable {
   private static final Set<Integer> DRAWN_PORTS = ConcurrentHashMap.newKeySet();
   private static final Credentials CREDENTIALS = Credentials.ofSecret("0123456789abcdef");
 
@@ -117,7 +117,7 @@ final class ShardCluster implements AutoCloseable {
     }
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(5);
     }

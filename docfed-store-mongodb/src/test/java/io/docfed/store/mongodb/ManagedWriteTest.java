@@ -26,7 +26,7 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
-import io.docfed.source.node.ShardStorage;
+import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;

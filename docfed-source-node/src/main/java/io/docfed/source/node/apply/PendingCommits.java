@@ -1,0 +1,208 @@
+package io.docfed.source.node.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.docfed.commitlog.Commit;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.node.baseline.AdoptionCommits;
+import io.docfed.source.node.baseline.RowAttachment;
+import io.docfed.source.node.read.SubqueryIds;
+import io.docfed.source.version.PendingChange;
+import io.docfed.source.version.PendingChanges;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard's commits that follow the applied one, without a gap, as far as {@link LogPrefetcher}
+ * has read them. Thread-safe.
+ */
+public final class PendingCommits implements AutoCloseable {
+  private static final int MAX_COMMIT_COUNT = 8192;
+
+  /** Limits the rows that commits hold inline. Their encoding is smaller than this estimate. */
+  static final long MAX_INLINE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** Prepares wait beyond this share of either limit, because reads need the rest. */
+  private static final double MAX_PREPARE_SHARE = 0.25;
+
+  private final Source source;
+  private final Runnable loadListener;
+  private final Deque<Commit> commits = new ArrayDeque<>();
+  private final Map<Long, PendingAmendment> amendmentsByNumber = new HashMap<>();
+  private final Map<Long, Long> inlineBytesByNumber = new HashMap<>();
+  private long inlineBytes;
+  private long appliedCommit;
+
+  /** The changes that one read needs. Their memory stays reserved until the first close. */
+  public static final class RetainedChanges implements AutoCloseable {
+    public static final RetainedChanges NONE = new RetainedChanges(PendingChanges.NONE, List.of());
+
+    public final PendingChanges changes;
+    private final List<PendingAmendment> amendments;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    private RetainedChanges(PendingChanges changes, List<PendingAmendment> amendments) {
+      this.changes = changes;
+      this.amendments = amendments;
+      amendments.forEach(PendingAmendment::retain);
+    }
+
+    @Override
+    public void close() {
+      if (!amendments.isEmpty() && !isClosed.getAndSet(true)) {
+        amendments.forEach(PendingAmendment::release);
+      }
+    }
+  }
+
+  /** The listener runs when {@link #findChanges} may succeed for a read for which it has failed. */
+  PendingCommits(Source source, long appliedCommit, Runnable loadListener) {
+    this.source = source;
+    this.appliedCommit = appliedCommit;
+    this.loadListener = loadListener;
+  }
+
+  /**
+   * Adds the shard's next commit. Returns false if there are too many or too large ones, or if it
+   * can change any document. No later commit may then be added.
+   */
+  boolean tryAdd(Commit commit) {
+    // The estimate decodes the rows, so it runs without the lock.
+    return tryAdd(commit, estimateInlineBytes(commit));
+  }
+
+  private synchronized boolean tryAdd(Commit commit, long commitBytes) {
+    if (commits.size() >= MAX_COMMIT_COUNT
+        || inlineBytes + commitBytes > MAX_INLINE_BYTES
+        || (commit instanceof Commit.Import imported
+            && (AdoptionCommits.isAdoption(imported) || RowAttachment.isAttachment(imported)))) {
+      return false;
+    }
+    if (commit.getNumber() > appliedCommit) {
+      commits.addLast(commit);
+      inlineBytesByNumber.put(commit.getNumber(), commitBytes);
+      inlineBytes += commitBytes;
+    }
+    return true;
+  }
+
+  private static long estimateInlineBytes(Commit commit) {
+    return commit instanceof Commit.Amendment amendment && !amendment.isChunked()
+        ? Streams.stream(amendment.changes())
+            .flatMap(part -> part.change().rows().stream())
+            .mapToLong(RowChange::estimateBytes)
+            .sum()
+        : 0;
+  }
+
+  public synchronized boolean reachesCommit(long number) {
+    return !commits.isEmpty() && commits.getLast().getNumber() >= number;
+  }
+
+  /**
+   * Returns the document's pending changes up to lastCommit, after which a prepare must try its
+   * own. Returns null if it must wait, as when a pending large commit can change the document.
+   */
+  public synchronized @Nullable List<DocumentChange> findEarlierChanges(
+      DocumentId id, long lastCommit) {
+    if (inlineBytes > MAX_PREPARE_SHARE * MAX_INLINE_BYTES
+        || commits.size() > MAX_PREPARE_SHARE * MAX_COMMIT_COUNT
+        || !reachesCommit(lastCommit)) {
+      return null;
+    }
+    List<DocumentChange> changes = new ArrayList<>();
+    for (Commit commit : commits) {
+      if (commit instanceof Commit.Import imported && imported.idBounds().contains(id)) {
+        return null;
+      }
+      if (commit instanceof Commit.Amendment amendment && amendment.documentId().equals(id)) {
+        if (amendment.isChunked()) {
+          return null;
+        }
+        if (amendment.getNumber() <= lastCommit) {
+          amendment.changes().forEach(part -> changes.add(part.change()));
+        }
+      }
+    }
+    return changes;
+  }
+
+  public synchronized boolean isEmpty() {
+    return commits.isEmpty();
+  }
+
+  /** Removes the commits up to {@code number}, which the store has applied. */
+  synchronized void removeApplied(long number) {
+    appliedCommit = number;
+    while (!commits.isEmpty() && commits.getFirst().getNumber() <= number) {
+      long removedNumber = commits.removeFirst().getNumber();
+      inlineBytes -= requireNonNull(inlineBytesByNumber.remove(removedNumber));
+      PendingAmendment amendment = amendmentsByNumber.remove(removedNumber);
+      if (amendment != null) {
+        amendment.close();
+      }
+    }
+  }
+
+  /**
+   * Returns the changes with which the store can answer the subquery before it has applied {@code
+   * lastCommit}, or null if the subquery must wait. Does not block.
+   */
+  public synchronized @Nullable RetainedChanges findChanges(
+      Subquery<?> subquery, long snapshot, long lastCommit, boolean includesHiddenRows) {
+    if (!reachesCommit(lastCommit)) {
+      return null;
+    }
+    SubqueryIds ids = SubqueryIds.of(subquery);
+    Map<DocumentId, List<PendingChange>> changesById = new HashMap<>();
+    List<PendingAmendment> amendments = new ArrayList<>();
+    boolean isComplete = true;
+    for (Commit commit : commits) {
+      if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
+        break;
+      }
+      if (commit instanceof Commit.Import imported && ids.overlapsRange(imported.idBounds())) {
+        return null;
+      }
+      if (commit instanceof Commit.Amendment amendment && ids.containsId(amendment.documentId())) {
+        amendments.add(getAmendment(amendment));
+        PendingChange change = amendments.getLast().requestChange();
+        List<PendingChange> changes =
+            changesById.computeIfAbsent(amendment.documentId(), _ -> new ArrayList<>());
+        // A drop says nothing about hidden rows, which a later change could make visible.
+        if (change == null
+            || (change == PendingChange.DROP && includesHiddenRows)
+            || (!changes.isEmpty() && changes.getLast() == PendingChange.DROP)) {
+          isComplete = false;
+        } else {
+          changes.add(change);
+        }
+      }
+    }
+    return isComplete
+        ? new RetainedChanges(new PendingChanges(appliedCommit, changesById), amendments)
+        : null;
+  }
+
+  private PendingAmendment getAmendment(Commit.Amendment commit) {
+    return amendmentsByNumber.computeIfAbsent(
+        commit.getNumber(), _ -> new PendingAmendment(source, commit, loadListener));
+  }
+
+  /** Removes all commits, and ignores those that are added later. */
+  @Override
+  public void close() {
+    removeApplied(Long.MAX_VALUE);
+  }
+}

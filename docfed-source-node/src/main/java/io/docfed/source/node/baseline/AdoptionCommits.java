@@ -1,0 +1,481 @@
+package io.docfed.source.node.baseline;
+
+import com.google.common.hash.Hashing;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.value.Row;
+import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.node.baseline.ValueChecksum.Scope;
+import io.docfed.source.node.definition.EditAttempts;
+import io.docfed.source.node.definition.Visibility;
+import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.store.ReadOptions;
+import io.docfed.source.wire.SourceDefinition;
+import io.docfed.source.wire.SourceViews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the existing values that an external shard adopts after its first rows: those of an
+ * appended field or collection, those of the rows that a wider selection adds, and all after a
+ * forced adoption. The log holds only their checksum, in an import that stages nothing, and a store
+ * passes that commit only if it has them. Thread-safe.
+ */
+public final class AdoptionCommits {
+  private static final Logger LOG = LoggerFactory.getLogger(AdoptionCommits.class);
+  private static final String IMPORT_ID_PREFIX = "adopt-";
+  private static final String FORCED_PREFIX = "forced-";
+  private static final String UPGRADE_NAME = "upgrade";
+
+  /** Precedes the name of a shard that has no unrecorded values from an earlier release. */
+  private static final String UPGRADED_PREFIX = "upgraded-adoption/";
+
+  /** Ends the id of an edit's import, with the number of its {@linkplain EditAttempts attempt}. */
+  private static final Pattern ATTEMPT_SUFFIX = Pattern.compile("-attempt(\\d+)$");
+
+  /** Precedes the id of each import that has committed. */
+  private static final String RECORDED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adoption-commits/";
+
+  /**
+   * The checksum that an open store had for an import. Each retry would otherwise scan it again.
+   */
+  private record Scan(ShardData data, String importId, long checksum) {}
+
+  /**
+   * An edit that selects further rows. {@link Visibility} refuses changes to them until it takes
+   * effect.
+   */
+  private record Widening(SourceViews before, SourceViews after) {
+    boolean addsRow(Fragment fragment, Row row) {
+      return before.rejectsRow(fragment.index(), row) && !after.rejectsRow(fragment.index(), row);
+    }
+
+    /** Returns all fields of the fragments whose selection has become wider. */
+    List<Field> listAffectedFields() {
+      return listFields(
+          after.views().stream()
+              .filter(
+                  view ->
+                      !before.coversRows(view)
+                          && before.views().stream()
+                              .anyMatch(old -> old.fragment().index() == view.fragment().index()))
+              .toList());
+    }
+
+    void write(ByteWriter output) {
+      output.writeByteArray(before.encode());
+      output.writeByteArray(after.encode());
+    }
+  }
+
+  private final Schema schema;
+  private final Shard shard;
+  private final CommitLog log;
+  private final NodeState state;
+  private final ShardStorage storage;
+  private final AdoptionPoll poll;
+  private volatile @Nullable Scan lastScan;
+
+  /** The name suffix of the last attempt for which this node has committed a fence. */
+  private volatile @Nullable String fencedSuffix;
+
+  public AdoptionCommits(
+      Schema schema,
+      Shard shard,
+      CommitLog log,
+      NodeState state,
+      ShardStorage storage,
+      AdoptionPoll poll) {
+    this.schema = schema;
+    this.shard = shard;
+    this.log = log;
+    this.state = state;
+    this.storage = storage;
+    this.poll = poll;
+  }
+
+  public static boolean isAdoption(Commit.Import commit) {
+    return commit.importId().startsWith(IMPORT_ID_PREFIX);
+  }
+
+  /** Returns the fields of a managed external source that its registered views lack. */
+  public static List<Field> listAppendedFields(Source source, @Nullable SourceViews registered) {
+    if (registered == null
+        || source.readOnly()
+        || !source.store().getProperties().hasExternalDatabase()) {
+      return List.of();
+    }
+    List<Field> fields = new ArrayList<>(listFields(source.views()));
+    fields.removeAll(listFields(registered.views()));
+    return fields;
+  }
+
+  private static List<Field> listFields(List<FragmentView> views) {
+    return views.stream()
+        .flatMap(view -> view.fields().stream())
+        .filter(field -> !field.equals(Schema.VERSION_FIELD))
+        .toList();
+  }
+
+  /**
+   * Records this shard's values of the appended fields, the replaced constants and the newly
+   * selected rows, and returns whether all shards of the source have. Every replica must refuse the
+   * changes that {@link Visibility} does.
+   *
+   * @param attemptNumber see {@link EditAttempts}; null if the source has no recorded definition
+   */
+  public boolean tryRecordEdit(
+      SourceDefinition inEffect,
+      @Nullable Integer attemptNumber,
+      List<Shard> sourceShards,
+      Deadline deadline) {
+    Source source = shard.source();
+    if (source.readOnly() || !source.store().getProperties().hasExternalDatabase()) {
+      return true;
+    }
+    SourceViews registered = SourceViews.of(inEffect.source());
+    Widening widening = new Widening(registered, SourceViews.of(source));
+    String suffix = attemptNumber == null ? "" : "-attempt" + attemptNumber;
+    return tryRecordValues(
+            "", suffix, listAppendedFields(source, registered), null, sourceShards, deadline)
+        && tryRecordValues(
+            "constant-",
+            suffix,
+            MappingChange.listReplacedConstants(inEffect, SourceDefinition.of(schema, source)),
+            null,
+            sourceShards,
+            deadline)
+        && (storage.call(data -> data.store.refusesUnselectedRows())
+            || tryRecordValues(
+                "", suffix, widening.listAffectedFields(), widening, sourceShards, deadline));
+  }
+
+  private boolean tryRecordValues(
+      String namePrefix,
+      String nameSuffix,
+      List<Field> fields,
+      @Nullable Widening widening,
+      List<Shard> sourceShards,
+      Deadline deadline) {
+    if (fields.isEmpty()) {
+      return true;
+    }
+    ByteWriter description = encodeFields(fields);
+    if (widening != null) {
+      widening.write(description);
+    }
+    String name =
+        namePrefix
+            + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray())
+            + nameSuffix;
+    if (!isRecorded(shard, name, log.readMetadata(deadline))) {
+      if (!state.isReady()) {
+        return false;
+      }
+      commitFenceOnce(nameSuffix, deadline);
+      state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
+      String importId = formatImportId(shard, name);
+      SourceViews views = SourceViews.of(shard.source());
+      if (storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)) == 0
+          && poll.findRefusal(importId) != null) {
+        return false;
+      }
+      commitChecksum(name, fields, views, widening, deadline);
+    }
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
+    return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
+  }
+
+  /** Returns false once this node's scan for the import has found no value. */
+  public boolean mayHaveValues(String importId) {
+    Scan scan = lastScan;
+    return scan == null || !scan.importId().equals(importId) || scan.checksum() != 0;
+  }
+
+  /** Returns the source's registered views that lack some of its fields. */
+  List<List<FragmentView>> listEarlierViews(Map<String, byte[]> metadata) {
+    return ViewRegistry.streamDecodedViews(schema, shard.source(), metadata)
+        .filter(views -> !listAppendedFields(shard.source(), views).isEmpty())
+        .map(SourceViews::views)
+        .toList();
+  }
+
+  boolean isForcedAdoptionRecorded(long forcedSnapshot, Map<String, byte[]> metadata) {
+    return isRecorded(shard, FORCED_PREFIX + forcedSnapshot, metadata);
+  }
+
+  public boolean isForcedAdoption(Commit.Import commit, long forcedSnapshot) {
+    return commit.importId().equals(formatImportId(shard, FORCED_PREFIX + forcedSnapshot));
+  }
+
+  /** Records all values. The store must have applied every commit, and accept no further change. */
+  void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
+    commitChecksum(
+        FORCED_PREFIX + forcedSnapshot,
+        listFields(shard.source().views()),
+        SourceViews.of(shard.source()),
+        null,
+        deadline);
+  }
+
+  boolean isUpgraded(Map<String, byte[]> metadata) {
+    return metadata.containsKey(UPGRADED_PREFIX + shard.getName());
+  }
+
+  void markUpgraded(Deadline deadline) {
+    log.putMetadata(UPGRADED_PREFIX + shard.getName(), new byte[1], deadline);
+  }
+
+  /**
+   * Records the values that an earlier release adopted without a commit, and then calls {@link
+   * #markUpgraded}. Does neither while the store lacks a commit. No replica may be ready meanwhile.
+   *
+   * @param hasReplacedRows whether the shard has adopted other rows after its first ones
+   */
+  void recordUpgrade(boolean hasReplacedRows, Deadline deadline) {
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
+    SourceViews registered = ViewRegistry.findViews(schema, shard.source(), metadata);
+    List<List<Field>> earlierFields =
+        listEarlierViews(metadata).stream().map(AdoptionCommits::listFields).toList();
+    List<Field> keyFields =
+        registered == null ? List.of() : listKeysIfHeadersAreAbsent(registered, deadline);
+    List<Field> fields =
+        listFields(registered == null ? List.of() : registered.views()).stream()
+            .filter(
+                field ->
+                    hasReplacedRows
+                        || keyFields.contains(field)
+                        || earlierFields.stream().anyMatch(earlier -> !earlier.contains(field)))
+            .toList();
+    if (registered != null && !fields.isEmpty()) {
+      commitFenceOnce(UPGRADE_NAME, deadline);
+      if (state.getAppliedCommit() < log.readSnapshot(deadline).getLastCommit(shard)) {
+        return;
+      }
+      try {
+        commitChecksum(UPGRADE_NAME, fields, registered, null, deadline);
+      } catch (StoredValueException e) {
+        // That release did not check an appended column, and the other rows must stay available.
+        LOG.warn(
+            "Cannot record the adopted values of {}, so earlier backups must not be restored: {}",
+            shard,
+            e.getMessage());
+      }
+    }
+    markUpgraded(deadline);
+  }
+
+  /**
+   * Returns the collections' key fields if the store has items that are visible without a row in
+   * its part of the header. The backups of earlier releases omit those items.
+   */
+  private List<Field> listKeysIfHeadersAreAbsent(SourceViews views, Deadline deadline) {
+    FragmentView first = views.views().getFirst();
+    if (views.views().size() == 1 || !first.fragment().isHeader() || first.listsAllDocuments()) {
+      return List.of();
+    }
+    ReadOptions options = ReadOptions.createLatest(deadline);
+    boolean hasAllHeaders =
+        storage.call(
+            data ->
+                data.store.count(Selection.of(), options)
+                    == data.store.count(Selection.of(Atom.of(first.fragment())), options));
+    return hasAllHeaders
+        ? List.of()
+        : views.views().stream().skip(1).map(view -> view.fragment().getKeyField()).toList();
+  }
+
+  /** A change that was prepared earlier must not commit during a scan. */
+  private void commitFenceOnce(String nameSuffix, Deadline deadline) {
+    if (!nameSuffix.equals(fencedSuffix)) {
+      var _ = log.commitFence(deadline);
+      fencedSuffix = nameSuffix;
+    }
+  }
+
+  private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
+    return metadata.containsKey(RECORDED_PREFIX + formatImportId(recorder, name));
+  }
+
+  private static String formatImportId(Shard recorder, String name) {
+    return IMPORT_ID_PREFIX + recorder.getName() + "-" + name;
+  }
+
+  /** The manifest ends with the widening, or else with the views that select the summed rows. */
+  private void commitChecksum(
+      String name,
+      List<Field> fields,
+      SourceViews views,
+      @Nullable Widening widening,
+      Deadline deadline) {
+    String importId = formatImportId(shard, name);
+    ByteWriter manifest = encodeFields(fields);
+    manifest.writeSignedVarLong(
+        storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)));
+    if (widening != null) {
+      widening.write(manifest);
+    } else {
+      manifest.writeByteArray(views.encode());
+    }
+    // The import adds no id, so no commit can conflict with it.
+    var _ =
+        log.commitImport(
+            importId,
+            Long.MAX_VALUE,
+            Map.of(shard.getName(), manifest.toByteArray()),
+            IdRange.empty(schema.identityType()),
+            _ -> false,
+            deadline);
+    log.putMetadata(RECORDED_PREFIX + importId, new byte[1], deadline);
+  }
+
+  private static ByteWriter encodeFields(List<Field> fields) {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(fields.size());
+    for (Field field : fields) {
+      output.writeVarLong(field.fragmentIndex());
+      output.writeVarLong(field.index());
+    }
+    return output;
+  }
+
+  private boolean isWithdrawn(Commit.Import commit, Deadline deadline) {
+    Matcher suffix = ATTEMPT_SUFFIX.matcher(commit.importId());
+    return suffix.find()
+        && EditAttempts.isWithdrawn(
+            shard.source(), Integer.parseInt(suffix.group(1)), log.readMetadata(deadline));
+  }
+
+  /** Returns whether the commit's checksum still applies, and covers any value but NULL. */
+  public boolean recordsValues(Commit.Import commit, Deadline deadline) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    for (int indexCount = 2 * manifest.readVarInt(); indexCount > 0; indexCount--) {
+      var _ = manifest.readVarInt();
+    }
+    return manifest.readSignedVarLong() != 0 && !isWithdrawn(commit, deadline);
+  }
+
+  /** Returns the fields that the commit has recorded as NULL in every row. */
+  List<Field> listEmptyFields(Commit.Import commit, Deadline deadline) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    int fieldCount = manifest.readVarInt();
+    List<Field> fields = readFields(manifest, fieldCount);
+    long checksum = manifest.readSignedVarLong();
+    if (manifest.getRemaining() > 0) {
+      var _ = manifest.readByteArray();
+    }
+    boolean isWidening = manifest.getRemaining() > 0;
+    return checksum != 0
+            || isWidening
+            || fields.size() < fieldCount
+            || isWithdrawn(commit, deadline)
+        ? List.of()
+        : fields;
+  }
+
+  /** Omits the fields that the source's views lack. */
+  private List<Field> readFields(ByteReader manifest, int fieldCount) {
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < fieldCount; i++) {
+      int fragmentIndex = manifest.readVarInt();
+      int fieldIndex = manifest.readVarInt();
+      listFields(shard.source().views()).stream()
+          .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
+          .forEach(fields::add);
+    }
+    return fields;
+  }
+
+  /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
+  public boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
+    ByteReader manifest =
+        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+    int fieldCount = manifest.readVarInt();
+    List<Field> fields = readFields(manifest, fieldCount);
+    long checksum = manifest.readSignedVarLong();
+    // An edit can be withdrawn until every shard has recorded it.
+    if (fields.size() < fieldCount) {
+      return true;
+    }
+    SourceViews views =
+        manifest.getRemaining() > 0 ? SourceViews.decode(schema, manifest.readByteArray()) : null;
+    Widening widening = null;
+    if (manifest.getRemaining() > 0) {
+      SourceViews after = SourceViews.decode(schema, manifest.readByteArray());
+      if (views == null || after == null || !SourceViews.of(shard.source()).coversViews(after)) {
+        return true;
+      }
+      widening = new Widening(views, after);
+    }
+    return scanStore(data, commit.importId(), fields, views, widening, deadline) == checksum
+        || isWithdrawn(commit, deadline);
+  }
+
+  /**
+   * Excludes the rows that were selected after {@code views}. The upgrade's import also excludes
+   * the rows without a header, which the backups and copies of earlier releases omit, unless they
+   * may be visible.
+   */
+  private Scope createScope(String importId, @Nullable SourceViews views) {
+    SourceViews current = SourceViews.of(shard.source());
+    boolean isWidened =
+        views != null
+            && current.coversViews(views)
+            && !new Widening(views, current).listAffectedFields().isEmpty();
+    return new Scope(
+        isWidened ? Objects.requireNonNull(views).views() : List.of(),
+        importId.equals(formatImportId(shard, UPGRADE_NAME))
+            && views != null
+            && views.views().getFirst().listsAllDocuments());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Reopening the store creates another instance.
+  private long scanStore(
+      ShardData data,
+      String importId,
+      List<Field> fields,
+      @Nullable SourceViews views,
+      @Nullable Widening widening,
+      Deadline deadline) {
+    Scan scan = lastScan;
+    if (scan == null || scan.data() != data || !scan.importId().equals(importId)) {
+      scan =
+          new Scan(
+              data,
+              importId,
+              ValueChecksum.compute(
+                  data.store,
+                  shard.source(),
+                  fields,
+                  widening == null ? createScope(importId, views) : Scope.ALL,
+                  widening == null ? (_, _) -> true : widening::addsRow,
+                  deadline));
+      lastScan = scan;
+    }
+    return scan.checksum();
+  }
+}

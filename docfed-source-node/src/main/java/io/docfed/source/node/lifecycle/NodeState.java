@@ -1,0 +1,335 @@
+package io.docfed.source.node.lifecycle;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.node.apply.Backlog;
+import io.docfed.source.node.apply.CommitWaiters;
+import io.docfed.source.node.apply.LargeCommitLock;
+import io.docfed.source.node.apply.PendingCommits;
+import io.docfed.source.node.definition.Visibility;
+import io.docfed.source.node.read.CapabilityCheck;
+import io.docfed.source.node.read.IdConflicts;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether a source node may answer, and how far it has applied the log. Thread-safe. */
+public final class NodeState {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeState.class);
+
+  public record StateAndReason(State state, String reason) {}
+
+  /** What the {@link ProgressMonitor} has found. Reads that need no new commit are unaffected. */
+  public enum Progress {
+    NORMAL(""),
+    LAGGING("it is seconds behind another replica"),
+    STALLED("its disk has not completed a write for several seconds, or its database has not");
+
+    private final String reason;
+
+    Progress(String reason) {
+      this.reason = reason;
+    }
+  }
+
+  public final CompletableFuture<IOException> failure = new CompletableFuture<>();
+
+  public final LargeCommitLock largeCommitGate = new LargeCommitLock();
+
+  private final String nodeName;
+  private final CommitWaiters waiters = new CommitWaiters(this);
+  private volatile StateAndReason current =
+      new StateAndReason(State.RECOVERING, "it has not reached the commit log yet");
+
+  /** The state to report once the node has caught up. It does not decide what the node answers. */
+  private volatile StateAndReason activation =
+      new StateAndReason(State.RECOVERING, "it is activating its views");
+
+  private volatile @Nullable Visibility visibility;
+  private volatile IdConflicts idConflicts = IdConflicts.NONE;
+  private volatile @Nullable Backlog backlog;
+  private volatile @Nullable PendingCommits pendingCommits;
+  private volatile long appliedCommit;
+  private volatile long minSnapshot;
+  private volatile boolean applying;
+  private volatile Progress progress = Progress.NORMAL;
+
+  public NodeState(String nodeName) {
+    this.nodeName = nodeName;
+  }
+
+  public StateAndReason getCurrent() {
+    StateAndReason observed = current;
+    Progress observedProgress = progress;
+    if (observed.state() == State.READY && observedProgress != Progress.NORMAL) {
+      return new StateAndReason(State.RECOVERING, observedProgress.reason);
+    }
+    return observed.state() == State.READY && !activation.reason().isEmpty()
+        ? activation
+        : observed;
+  }
+
+  public synchronized void reportActivation(State state, String reason) {
+    StateAndReason next = new StateAndReason(state, reason);
+    if (!next.equals(activation)) {
+      activation = next;
+      if (isReady()) {
+        LOG.info("Node {}", describe(next));
+      }
+    }
+  }
+
+  public IdConflicts getIdConflicts() {
+    return idConflicts;
+  }
+
+  public void setIdConflicts(IdConflicts idConflicts) {
+    this.idConflicts = idConflicts;
+  }
+
+  public void setVisibility(@Nullable Visibility visibility) {
+    this.visibility = visibility;
+  }
+
+  /** Throws SOURCE_UNREACHABLE until the node has read the registered views. */
+  public Visibility getVisibility() {
+    Visibility observed = visibility;
+    if (observed == null) {
+      throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
+    }
+    return observed;
+  }
+
+  /** See {@link Visibility#earlierCapabilities}. */
+  public @Nullable CapabilityCheck findEarlierCapabilities() {
+    Visibility observed = visibility;
+    return observed == null ? null : observed.earlierCapabilities();
+  }
+
+  /** Like {@link Visibility#hidesRows}, but false until the node has read the registered views. */
+  public boolean hidesRows(long lastCommit) {
+    Visibility observed = visibility;
+    return observed != null && observed.hidesRows(lastCommit);
+  }
+
+  /** The opposite of {@link #hidesRows}, but also false until the node has read the views. */
+  public boolean showsRows(long lastCommit) {
+    return visibility != null && !hidesRows(lastCommit);
+  }
+
+  public boolean isReady() {
+    return current.state() == State.READY;
+  }
+
+  public boolean isStopped() {
+    return current.state() == State.FAILED || current.state() == State.DRAINING;
+  }
+
+  /** Changes the state, unless the node has stopped. */
+  public synchronized void enter(State state, String reason) {
+    StateAndReason next = new StateAndReason(state, reason);
+    if (!isStopped() && !next.equals(current)) {
+      current = next;
+      LOG.info("Node {}", describe(getCurrent()));
+    }
+  }
+
+  /** Stops the node permanently, because its disk cannot be trusted. */
+  public void fail(Throwable cause) {
+    if (!isStopped()) {
+      LOG.error("Node {} stops answering because its store failed", nodeName, cause);
+      enter(
+          State.FAILED,
+          "its store failed, so repair or empty its disk and restart it: " + cause.getMessage());
+      failure.complete(new IOException("node " + describe(current), cause));
+    }
+  }
+
+  public void setPendingCommits(@Nullable PendingCommits pendingCommits) {
+    this.pendingCommits = pendingCommits;
+    signalPendingCommits();
+  }
+
+  /** Returns null unless the node is ready, and is behind the log because of a large commit. */
+  public @Nullable PendingCommits findPendingCommits() {
+    return isReady() ? pendingCommits : null;
+  }
+
+  /** Has the waiting requests check again whether they can run before their commit is applied. */
+  public void signalPendingCommits() {
+    waiters.signalPendingCommits();
+  }
+
+  public void setBacklog(@Nullable Backlog backlog) {
+    this.backlog = backlog;
+  }
+
+  /**
+   * Returns the commit after which the store can answer the subquery, or throws if the node may not
+   * answer it.
+   */
+  public long resolveRequiredCommit(Subquery<?> subquery, long lastCommit) {
+    Backlog observed = backlog;
+    if (observed != null && !isStopped() && observed.canAnswer(subquery, lastCommit)) {
+      return Math.min(lastCommit, observed.appliedCommit());
+    }
+    checkReady();
+    return lastCommit;
+  }
+
+  public void checkReady() {
+    StateAndReason observed = current;
+    if (observed.state() != State.READY) {
+      throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(observed));
+    }
+  }
+
+  private String describe(StateAndReason observed) {
+    String state = observed.state().name().toLowerCase(Locale.ROOT);
+    return nodeName
+        + " is "
+        + state
+        + (observed.reason().isEmpty() ? "" : ": " + observed.reason());
+  }
+
+  /** Earlier snapshots would show force-adopted rows with the versions of the replaced ones. */
+  public void setMinSnapshot(long snapshot) {
+    minSnapshot = snapshot;
+  }
+
+  public void checkSnapshot(long snapshot) {
+    if (snapshot < minSnapshot) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "snapshot %d has expired: a forced adoption ended at %d"
+              .formatted(snapshot, minSnapshot));
+    }
+  }
+
+  public long getAppliedCommit() {
+    return appliedCommit;
+  }
+
+  public Progress getProgress() {
+    return progress;
+  }
+
+  void setProgress(Progress next) {
+    if (next != progress) {
+      progress = next;
+      // The log file may be on the stalled disk.
+      Thread.ofPlatform().daemon().start(() -> LOG.info("Node {}", describe(getCurrent())));
+    }
+  }
+
+  public DocfedException createProgressError() {
+    return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
+  }
+
+  /** Like {@link #checkReady}, and also throws while the disk is stalled. */
+  public void checkWritable() {
+    checkReady();
+    if (progress == Progress.STALLED) {
+      throw createProgressError();
+    }
+  }
+
+  public void setApplying(boolean applying) {
+    this.applying = applying;
+  }
+
+  public boolean isApplying() {
+    return applying;
+  }
+
+  public void setAppliedCommit(long number) {
+    appliedCommit = number;
+    waiters.signalProgress();
+  }
+
+  /** Stops the node if {@code failure} came from its disk, and returns the error for the caller. */
+  public DocfedException classifyStoreFailure(RuntimeException failure) {
+    if (failure instanceof DocfedException expected) {
+      return expected;
+    }
+    fail(failure);
+    return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(current));
+  }
+
+  /** Runs {@code action}, which must not block, as soon as commit {@code number} is applied. */
+  public void runAfterCommit(
+      long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
+    runWaiter(new CommitWaiters.Waiter(number, false, deadline, () -> false, action, onFailure));
+  }
+
+  /**
+   * Like {@link #runAfterCommit}, for a prepare. It runs earlier once {@link
+   * #findCommitsDuringLarge} has a result.
+   */
+  public void prepareAfterCommit(
+      long number, Deadline deadline, Runnable action, Consumer<Throwable> onFailure) {
+    runWaiter(
+        new CommitWaiters.Waiter(
+            number,
+            false,
+            deadline,
+            () -> findCommitsDuringLarge(number) != null,
+            action,
+            onFailure));
+  }
+
+  /** Returns the pending commits if a large one is being applied, and they reach lastCommit. */
+  public @Nullable PendingCommits findCommitsDuringLarge(long lastCommit) {
+    long largeCommit = largeCommitGate.getCommitNumber();
+    PendingCommits pending = largeCommit == 0 ? null : findPendingCommits();
+    return pending != null && pending.reachesCommit(Math.max(largeCommit, lastCommit))
+        ? pending
+        : null;
+  }
+
+  /**
+   * Like {@link #runAfterCommit}, for a read, which a replica that is ahead can take over. It runs
+   * earlier once {@code canRunEarly} returns true.
+   */
+  public void readAfterCommit(
+      long number,
+      Deadline deadline,
+      BooleanSupplier canRunEarly,
+      Runnable action,
+      Consumer<Throwable> onFailure) {
+    runWaiter(new CommitWaiters.Waiter(number, true, deadline, canRunEarly, action, onFailure));
+  }
+
+  private void runWaiter(CommitWaiters.Waiter waiter) {
+    if (appliedCommit >= waiter.commit()) {
+      waiter.action().run();
+    } else {
+      waiters.add(waiter);
+    }
+  }
+
+  /** Waits until the node has applied commit {@code number}, or throws why it cannot. */
+  public void awaitCommit(long number, Deadline deadline) {
+    CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    runAfterCommit(number, deadline, () -> applied.complete(true), applied::completeExceptionally);
+    deadline.await(applied);
+  }
+
+  public DocfedException explainMissingCommit(long number) {
+    StateAndReason observed = progress == Progress.NORMAL ? current : getCurrent();
+    return new DocfedException(
+        ErrorCode.SOURCE_UNREACHABLE,
+        observed.state() != State.READY
+            ? "node " + describe(observed)
+            : "node %s has applied commit %d, and cannot get commit %d from the commit log"
+                .formatted(nodeName, appliedCommit, number));
+  }
+}

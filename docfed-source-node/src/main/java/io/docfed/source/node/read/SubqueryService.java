@@ -1,0 +1,367 @@
+package io.docfed.source.node.read;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchChunkResult;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.StatisticsResult;
+import io.docfed.model.subquery.Subquery;
+import io.docfed.rpc.QueryId;
+import io.docfed.rpc.ServerCall;
+import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.node.apply.PendingCommits;
+import io.docfed.source.node.apply.PendingCommits.RetainedChanges;
+import io.docfed.source.node.definition.Visibility;
+import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.store.BatchingStore;
+import io.docfed.source.store.ReadOptions;
+import io.docfed.source.version.PendingChanges;
+import io.docfed.source.wire.IdConflict;
+import io.docfed.source.wire.SubqueryCodec;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers subqueries: only while ready, within the capabilities, and at the caller's snapshot. */
+public final class SubqueryService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SubqueryService.class);
+  private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration ATTACHMENT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration ATTACHMENT_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * Delays every response, to measure distant or slow sources on one machine. Its value is the
+   * milliseconds for all sources, such as {@code 10}, or for one, such as {@code name=100}.
+   */
+  private static final String DELAY_VARIABLE = "DOCFED_SOURCE_DELAY_MS";
+
+  /** What precedes the subquery in a call's payload. */
+  private record RequestHeader(
+      long snapshot,
+      long lastCommit,
+      boolean bulk,
+      boolean includesHiddenRows,
+      boolean reportsConflicts) {
+    RequestHeader withLastCommit(long number) {
+      return new RequestHeader(snapshot, number, bulk, includesHiddenRows, reportsConflicts);
+    }
+
+    static RequestHeader read(
+        ByteReader input, boolean includesHiddenRows, boolean reportsConflicts) {
+      return new RequestHeader(
+          input.readVarLong(),
+          input.readVarLong(),
+          input.readBoolean(),
+          includesHiddenRows,
+          reportsConflicts);
+    }
+  }
+
+  private final Schema schema;
+  private final Source source;
+  private final NodeState state;
+  private final ShardStorage storage;
+  private final CapabilityCheck capabilityCheck;
+  private final CapabilityCheck limitCheck;
+  private final boolean isStoreInProcess;
+  private final SubqueryScheduler scheduler;
+  private final SubqueryBatcher batcher;
+  private final Executor responseExecutor;
+  private final AtomicLong activeCount = new AtomicLong();
+  private final LongAdder servedCount = new LongAdder();
+
+  public SubqueryService(Schema schema, Source source, NodeState state, ShardStorage storage) {
+    this.schema = schema;
+    this.source = source;
+    this.state = state;
+    this.storage = storage;
+    capabilityCheck = new CapabilityCheck(source);
+    limitCheck = new CapabilityCheck(source.withoutRestrictions());
+    batcher = new SubqueryBatcher(storage);
+    isStoreInProcess = source.store().getProperties().isInProcess();
+    scheduler = new SubqueryScheduler(isStoreInProcess);
+    String delay = System.getenv().getOrDefault(DELAY_VARIABLE, "");
+    String millis =
+        delay.startsWith(source.name() + "=") ? delay.substring(delay.indexOf('=') + 1) : delay;
+    responseExecutor =
+        millis.isEmpty() || millis.contains("=")
+            ? Runnable::run
+            : CompletableFuture.delayedExecutor(
+                Long.parseLong(millis), TimeUnit.MILLISECONDS, Runnable::run);
+  }
+
+  public long getActiveCount() {
+    return activeCount.get();
+  }
+
+  public long getServedCount() {
+    return servedCount.sum();
+  }
+
+  public long getInlineCount() {
+    return scheduler.getInlineCount();
+  }
+
+  /** Runs on the event loop. */
+  public void submit(ServerCall call) {
+    submitIfReady(call, false, false);
+  }
+
+  /** Runs on the event loop. */
+  public void submitReportingConflicts(ServerCall call) {
+    submitIfReady(call, false, true);
+  }
+
+  /** Runs on the event loop. */
+  public void submitWithHiddenRows(ServerCall call) {
+    submitIfReady(call, !source.readOnly(), false);
+  }
+
+  private void submitIfReady(
+      ServerCall call, boolean includesHiddenRows, boolean reportsConflicts) {
+    ByteReader input = new ByteReader(call.getPayload());
+    RequestHeader header = RequestHeader.read(input, includesHiddenRows, reportsConflicts);
+    Visibility visibility = state.getVisibility();
+    Subquery<?> subquery = SubqueryCodec.readRequest(schema, source, input);
+    if (visibility.hidesRows(header.lastCommit())) {
+      Thread.startVirtualThread(() -> call.runHandler(_ -> respondWithoutRows(call, subquery)));
+      return;
+    }
+    long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
+    visibility.checkReadable(subquery);
+    if (!(subquery instanceof Subquery.Statistics)) {
+      state.checkSnapshot(header.snapshot());
+    }
+    scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
+  }
+
+  /**
+   * Answers at a snapshot from before the shard's attachment. The attachment follows the stop of
+   * the last outdated mediator, so a short wait for it keeps the other mediators available.
+   */
+  private void respondWithoutRows(ServerCall call, Subquery<?> subquery) {
+    Deadline wait =
+        Deadline.after(
+            Duration.ofNanos(
+                Math.min(
+                    ATTACHMENT_TIMEOUT.toNanos(), call.getDeadline().getRemainingNanos() / 4)));
+    while (state.getVisibility().isAttachmentPending() && !wait.isExpired()) {
+      LockSupport.parkNanos(ATTACHMENT_POLL_INTERVAL.toNanos());
+    }
+    state.getVisibility().checkAttached();
+    call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
+  }
+
+  /** Two partitions that compare their ids before they become ready must answer each other. */
+  public void submitInAnyState(ServerCall call) {
+    ByteReader input = new ByteReader(call.getPayload());
+    scheduleSubquery(
+        call,
+        RequestHeader.read(input, false, false),
+        SubqueryCodec.readRequest(schema, source, input),
+        IdConflicts.NONE);
+  }
+
+  private void scheduleSubquery(
+      ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
+    (header.includesHiddenRows() ? limitCheck : capabilityCheck)
+        .checkSubquery(subquery, state.findEarlierCapabilities());
+    Request request =
+        new Request(
+            call,
+            subquery,
+            header.snapshot(),
+            source.readOnly() ? 0 : header.lastCommit(),
+            header.includesHiddenRows(),
+            conflicts,
+            header.reportsConflicts() && !(subquery instanceof Subquery.Count));
+    state.readAfterCommit(
+        request.lastCommit,
+        call.getDeadline(),
+        request::tryResolvePendingChanges,
+        () -> {
+          if (isStoreInProcess
+              || header.bulk()
+              || header.includesHiddenRows()
+              || !conflicts.isEmpty()
+              || !batcher.trySubmit(request)) {
+            scheduler.schedule(subquery, header.bulk(), call.getDeadline(), request);
+          }
+        },
+        request::fail);
+  }
+
+  private Object createEmptyResult(Subquery<?> subquery) {
+    IdRange emptyRange = IdRange.empty(schema.identityType());
+    return switch (subquery) {
+      case Subquery.Find find ->
+          new FindResult(IdList.EMPTY, find.outputs().stream().map(_ -> new Column(0)).toList());
+      case Subquery.Fetch fetch -> new FetchResult.Builder(fetch).build();
+      case Subquery.FindAny any -> any.merge(List.of());
+      case Subquery.FetchChunk chunk ->
+          FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
+      case Subquery.Count _ -> 0L;
+      case Subquery.Bounds _ -> emptyRange;
+      case Subquery.Statistics _ ->
+          new StatisticsResult(
+              0,
+              emptyRange,
+              source.views().stream()
+                  .map(
+                      view ->
+                          new StatisticsResult.FragmentSample(
+                              view.fragment().index(), 0, List.of()))
+                  .toList());
+    };
+  }
+
+  @Override
+  public void close() {
+    batcher.close();
+    scheduler.close();
+  }
+
+  private final class Request implements SubqueryScheduler.Task, SubqueryBatcher.Request {
+    private final ServerCall call;
+    private final Subquery<?> subquery;
+    private final long snapshot;
+    private final long lastCommit;
+    private final boolean includesHiddenRows;
+    private final IdConflicts conflicts;
+    private final boolean reportsConflicts;
+    private final long startNanos = System.nanoTime();
+    private volatile RetainedChanges pending = RetainedChanges.NONE;
+    private volatile List<IdConflict> resultConflicts = List.of();
+
+    Request(
+        ServerCall call,
+        Subquery<?> subquery,
+        long snapshot,
+        long lastCommit,
+        boolean includesHiddenRows,
+        IdConflicts conflicts,
+        boolean reportsConflicts) {
+      this.reportsConflicts = reportsConflicts;
+      this.includesHiddenRows = includesHiddenRows;
+      this.call = call;
+      this.conflicts = conflicts;
+      this.subquery = subquery;
+      this.snapshot = snapshot;
+      this.lastCommit = lastCommit;
+      activeCount.incrementAndGet();
+    }
+
+    /** Returns whether the request can run before the store has applied lastCommit. */
+    boolean tryResolvePendingChanges() {
+      PendingCommits commits = state.findPendingCommits();
+      RetainedChanges changes =
+          commits == null || !conflicts.isEmpty()
+              ? null
+              : commits.findChanges(subquery, snapshot, lastCommit, includesHiddenRows);
+      if (changes != null) {
+        pending = changes;
+      }
+      return changes != null;
+    }
+
+    @Override
+    public void run(Deadline deadline) {
+      long runNanos = System.nanoTime();
+      Object result = storage.call(data -> execute(data, deadline));
+      respond(result, System.nanoTime() - runNanos);
+    }
+
+    @Override
+    public @Nullable Supplier<? extends Optional<?>> tryAddTo(
+        ShardData data, BatchingStore.Batch batch) {
+      call.getDeadline().check();
+      return data.versions.getPosition() < lastCommit
+          ? null
+          : data.versions.tryAddToBatch(batch, subquery, snapshot, call.getDeadline());
+    }
+
+    @Override
+    public void runUnbatched() {
+      scheduler.schedule(subquery, false, call.getDeadline(), this);
+    }
+
+    @Override
+    public void respond(Object result, long serviceNanos) {
+      pending.close();
+      byte[] response =
+          IdConflict.appendAll(SubqueryCodec.encodeResponse(result, serviceNanos), resultConflicts);
+      responseExecutor.execute(() -> call.respond(response));
+      activeCount.decrementAndGet();
+      servedCount.increment();
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (elapsedNanos > SLOW_NANOS) {
+        LOG.info(
+            "Slow {} subquery of query {}: {} ms, {} bytes",
+            subquery.getClass().getSimpleName(),
+            QueryId.format(call.getQueryId()),
+            TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+            response.length);
+      }
+    }
+
+    private Object execute(ShardData data, Deadline deadline) {
+      long position = data.versions.getPosition();
+      // The store may have been replaced by an empty one while this request waited.
+      if (position < Math.min(lastCommit, pending.changes.minPosition())) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_UNREACHABLE, "a node of " + source + " is recovering");
+      }
+      Object result =
+          data.versions.executeWithOptions(
+              subquery,
+              new ReadOptions(deadline, snapshot, IdList.EMPTY, includesHiddenRows),
+              position < lastCommit ? pending.changes : PendingChanges.NONE);
+      if (!conflicts.isEmpty()) {
+        resultConflicts =
+            conflicts.findInResult(
+                source, subquery, result, find -> data.versions.execute(find, snapshot, deadline));
+        if (!reportsConflicts && !resultConflicts.isEmpty()) {
+          IdConflict first = resultConflicts.getFirst();
+          throw StoredValueException.createForDocument(first.message(), first.ids().getFirst());
+        }
+      }
+      return result;
+    }
+
+    @Override
+    public void fail(Throwable failure) {
+      pending.close();
+      activeCount.decrementAndGet();
+      if (failure instanceof StoredValueException invalid) {
+        LOG.warn("Query {} fails: {}", QueryId.format(call.getQueryId()), invalid.getMessage());
+        call.fail(invalid.redact("the source node's log"));
+        return;
+      }
+      call.fail(
+          failure instanceof UncheckedIOException disk
+              ? state.classifyStoreFailure(disk)
+              : failure);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Answers subqueries. */
+@NullMarked
+package io.docfed.source.node.read;
+
+import org.jspecify.annotations.NullMarked;
