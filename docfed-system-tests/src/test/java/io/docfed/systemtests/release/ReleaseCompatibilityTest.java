@@ -1,10 +1,9 @@
-package io.docfed.systemtests;
+package io.docfed.systemtests.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.io.MoreFiles;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.Json;
@@ -12,61 +11,48 @@ import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Opens a cluster directory and a backup that release 0.1.0 wrote, and expects the answers that it
- * gave. {@code release-0.1.0/write_fixture.py} in the test resources describes the data.
+ * Opens a cluster directory and a backup of an earlier release, and expects the answers that the
+ * release gave. Each release has a subclass, so that they run in parallel.
  */
-class ReleaseCompatibilityTest {
+abstract class ReleaseCompatibilityTest {
   private static final String ALL_ORDERS = "SELECT * FROM orders ORDER BY order_id";
   private static final int LARGE_ORDER_ID = 5000;
 
+  private final String release;
+  private ReleaseFixture fixture;
   private ProcessCluster cluster;
   private ApiClient client;
 
-  String getFixtureDirectory() {
-    return "/release-0.1.0/";
+  ReleaseCompatibilityTest(String release) {
+    this.release = release;
   }
 
-  /** Creates the external databases: as the release left them, or empty for a restore. */
-  void prepareDatabases(ProcessCluster cluster, boolean isRestoreTarget) throws Exception {}
-
   @BeforeEach
-  void extractFixture() throws IOException {
-    try (var federation =
-        getClass().getResourceAsStream(getFixtureDirectory() + "federation.yaml")) {
-      cluster = new ProcessCluster((ObjectNode) new YAMLMapper().readTree(federation));
-    }
-    try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream(getFixtureDirectory() + "fixture.zip"))) {
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        Path path = cluster.resolvePath(entry.getName());
-        if (entry.isDirectory()) {
-          Files.createDirectories(path);
-        } else {
-          Files.copy(archive, path);
-        }
-      }
-    }
+  void extractFixture() throws Exception {
+    fixture = new ReleaseFixture(release);
+    cluster = fixture.getCluster();
     client = cluster.createClient(0);
   }
 
   @AfterEach
-  void closeCluster() throws IOException {
-    cluster.close();
+  void closeFixture() throws IOException {
+    if (fixture != null) {
+      fixture.close();
+    }
   }
 
   @Test
   void opensClusterDirectoryOfTheRelease() throws Exception {
-    JsonNode expected = readAnswers("cluster-answers.json");
-    prepareDatabases(cluster, false);
+    JsonNode expected = fixture.readAnswers("cluster-answers.json");
+    fixture.loadDatabaseDumps();
 
     startCluster();
 
@@ -77,7 +63,7 @@ class ReleaseCompatibilityTest {
         .startsWith("commit-log format 2,");
     assertAnalystAnswer(expected, Files.readString(cluster.resolvePath("alice.token")));
     // The older snapshot is computed from the before-images that the release stored.
-    JsonNode older = getAllOrders(readAnswers("backup-answers.json"));
+    JsonNode older = getAllOrders(fixture.readAnswers("backup-answers.json"));
     assertRows(
         client,
         createQuery(ALL_ORDERS).put("snapshot", older.get("snapshot").asLong()),
@@ -87,9 +73,9 @@ class ReleaseCompatibilityTest {
 
   @Test
   void restoresBackupOfTheRelease() throws Exception {
-    JsonNode expected = readAnswers("backup-answers.json");
+    JsonNode expected = fixture.readAnswers("backup-answers.json");
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
-    prepareDatabases(cluster, true);
+    fixture.createEmptyDatabases();
 
     cluster
         .runCommand("restore", "--from", cluster.resolvePath("backup").toString(), "--all")
@@ -102,13 +88,29 @@ class ReleaseCompatibilityTest {
     assertAmendmentsSurviveRestart(expected);
   }
 
+  /** The sources apply the commits that the release logged after its backup. */
+  @Test
+  void restoresSourcesBesideCommitLogOfTheRelease() throws Exception {
+    List<String> arguments =
+        new ArrayList<>(List.of("restore", "--from", cluster.resolvePath("backup").toString()));
+    for (Path directory : MoreFiles.listFiles(cluster.getDataDirectory().resolve("nodes"))) {
+      String nodeName = directory.getFileName().toString();
+      if (!nodeName.matches("(commit-log|mediator)-\\d")) {
+        MoreFiles.deleteRecursively(directory);
+        arguments.add(nodeName);
+      }
+    }
+    fixture.createEmptyDatabases();
+
+    cluster.runCommand(arguments.toArray(String[]::new)).requireSuccess();
+    startCluster();
+
+    assertAnswers(fixture.readAnswers("cluster-answers.json"));
+  }
+
   private void startCluster() throws Exception {
     cluster.runUp("--no-warm-up").requireSuccess();
     client.waitUntilViewsAreBuilt();
-  }
-
-  private JsonNode readAnswers(String fileName) throws IOException {
-    return Json.parse(Files.readString(cluster.resolvePath(fileName)));
   }
 
   private void assertAnswers(JsonNode expected) {
