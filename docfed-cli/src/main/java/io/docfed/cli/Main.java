@@ -11,6 +11,7 @@ import io.docfed.cli.source.ConfigCommand;
 import io.docfed.cli.source.SourceCommand;
 import io.docfed.cli.sql.SqlCommand;
 import io.docfed.model.DocfedException;
+import io.docfed.storage.DataFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -55,9 +56,11 @@ public final class Main {
     @Override
     public String[] getVersion() {
       return new String[] {
-        "docfed "
-            + Objects.requireNonNullElse(
-                Main.class.getPackage().getImplementationVersion(), "(unpackaged build)")
+        "docfed %s (data format %d)"
+            .formatted(
+                Objects.requireNonNullElse(
+                    Main.class.getPackage().getImplementationVersion(), "unpackaged build"),
+                DataFormat.VERSION)
       };
     }
   }

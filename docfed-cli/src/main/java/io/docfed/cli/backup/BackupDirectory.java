@@ -5,6 +5,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
 record BackupDirectory(Path path) {
-  private static final String FORMAT_VERSION = "2";
-  private static final List<String> READABLE_VERSIONS = List.of("1", FORMAT_VERSION);
+  private static final String FORMAT_VERSION = Integer.toString(DataFormat.VERSION);
+  private static final List<String> READABLE_VERSIONS = List.of("1", "2", FORMAT_VERSION);
   private static final String UNMAPPED_PREFIX = "unmapped.";
 
   Path getShardFile(Shard shard) {

@@ -133,8 +133,7 @@ final class ReleaseFixture implements AutoCloseable {
       Files.writeString(
           file,
           Files.readString(file)
-              .replaceAll(
-                  "(postgresql://127.0.0.1):\\d+", "$1:" + postgres.getServer().getPort())
+              .replaceAll("(postgresql://127.0.0.1):\\d+", "$1:" + postgres.getServer().getPort())
               .replaceAll("(mongodb://127.0.0.1):\\d+", "$1:" + getMongoPort()));
     }
   }

@@ -1,0 +1,8 @@
+package io.docfed.storage;
+
+/** The version of the commit log's directory and of backups. Each release opens all lower ones. */
+public final class DataFormat {
+  public static final int VERSION = 3;
+
+  private DataFormat() {}
+}
