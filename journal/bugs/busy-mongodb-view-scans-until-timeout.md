@@ -1,6 +1,6 @@
 # The lookup of a busy document scans a MongoDB view until the timeout
 
-`mongo-http/busy-mongodb-view-scans-until-timeout`. **Open.**
+`mongo-http/busy-mongodb-view-scans-until-timeout`. **Fixed.**
 
 **Found by** a model tester of the fix that limits unindexed lookups to ten reads.
 
@@ -11,3 +11,7 @@
 **No fix was built.** Ten reads for every view would fail lookups in indexed views that succeed now. A limit on the elapsed time is untried. It needs an injected clock, or `StandaloneReadTest.fetchFailsAfter500ReadsOfCollectionsThatAlwaysChange` would depend on the machine's speed.
 
 **Test.** The script of this name, which is expected to fail.
+
+## The fix
+
+Nothing is read repeatedly any more. That lookup has none of the [proofs](../read-proofs.md), so it is refused before any scan. `StandaloneReadTest.refusesOnlyTheReadsOfSeveralMutableCollections` replaces the script.

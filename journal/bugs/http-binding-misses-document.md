@@ -1,6 +1,6 @@
 # A record that keeps moving between the values of a binding is missed
 
-`clients/http-binding-misses-document`. **Open. No complete fix is possible.**
+`clients/http-binding-misses-document`. **Fixed**, by refusing such searches.
 
 **Found by** the model developer of [the fix for value lists](http-value-list-misses-document.md), as what it left open.
 
@@ -15,3 +15,7 @@
 If another source holds the headers, docfed could request every id of the federation instead. That is exact, but with the defaults of one id in a request and 100 requests a second, a million documents take almost three hours. It would amount to refusing the search that the binding exists for.
 
 **Test.** The script `http-binding-misses-document`.
+
+## The fix
+
+Several values of a required binding are sent only if the field is declared immutable ([proofs](../read-proofs.md)). `ChangingRecordTest.refusesSeveralValuesOfAMutableRequiredBinding` replaces the script, which showed the bug before the fix.

@@ -1,6 +1,6 @@
 # A shift that was undone between two reads hid a record
 
-`mongo-http/http-link-shift-between-reads`. **Fixed for links and cursors that show their offset. Open for opaque ones.**
+`mongo-http/http-link-shift-between-reads`. **Fixed.**
 
 **Found by** the model developer of http-link-paging-skips-rows.md, as what that fix left open.
 
@@ -15,3 +15,7 @@
 **Test.** `PagingTest.losesNoRowWhenAShiftIsUndoneBetweenReads`, which failed before, and `followsALinkThatOnlyResemblesAnOffset`.
 
 **Cost.** Such pages are read once instead of twice. A service that refuses the changed URL gets one more request for each scan, with its retries.
+
+## The fix
+
+An opaque link's second page is refused unless the configuration has one of the [proofs](../read-proofs.md). `PagingTest.refusesSeveralPagesOfAnOpaqueLink` replaces the script, which showed the bug before the fix.

@@ -1,6 +1,6 @@
 # A document whose fragments keep changing cannot be read without snapshots
 
-`mongo-http/snapshotless-busy-document-fails`. **Partly fixed. No complete fix is possible.**
+`mongo-http/snapshotless-busy-document-fails`. **Fixed** for services with a document version.
 
 **Found by** a model tester of the fixes to reads.
 
@@ -49,3 +49,7 @@ Neither of the last two builds tore a document.
 **Cause and fix.** The limit of 500 reads assumed cheap lookups. After one without an index, it is ten again.
 
 **Test.** `StandaloneReadTest.repeatsOnlyIndexedLookups500Times`, which failed without the fix.
+
+## The fix
+
+Contents are no longer compared. A document version is one of the [proofs](../read-proofs.md), and ignores signatures. Without a proof, the query is refused at once, and names the option. `UnprovenReadTest` has a URL that differs in every response.

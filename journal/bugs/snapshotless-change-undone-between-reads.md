@@ -1,6 +1,6 @@
 # A source without snapshots can show a state that never existed
 
-`mongo-http/snapshotless-change-undone-between-reads`. **Open. No complete fix is possible.**
+`mongo-http/snapshotless-change-undone-between-reads`. **Fixed**, by refusing such reads.
 
 **Found by** the model developer of the fixes for [HTTP endpoints](http-or-across-endpoints-misses-document.md) and [standalone MongoDB](standalone-mongodb-misses-document.md), as what they leave open.
 
@@ -17,3 +17,7 @@ The same holds for any two rows of a document that no single response has: items
 A MongoDB view gets no index hint, because its pipeline can compute a property from any other. An update can therefore still move a document across a view's cursor. This was not reproduced.
 
 **Test.** The script `snapshotless-change-undone-between-reads`.
+
+## The fix
+
+The argument above leaves one right client: the one that refuses. Repeated reads are gone, and several fragments are read together only with one of the [proofs](../read-proofs.md): one response, a document version, or declared immutability. A view now gets an index hint too. `StandaloneReadTest.findsADocumentWhoseIndexEntryMoves` covers views, and `UnprovenReadTest` and `SeveralEndpointsTest` replace the script, which showed the bug before the fix.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.UnprovenReadException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.security.SecureRandom;
@@ -61,6 +62,9 @@ final class Frames {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** Replaces an error's code for an {@link UnprovenReadException}. */
+  private static final int UNPROVEN_READ = 0xff;
+
   private Frames() {}
 
   static byte[] generateNonce() {
@@ -91,12 +95,16 @@ final class Frames {
 
   static byte[] encodeError(DocfedException error) {
     byte[] body = (" " + error.getMessage()).getBytes(UTF_8);
-    body[0] = (byte) error.getCode().ordinal();
+    body[0] =
+        (byte) (error instanceof UnprovenReadException ? UNPROVEN_READ : error.getCode().ordinal());
     return body;
   }
 
   static DocfedException decodeError(ByteBuf body) {
     int ordinal = body.readUnsignedByte();
+    if (ordinal == UNPROVEN_READ) {
+      return new UnprovenReadException(body.toString(UTF_8));
+    }
     ErrorCode[] codes = ErrorCode.values();
     if (ordinal >= codes.length) {
       throw new CorruptedFrameException("unknown error code " + ordinal);

@@ -7,6 +7,7 @@ import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -330,10 +331,12 @@ public final class SubqueryRunner {
     };
   }
 
-  private static boolean isUnreachable(Throwable failure) {
+  /** Unless the answer may be partial, an unproven read fails the query with its own message. */
+  private boolean isUnreachable(Throwable failure) {
     return (failure instanceof CompletionException ? failure.getCause() : failure)
             instanceof DocfedException error
-        && error.getCode() == ErrorCode.SOURCE_UNREACHABLE;
+        && (error.getCode() == ErrorCode.SOURCE_UNREACHABLE
+            || (error instanceof UnprovenReadException && options.allowPartial()));
   }
 
   private void record(Call<?> call, Response<?> response, int round, long elapsedNanos) {

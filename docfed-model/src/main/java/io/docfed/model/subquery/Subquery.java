@@ -45,7 +45,7 @@ public sealed interface Subquery<R> {
   /**
    * Returns the first documents of the range, in identity order, that match all atoms of any of the
    * alternatives. A read-only source evaluates them all on one state. If it has no snapshots, it
-   * may test only one atom of each.
+   * may return further documents.
    */
   record FindAny(IdRange range, List<List<Atom>> alternatives, boolean descending, int limit)
       implements Subquery<FindResult> {

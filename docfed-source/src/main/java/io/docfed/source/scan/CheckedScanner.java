@@ -1,8 +1,6 @@
 package io.docfed.source.scan;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
@@ -151,55 +149,33 @@ final class CheckedScanner {
         .onClose(rows::close);
   }
 
-  /** Returns whether only {@link #scanRecords} reads all fragments of a document in one state. */
-  boolean hasNestedRecords() {
-    RecordScanner records = scanner.findRecordScanner();
-    return records != null && records.hasNestedRecords();
-  }
-
   /**
    * Like {@link RecordScanner#scanRecords}, with exactly the rows that each scan needs, and only
-   * the records that have one.
+   * the records that have one. A document may have several records.
    */
   Stream<ScannedRecord> scanRecords(List<RowScan> scans) {
-    boolean isNested = hasNestedRecords();
     Stream<ScannedRecord> records =
         Objects.requireNonNull(scanner.findRecordScanner()).scanRecords(scans);
-    PeekingIterator<ScannedRecord> input = Iterators.peekingIterator(records.iterator());
-    return Streams.stream(
-            new AbstractIterator<ScannedRecord>() {
-              private final @Nullable ScannedRow[] previousRows = new ScannedRow[scans.size()];
+    @Nullable ScannedRow[] previousRows = new ScannedRow[scans.size()];
+    return records
+        .map(stored -> selectNeededRows(scans, previousRows, stored))
+        .filter(stored -> !stored.rowsByScan().stream().allMatch(List::isEmpty));
+  }
 
-              @Override
-              protected @Nullable ScannedRecord computeNext() {
-                while (input.hasNext()) {
-                  DocumentId id = input.peek().id();
-                  List<List<ScannedRow>> rowsByScan = new ArrayList<>();
-                  scans.forEach(_ -> rowsByScan.add(new ArrayList<>()));
-                  // An owner may divide the items of one document between several records.
-                  do {
-                    addNeededRows(input.next(), rowsByScan);
-                  } while (isNested && input.hasNext() && input.peek().id().equals(id));
-                  if (!rowsByScan.stream().allMatch(List::isEmpty)) {
-                    return new ScannedRecord(id, rowsByScan);
-                  }
-                }
-                return endOfData();
-              }
-
-              private void addNeededRows(ScannedRecord stored, List<List<ScannedRow>> rowsByScan) {
-                options.deadline().check();
-                for (int i = 0; i < scans.size(); i++) {
-                  for (ScannedRow row : stored.rowsByScan().get(i)) {
-                    if (isNeeded(scans.get(i), previousRows[i], row)) {
-                      previousRows[i] = row;
-                      rowsByScan.get(i).add(row);
-                    }
-                  }
-                }
-              }
-            })
-        .onClose(records::close);
+  private ScannedRecord selectNeededRows(
+      List<RowScan> scans, @Nullable ScannedRow[] previousRows, ScannedRecord stored) {
+    options.deadline().check();
+    List<List<ScannedRow>> rowsByScan = new ArrayList<>();
+    for (int i = 0; i < scans.size(); i++) {
+      rowsByScan.add(new ArrayList<>());
+      for (ScannedRow row : stored.rowsByScan().get(i)) {
+        if (isNeeded(scans.get(i), previousRows[i], row)) {
+          previousRows[i] = row;
+          rowsByScan.get(i).add(row);
+        }
+      }
+    }
+    return new ScannedRecord(stored.id(), rowsByScan);
   }
 
   private boolean isNeeded(RowScan scan, @Nullable ScannedRow previous, ScannedRow row) {

@@ -1,7 +1,6 @@
 package io.docfed.source.scan;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
@@ -11,7 +10,6 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.RowCodec;
-import io.docfed.source.scan.RecordScanner.ScannedRecord;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -48,12 +46,11 @@ final class FetchScan implements AutoCloseable {
   }
 
   static FetchResult execute(CheckedScanner scanner, Subquery.Fetch fetch) {
-    if (fetch.projections().size() <= 1 || scanner.getUncheckedScanner().readsOneState()) {
-      return readSeparately(scanner, fetch);
-    }
-    return scanner.hasNestedRecords()
-        ? readNestedRecords(scanner, fetch)
-        : new RepeatedFetch(scanner, fetch).execute();
+    RecordScanner records = scanner.getUncheckedScanner().findRecordScanner();
+    IdList ids = selectIds(scanner, fetch);
+    return records == null || fetch.projections().size() <= 1
+        ? readSeparately(scanner, fetch, ids)
+        : new ProvenFetch(scanner, records, fetch).execute(ids);
   }
 
   /** The header's selection also decides which items belong to the source. */
@@ -66,29 +63,7 @@ final class FetchScan implements AutoCloseable {
         : fetch.ids();
   }
 
-  private static FetchResult readNestedRecords(CheckedScanner scanner, Subquery.Fetch fetch) {
-    FetchResult.Builder result = new FetchResult.Builder(fetch);
-    for (IdList batch : selectIds(scanner, fetch).partition(scanner.getBatchSize())) {
-      try (Stream<ScannedRecord> records =
-          scanner.scanRecords(
-              fetch.projections().stream()
-                  .map(projection -> createScan(scanner, fetch, projection, batch))
-                  .toList())) {
-        records.forEachOrdered(
-            stored -> {
-              result.addDocument(stored.id());
-              for (int i = 0; i < fetch.projections().size(); i++) {
-                result.addBlock(
-                    fetch.projections().get(i),
-                    Lists.transform(stored.rowsByScan().get(i), ScannedRow::row));
-              }
-            });
-      }
-    }
-    return result.build();
-  }
-
-  private static RowScan createScan(
+  static RowScan createScan(
       CheckedScanner scanner, Subquery.Fetch fetch, RowProjection projection, IdList ids) {
     return scanner.createScan(
         projection.atom(),
@@ -101,8 +76,8 @@ final class FetchScan implements AutoCloseable {
   }
 
   /** Reads each projection once, with its own scans. */
-  static FetchResult readSeparately(CheckedScanner scanner, Subquery.Fetch fetch) {
-    IdList ids = selectIds(scanner, fetch);
+  private static FetchResult readSeparately(
+      CheckedScanner scanner, Subquery.Fetch fetch, IdList ids) {
     List<FetchScan> scans =
         fetch.projections().stream()
             .map(projection -> new FetchScan(scanner, fetch, projection, ids))

@@ -28,6 +28,10 @@ public record RowScan(
     boolean descending,
     @Nullable Object afterKey,
     int expectedRowCount) {
+  public RowScan withAtom(Atom newAtom) {
+    return new RowScan(newAtom, range, ids, fields, descending, afterKey, expectedRowCount);
+  }
+
   /** Returns whether the id is within the range and among the ids. */
   public boolean selectsId(DocumentId id) {
     return range.contains(id) && (ids == null || ids.contains(id));

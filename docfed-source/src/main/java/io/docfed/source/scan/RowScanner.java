@@ -3,7 +3,6 @@ package io.docfed.source.scan;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.StatisticsResult;
@@ -20,34 +19,7 @@ public interface RowScanner extends AutoCloseable {
    */
   Stream<ScannedRow> scanRows(RowScan scan);
 
-  /** Returns false if an owner's write can become visible between two scans of this subquery. */
-  default boolean readsOneState() {
-    return true;
-  }
-
-  /** Returns whether two scans of this subquery can see different values of a row's field. */
-  default boolean mayChangeBetweenScans(Field field) {
-    return !readsOneState();
-  }
-
-  /** Returns false if a scan for some ids reads as much of the fragment as a scan for all. */
-  default boolean canSelectIds(Fragment fragment) {
-    return true;
-  }
-
-  /** Returns how many of a scan's ids are read at the same time, if {@link #canSelectIds}. */
-  default int getConcurrentIdCount(Fragment fragment) {
-    return Integer.MAX_VALUE;
-  }
-
-  /**
-   * Returns how often a fetch reads a document that keeps changing, unless {@link #readsOneState}.
-   */
-  default int getMaxDocumentReadCount() {
-    return 25;
-  }
-
-  /** Returns null if separate scans read one state, or if the system cannot combine them. */
+  /** Returns null if all scans of this subquery read one state. */
   default @Nullable RecordScanner findRecordScanner() {
     return null;
   }

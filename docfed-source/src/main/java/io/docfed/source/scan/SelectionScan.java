@@ -4,16 +4,18 @@ import com.google.common.collect.Iterators;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
-import io.docfed.source.scan.RecordScanner.ScannedRecord;
+import io.docfed.model.subquery.Subquery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -87,47 +89,9 @@ final class SelectionScan {
               descending
                   ? Comparator.<DocumentId>reverseOrder()
                   : Comparator.<DocumentId>naturalOrder());
-      RowScanner unchecked = scanner.getUncheckedScanner();
-      if (probes.isEmpty()
-          || unchecked.readsOneState()
-          || unchecked.canSelectIds(getDriver().fragment())) {
-        consumeBatches(candidates, expectedCount, batch -> consumer.test(filter(probes, batch)));
-      } else {
-        consumeListedCandidates(candidates, probes, expectedCount, consumer);
-      }
+      consumeBatches(candidates, expectedCount, batch -> consumer.test(filter(probes, batch)));
     } finally {
       streams.forEach(Stream::close);
-    }
-  }
-
-  /**
-   * Tests the atoms in the order of {@link #filter}. Each repeated test of the driver reads its
-   * whole list, so it waits until there are expectedCount matches, or no more candidates.
-   */
-  private void consumeListedCandidates(
-      Iterator<DocumentId> candidates,
-      List<Atom> probes,
-      int expectedCount,
-      Predicate<IdList> consumer) {
-    List<DocumentId> matches = new ArrayList<>();
-    consumeBatches(
-        candidates,
-        expectedCount,
-        batch -> {
-          probeAtoms(probes.subList(0, probes.size() - 1), probeAtoms(probes, batch))
-              .forEach(matches::add);
-          if (matches.isEmpty() || (matches.size() < expectedCount && candidates.hasNext())) {
-            return true;
-          }
-          IdList ids = IdList.copyOf(matches);
-          matches.clear();
-          return consumer.test(ids.intersect(listDriverIds()));
-        });
-  }
-
-  private IdList listDriverIds() {
-    try (Stream<ScannedRow> rows = scanRange(getDriver(), false, Integer.MAX_VALUE)) {
-      return IdList.copyOf(rows.map(ScannedRow::id).distinct().toList());
     }
   }
 
@@ -159,32 +123,23 @@ final class SelectionScan {
 
   /** Returns the ids that match all atoms, given that they match those before the probes. */
   private IdList filter(List<Atom> probes, IdList ids) {
-    IdList matches = probeAtoms(probes, ids);
-    if (atoms.size() <= 1 || matches.isEmpty() || scanner.getUncheckedScanner().readsOneState()) {
-      return matches;
+    RecordScanner records = scanner.getUncheckedScanner().findRecordScanner();
+    List<RowProjection> tests = atoms.stream().map(RecordLayout::createTest).toList();
+    // Without a snapshot, two mutable atoms could each match another state of a document.
+    if (records == null || tests.stream().filter(records.getLayout()::isMutable).count() <= 1) {
+      return probeAtoms(probes, ids);
     }
-    // Each atom may have matched another state. One that matches before and after the last atom's
-    // scan also matched during it, unless the document changed twice.
-    return scanner.hasNestedRecords()
-        ? probeNestedRecords(matches)
-        : probeAtoms(atoms.subList(0, atoms.size() - 1), matches);
-  }
-
-  private IdList probeNestedRecords(IdList ids) {
-    try (Stream<ScannedRecord> records =
-        scanner.scanRecords(
-            atoms.stream()
-                .map(
-                    atom ->
-                        scanner.createScan(
-                            atom, IdRange.ALL, ids, List.of(), false, null, ids.size()))
-                .toList())) {
-      return IdList.copyOf(
-          records
-              .filter(stored -> stored.rowsByScan().stream().noneMatch(List::isEmpty))
-              .map(ScannedRecord::id)
-              .toList());
+    FetchResult result =
+        new ProvenFetch(scanner, records, new Subquery.Fetch(ids, tests, null, 1)).execute(ids);
+    IdList.Builder matches = new IdList.Builder(ids.size());
+    for (int i = 0; i < result.getIds().size(); i++) {
+      int documentIndex = i;
+      if (IntStream.range(0, tests.size())
+          .allMatch(testIndex -> result.getTotalCount(documentIndex, testIndex) > 0)) {
+        matches.add(result.getIds().get(i));
+      }
     }
+    return matches.build();
   }
 
   private IdList probeAtoms(List<Atom> probes, IdList ids) {

@@ -3,6 +3,7 @@ package io.docfed.store.http;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
@@ -12,10 +13,13 @@ import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScannedRow;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where a service offers one fragment, and how its responses hold the rows. */
@@ -33,7 +37,10 @@ final class Endpoint {
           "not_found_is_empty",
           "filters",
           "paging",
-          "estimated_rows");
+          "estimated_rows",
+          "immutable",
+          "document_version",
+          "document_version_header");
 
   private final FragmentMapping mapping;
   private final RequestPlanner planner;
@@ -49,10 +56,18 @@ final class Endpoint {
   private final boolean notFoundIsEmpty;
   private final int estimatedRowCount;
 
+  private final ServiceClient client;
+  private final CacheBypass cacheBypass;
+  private final @Nullable VersionLocation documentVersion;
+
+  /** Whether a cursor of this endpoint has returned the same records twice. */
+  private volatile boolean hasRepeatableCursors;
+
   /** For each field that was read so far, whether any record had its property. */
   private final Map<FieldMapping, Boolean> presenceByField = new ConcurrentHashMap<>();
 
-  Endpoint(Source source, FragmentMapping mapping, StoreOptions options) {
+  Endpoint(Source source, FragmentMapping mapping, StoreOptions options, ServiceClient client) {
+    this.client = client;
     this.mapping = mapping;
     options.checkKeys(KEYS);
     paging = Paging.read(options.getMap("paging"));
@@ -73,6 +88,26 @@ final class Endpoint {
     if (items != null && mapping.getFragment().isHeader()) {
       throw options.createError("items", "applies only to a collection");
     }
+    documentVersion = VersionLocation.read(options, "document_version");
+    if (documentVersion != null && !mapping.getFragment().isHeader()) {
+      throw options.createError(documentVersion.optionName(), "applies only to the header");
+    }
+    cacheBypass =
+        new CacheBypass(
+            client,
+            CacheBypass.Policy.read(StoreOptions.of(source)),
+            pathTemplate,
+            paging.reliesOnMonotonicList() || hasDocumentVersions(source),
+            response -> !listRecords(response.body()).isEmpty());
+  }
+
+  /** A version proves the responses of all endpoints, so none may come from a cache. */
+  private static boolean hasDocumentVersions(Source source) {
+    StoreOptions firstEndpoint =
+        StoreOptions.of(source)
+            .getMap("endpoints")
+            .getMap(source.views().getFirst().fragment().name());
+    return VersionLocation.read(firstEndpoint, "document_version") != null;
   }
 
   /** Accepts a JSON Pointer, or property names separated by dots. */
@@ -91,8 +126,33 @@ final class Endpoint {
     return planner;
   }
 
-  String getPathTemplate() {
-    return pathTemplate;
+  /** Returns a value that is equal for the endpoints whose rows are in the same responses. */
+  Object getResponseGroup() {
+    // Page sizes, totals and overlaps count the records of one array.
+    boolean countsRecords =
+        paging.type() != Paging.Type.NONE || paging.total() != null || paging.pageSize() > 0;
+    return List.of(
+        planner.getRequestTemplate(), paging, countsRecords ? records : JsonPointer.empty());
+  }
+
+  JsonPointer getRecordsPath() {
+    return records;
+  }
+
+  @Nullable VersionLocation findDocumentVersion() {
+    return documentVersion;
+  }
+
+  boolean hasRepeatableCursors() {
+    return hasRepeatableCursors;
+  }
+
+  void recordRepeatableCursor() {
+    hasRepeatableCursors = true;
+  }
+
+  ServiceClient.Page fetchPage(URI url, boolean allowsNotFound, Deadline deadline) {
+    return cacheBypass.fetchPage(url, allowsNotFound, deadline);
   }
 
   Paging getPaging() {
@@ -108,12 +168,12 @@ final class Endpoint {
   }
 
   /** A path with an id may answer with one object instead of an array. */
-  List<JsonNode> listRecords(ServiceClient client, JsonNode body) {
+  List<JsonNode> listRecords(JsonNode body) {
     JsonNode value = body.at(records);
     if (value.isObject() && hasIdInPath) {
       return List.of(value);
     }
-    return listObjects(client, value, records);
+    return listObjects(value, records);
   }
 
   /**
@@ -144,14 +204,27 @@ final class Endpoint {
    * other fields of such an id, and the key of any other, stay JSON nodes, by which pages are
    * compared.
    */
-  List<ScannedRow> readRows(ServiceClient client, JsonNode record, DocumentId id, RowScan scan) {
+  List<ScannedRow> readRows(JsonNode record, DocumentId id, RowScan scan) {
     if (items == null) {
       return List.of(readRow(id, record, scan));
     }
     JsonNode array = record.at(items);
     return array.isNull()
         ? List.of()
-        : listObjects(client, array, items).stream().map(item -> readRow(id, item, scan)).toList();
+        : listObjects(array, items).stream().map(item -> readRow(id, item, scan)).toList();
+  }
+
+  /** Returns the text of the record's id or item key, which a keyset cursor may repeat. */
+  Set<String> listKeyTexts(JsonNode record) {
+    List<FieldMapping> keys =
+        mapping.getFragment().isHeader() || items != null
+            ? List.of(mapping.identity())
+            : List.of(mapping.identity(), mapping.fields().getFirst());
+    return keys.stream()
+        .map(field -> findProperty(record, field))
+        .filter(value -> value.isTextual() || value.isNumber())
+        .map(ServiceClient::formatScalar)
+        .collect(Collectors.toSet());
   }
 
   /** Returns a row of {@link #readRows} without its unconverted values. */
@@ -161,7 +234,7 @@ final class Endpoint {
     return new ScannedRow(row.id(), new Row(values));
   }
 
-  private List<JsonNode> listObjects(ServiceClient client, JsonNode array, JsonPointer pointer) {
+  private List<JsonNode> listObjects(JsonNode array, JsonPointer pointer) {
     if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isObject)) {
       throw client.createError(
           "a response for %s has no array of objects at \"%s\""
@@ -198,10 +271,7 @@ final class Endpoint {
   }
 
   private JsonNode readProperty(JsonNode object, FieldMapping field) {
-    JsonNode value =
-        object.has(field.getName())
-            ? object.get(field.getName())
-            : findValue(object, toPointer(field.getName()));
+    JsonNode value = findProperty(object, field);
     if (value.isMissingNode() && field.needsPresenceCheck()) {
       throw field.createAbsenceError("a record lacks the property " + field.getName());
     }
@@ -209,6 +279,12 @@ final class Endpoint {
       presenceByField.merge(field, !value.isMissingNode(), Boolean::logicalOr);
     }
     return value;
+  }
+
+  private static JsonNode findProperty(JsonNode object, FieldMapping field) {
+    return object.has(field.getName())
+        ? object.get(field.getName())
+        : findValue(object, toPointer(field.getName()));
   }
 
   private static @Nullable Object toExternalValue(JsonNode value, FieldMapping field) {

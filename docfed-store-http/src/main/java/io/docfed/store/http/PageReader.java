@@ -1,27 +1,23 @@
 package io.docfed.store.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.id.DocumentId;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.value.Values;
-import io.docfed.source.scan.RowScan;
 import io.docfed.source.scan.ScannedRow;
+import io.docfed.store.http.ParsedPage.Entry;
+import io.docfed.store.http.ParsedPage.RowKey;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,71 +25,64 @@ import org.jspecify.annotations.Nullable;
  * One attempt to read all pages of a request.
  *
  * <p>With offsets or page numbers, which a cursor or link may hold too, deleting an earlier record
- * moves a later one to a page that was already read. So each page is tied to the one before it: an
- * offset, also one within a link, overlaps it by one record, and where that is impossible it is
- * read again. A failed comparison ends the attempt.
+ * moves a later one to a page that was already read. So each page needs a proof that it follows the
+ * one before: an equal list version, a keyset cursor, an overlap of one record, or an unchanged
+ * previous page of a monotonic list. A proof that fails ends the attempt, and a page without one is
+ * refused. journal/read-proofs.md explains each.
  */
 final class PageReader {
+  /** What to change if the pages of a cursor or link have no proof. */
+  static final String PAGING_REMEDY =
+      "set paging.stable_cursor: true if the cursor holds a key, paging.version or paging.version_header if the list has a version, or paging.monotonic: true if records are only appended";
+
   /** Ends a service that keeps sending new cursors with empty pages. */
   private static final int MAX_EMPTY_PAGES = 1000;
-
-  /** Identifies a row. The key of a header is null. */
-  record RowKey(DocumentId id, @Nullable Object key) {
-    static final Comparator<RowKey> ORDER =
-        Comparator.comparing(RowKey::id)
-            .thenComparing((left, right) -> Values.compare(left.key(), right.key()));
-  }
-
-  /** A record's id, and its rows. */
-  private record Entry(DocumentId id, List<ScannedRow> rows) {}
-
-  private record Page(ServiceClient.Page response, List<Entry> entries) {}
 
   private final ServiceClient client;
   private final Endpoint endpoint;
   private final Paging paging;
   private final Fragment fragment;
-  private final RowScan scan;
-  private final RequestPlanner.PlannedRequest planned;
+  private final Request request;
+  private final Function<ServiceClient.Page, List<Entry>> parser;
   private final Deadline deadline;
   private final IntConsumer rowCounter;
-  private final boolean isRestart;
   private final Map<RowKey, ScannedRow> rows = new HashMap<>();
   private final List<Long> totalCounts = new ArrayList<>();
+  private final Set<String> versions = new HashSet<>();
   private long recordCount;
   private int rowCount;
-  private boolean assumesMonotonicList;
+  private @Nullable DocfedException cursorFailure;
 
   /** The counter receives the number of rows of each record, and may throw to end the scan. */
   PageReader(
       ServiceClient client,
       Endpoint endpoint,
-      RowScan scan,
-      RequestPlanner.PlannedRequest planned,
+      Request request,
+      Function<ServiceClient.Page, List<Entry>> parser,
       Deadline deadline,
-      IntConsumer rowCounter,
-      boolean isRestart) {
-    this.isRestart = isRestart;
+      IntConsumer rowCounter) {
     this.client = client;
     this.endpoint = endpoint;
-    this.scan = scan;
-    this.planned = planned;
+    this.request = request;
+    this.parser = parser;
     this.deadline = deadline;
     this.rowCounter = rowCounter;
     paging = endpoint.getPaging();
     fragment = endpoint.getMapping().getFragment();
   }
 
-  /** Returns null if the pages may lack a row. */
+  /**
+   * Returns null if the pages may lack a row, and another attempt may succeed. Throws {@link
+   * UnprovenReadException} if none can.
+   */
   @Nullable Map<RowKey, ScannedRow> readRows() {
-    URI url = paging.createUrl(client, planned.request(), 0);
     ServiceClient.Page response =
-        client.fetchPage(
-            url, endpoint.getPathTemplate(), endpoint.isNotFoundEmpty(), null, deadline);
-    if (response == null) {
+        endpoint.fetchPage(
+            paging.createUrl(client, request, 0), endpoint.isNotFoundEmpty(), deadline);
+    if (!response.isFound()) {
       return rows;
     }
-    Page first = parsePage(response);
+    ParsedPage first = parsePage(response);
     addEntries(first, first.entries());
     boolean isConsistent = paging.isNumbered() ? readNumberedPages(first) : readLinkedPages(first);
     return isConsistent && matchesTotalCount() ? rows : null;
@@ -104,12 +93,9 @@ final class PageReader {
     return rowCount;
   }
 
-  /**
-   * Returns whether another attempt must find the same rows, because the pages were compared as
-   * those of a monotonic list, although records can enter and leave it at any position.
-   */
-  boolean needsConfirmation() {
-    return assumesMonotonicList && endpoint.getPlanner().hasMutableFilter(planned.request());
+  /** Returns the service's refusal of a cursor, if that ended the attempt. */
+  @Nullable DocfedException findCursorFailure() {
+    return cursorFailure;
   }
 
   /** If the total changed between the pages, its smallest value is a lower bound. */
@@ -121,112 +107,150 @@ final class PageReader {
     return min == Collections.max(totalCounts) ? recordCount == min : recordCount >= min;
   }
 
-  private boolean readNumberedPages(Page first) {
-    Page previous = first;
+  private boolean readNumberedPages(ParsedPage first) {
+    boolean isOffset = paging.type() == Paging.Type.OFFSET;
+    ParsedPage previous = first;
     boolean previousIsOverlapOnly = false;
-    for (int pageCount = 1; !previous.entries().isEmpty(); pageCount++) {
-      boolean isOffset = paging.type() == Paging.Type.OFFSET;
-      int overlap = isOffset && previous.entries().size() > 1 ? 1 : 0;
-      Page page =
+    for (int pageCount = 1; !previous.isEmpty(); pageCount++) {
+      int overlap = isOffset && paging.version() == null && previous.entries().size() > 1 ? 1 : 0;
+      ParsedPage page =
           fetchPage(
-              paging.createUrl(
-                  client, planned.request(), isOffset ? recordCount - overlap : pageCount));
-      List<List<RowKey>> keys = listKeys(page);
+              paging.createUrl(client, request, isOffset ? recordCount - overlap : pageCount));
       boolean isAdjacent;
-      if (overlap > 0) {
-        isAdjacent = startsWithLastRecord(page, previous);
-      } else if (!paging.isMonotonic() && !keys.isEmpty()) {
-        // A second read would not reveal an insertion that undoes a deletion.
-        isAdjacent = false;
+      if (paging.version() != null) {
+        isAdjacent = versions.size() == 1;
+      } else if (overlap > 0) {
+        isAdjacent = page.startsWithLastRecordOf(previous);
+      } else if (page.isEmpty() && (previousIsOverlapOnly || isEvidentlyLast(previous, first))) {
+        isAdjacent = true;
+      } else if (page.isEmpty() && isOffset) {
+        // One record is less than a full page. The second read detects a service that disagrees.
+        isAdjacent = isUnchanged(previous);
       } else {
-        assumesMonotonicList |= !keys.isEmpty() || !isOffset;
-        // A page with nothing but the overlap, and then an empty one, both mark the same end.
-        isAdjacent = (previousIsOverlapOnly && keys.isEmpty()) || isUnchanged(previous);
+        isAdjacent = paging.isMonotonic() && followsInMonotonicList(previous);
       }
       // A row that comes twice has taken another one's position.
-      if (!isAdjacent || !addEntries(page, page.entries().subList(overlap, keys.size()))) {
+      if (!isAdjacent
+          || !addEntries(page, page.entries().subList(overlap, page.entries().size()))) {
         return false;
       }
       previous = page;
-      previousIsOverlapOnly = overlap > 0 && keys.size() == 1;
+      previousIsOverlapOnly = overlap > 0 && page.entries().size() == 1;
     }
     return true;
   }
 
-  private boolean readLinkedPages(Page first) {
+  /** Returns whether the page's own response shows that no record followed it. */
+  private boolean isEvidentlyLast(ParsedPage page, ParsedPage first) {
+    return page.entries().size() < paging.pageSize()
+        || (page.equals(first) && totalCounts.equals(List.of(recordCount)));
+  }
+
+  /** Must be called after the page that follows previous was read. */
+  private boolean followsInMonotonicList(ParsedPage previous) {
+    if (endpoint.getPlanner().hasMutableFilter(request)) {
+      throw client.createRefusal(
+          "the list of %s may have several pages, and is filtered by a field whose updates shift them; set immutable: true on that filter if the field never changes, paging.version if the list has a version, or paging.page_size if it fits one page"
+              .formatted(fragment));
+    }
+    return isUnchanged(previous);
+  }
+
+  private boolean readLinkedPages(ParsedPage first) {
     Set<URI> visitedUrls = new HashSet<>(Set.of(first.response().url()));
-    URI url = paging.findNextUrl(client, planned.request(), first.response());
+    URI url = paging.findNextUrl(client, request, first.response());
     if (url == null) {
       paging.checkOnlyPage(client, fragment, first.response(), first.entries().size());
     }
-    Page previous = first;
-    boolean hasBoundary = false;
+    ParsedPage previous = first;
+    boolean triesOverlap = !paging.hasStableCursor() && paging.version() == null;
     boolean hasOverlapped = false;
-    LinkOffsets offsets = new LinkOffsets(first.response().url());
+    LinkPositions positions = new LinkPositions(first.response().url());
     while (url != null) {
       if (visitedUrls.contains(url) || visitedUrls.size() >= recordCount + MAX_EMPTY_PAGES) {
         throw client.createError("the pages of " + fragment + " do not end");
       }
-      Page overlapping = hasBoundary ? null : tryFetchOverlappingPage(offsets, url, previous);
-      if (overlapping != null && startsWithLastRecord(overlapping, previous)) {
+      ParsedPage overlapping =
+          triesOverlap ? tryFetchOverlappingPage(positions, url, previous) : null;
+      if (overlapping != null && overlapping.startsWithLastRecordOf(previous)) {
         if (!visitedUrls.add(overlapping.response().url())) {
           return false;
         }
         addEntries(overlapping, overlapping.entries().subList(1, overlapping.entries().size()));
         hasOverlapped = true;
-        url = paging.findNextUrl(client, planned.request(), overlapping.response());
         previous = overlapping;
-        continue;
+      } else {
+        visitedUrls.add(url);
+        ParsedPage page = paging.hasStableCursor() ? tryFetchCursorPage(url) : fetchPage(url);
+        if (page == null
+            || (overlapping != null && (hasOverlapped || revealsShift(overlapping, page)))) {
+          return false;
+        }
+        if (!page.isEmpty() && page.listKeys().equals(previous.listKeys())) {
+          throw client.createError(
+              "the service repeats a page of " + fragment + "; check the paging parameter");
+        }
+        if (!followsLink(previous, url, positions)) {
+          return false;
+        }
+        addEntries(page, page.entries());
+        triesOverlap = false;
+        previous = page;
       }
-      visitedUrls.add(url);
-      Page page = paging.hasStableCursor() ? tryFetchCursorPage(url) : fetchPage(url);
-      if (page == null) {
-        return false;
-      }
-      if (overlapping != null && (hasOverlapped || revealsShift(overlapping, page))) {
-        return false;
-      }
-      if (!page.entries().isEmpty() && page.entries().equals(previous.entries())) {
-        throw client.createError(
-            "the service repeats a page of " + fragment + "; check the paging parameter");
-      }
-      hasBoundary = recordCount > 0 && !paging.hasStableCursor();
-      if (hasBoundary && !isUnchanged(previous)) {
-        return false;
-      }
-      addEntries(page, page.entries());
-      url = paging.findNextUrl(client, planned.request(), page.response());
-      previous = page;
+      url = paging.findNextUrl(client, request, previous.response());
     }
-    // The last page's second read reveals a deletion that an insertion has undone since.
-    return !hasBoundary
-        || (isUnchanged(previous) && Comparators.isInOrder(totalCounts, Comparator.naturalOrder()));
+    return true;
+  }
+
+  /** Returns whether the page that was just read from url continues previous without a gap. */
+  private boolean followsLink(ParsedPage previous, URI url, LinkPositions positions) {
+    if (paging.version() != null) {
+      return versions.size() == 1;
+    }
+    if (paging.hasStableCursor()
+        || (!previous.isEmpty()
+            && positions.followsKey(
+                url, endpoint.listKeyTexts(previous.entries().getLast().record())))) {
+      return true;
+    }
+    if (!paging.isMonotonic()) {
+      throw client.createRefusal(
+          "a list of %s has several pages, and a deletion could move a record between them; %s"
+              .formatted(fragment, PAGING_REMEDY));
+    }
+    return followsInMonotonicList(previous);
   }
 
   /**
-   * Returns null if a retry may have skipped a page. A service may answer a used cursor with the
-   * next page, an empty one or an error. It does none of these if it returns the same records
-   * twice.
+   * Returns null if the page may have been skipped. Any retry, also a proxy's, loses a page of a
+   * cursor that advances with each request, or makes the service refuse it. Only a total reveals
+   * the loss, so without one the endpoint must once return the same records for a repeated cursor.
    */
-  private @Nullable Page tryFetchCursorPage(URI url) {
-    TransmissionCounter transmissions = new TransmissionCounter(isRestart);
+  private @Nullable ParsedPage tryFetchCursorPage(URI url) {
+    ParsedPage page = null;
     try {
-      Page page = fetchPage(url, transmissions);
-      return !transmissions.isRepeated() || (!page.entries().isEmpty() && isUnchanged(page))
-          ? page
-          : null;
+      page = fetchPage(url);
+      if (paging.total() == null && !endpoint.hasRepeatableCursors() && !page.isEmpty()) {
+        if (Collections.disjoint(page.listKeys(), new HashSet<>(fetchPage(url).listKeys()))) {
+          return null;
+        }
+        endpoint.recordRepeatableCursor();
+      }
+      return page;
     } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.SOURCE_ERROR || !transmissions.isRepeated()) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;
       }
+      cursorFailure = page == null ? e : null;
       return null;
     }
   }
 
   /** Returns null if the URL holds no offset, or the service accepts only its own positions. */
-  private @Nullable Page tryFetchOverlappingPage(LinkOffsets offsets, URI url, Page previous) {
-    URI overlappingUrl = offsets.findOverlappingUrl(url, recordCount);
-    if (overlappingUrl == null || paging.hasStableCursor() || previous.entries().size() < 2) {
+  private @Nullable ParsedPage tryFetchOverlappingPage(
+      LinkPositions positions, URI url, ParsedPage previous) {
+    URI overlappingUrl = positions.findOverlappingUrl(url, recordCount);
+    if (overlappingUrl == null || previous.entries().size() < 2) {
       return null;
     }
     try {
@@ -239,89 +263,61 @@ final class PageReader {
     }
   }
 
-  private boolean startsWithLastRecord(Page page, Page previous) {
-    return !page.entries().isEmpty()
-        && listKeys(page).getFirst().equals(listKeys(previous).getLast());
-  }
-
   /**
-   * Returns whether an overlap failed because records have moved to an earlier page. Otherwise its
+   * Returns whether an overlap failed because records have moved between the pages. Otherwise its
    * parameter may only resemble an offset.
    */
-  private boolean revealsShift(Page overlapping, Page linked) {
-    if (overlapping.entries().isEmpty()) {
-      return linked.entries().isEmpty();
+  private boolean revealsShift(ParsedPage overlapping, ParsedPage linked) {
+    if (overlapping.isEmpty()) {
+      return linked.isEmpty();
     }
-    List<RowKey> first = listKeys(overlapping).getFirst();
-    return !rows.keySet().containsAll(first) && !listKeys(linked).contains(first);
+    List<RowKey> first = overlapping.listKeys().getFirst();
+    return rows.keySet().containsAll(first)
+        ? !linked.isEmpty() && rows.keySet().containsAll(linked.listKeys().getFirst())
+        : !linked.listKeys().contains(first);
   }
 
-  private boolean isUnchanged(Page page) {
-    return listKeys(fetchPage(page.response().url())).equals(listKeys(page));
+  private boolean isUnchanged(ParsedPage page) {
+    return fetchPage(page.response().url()).listKeys().equals(page.listKeys());
   }
 
-  private Page fetchPage(URI url) {
-    return fetchPage(url, null);
+  private ParsedPage fetchPage(URI url) {
+    return parsePage(endpoint.fetchPage(url, false, deadline));
   }
 
-  private Page fetchPage(URI url, @Nullable TransmissionCounter transmissions) {
-    return parsePage(
-        Objects.requireNonNull(
-            client.fetchPage(url, endpoint.getPathTemplate(), false, transmissions, deadline)));
-  }
-
-  private Page parsePage(ServiceClient.Page response) {
-    List<JsonNode> records = endpoint.listRecords(client, response.body());
-    return new Page(
-        response,
-        records.stream()
-            .map(
-                record -> {
-                  DocumentId id = endpoint.readId(record, planned.pathId());
-                  return new Entry(id, endpoint.readRows(client, record, id, scan));
-                })
-            .toList());
-  }
-
-  /** Returns the keys of each record's rows, or its id alone if it has no items. */
-  private List<List<RowKey>> listKeys(Page page) {
-    return Lists.transform(
-        page.entries(),
-        entry ->
-            entry.rows().isEmpty()
-                ? List.of(new RowKey(entry.id(), null))
-                : Lists.transform(entry.rows(), this::getKey));
-  }
-
-  private RowKey getKey(ScannedRow row) {
-    return new RowKey(row.id(), fragment.isHeader() ? null : row.row().getKey());
+  private ParsedPage parsePage(ServiceClient.Page response) {
+    VersionLocation version = paging.version();
+    if (version != null) {
+      versions.add(version.readVersion(client, response, response.body()));
+    }
+    return new ParsedPage(response, parser.apply(response));
   }
 
   /** Returns false if an earlier page had one of the rows. */
   @CanIgnoreReturnValue
-  private boolean addEntries(Page page, List<Entry> entries) {
+  private boolean addEntries(ParsedPage page, List<Entry> entries) {
     // A service that counts with a window function has no total for an empty page.
-    if (recordCount == 0 || !page.entries().isEmpty()) {
+    if (recordCount == 0 || !page.isEmpty()) {
       paging.readTotalCount(client, page.response()).ifPresent(totalCounts::add);
     }
     if (paging.isNumbered()
         && entries.stream()
             .flatMap(entry -> entry.rows().stream())
-            .anyMatch(row -> rows.containsKey(getKey(row)))) {
+            .anyMatch(row -> rows.containsKey(row.getKey()))) {
       return false;
     }
     for (Entry entry : entries) {
-      int count = Math.max(1, entry.rows().size());
+      int count = Math.max(1, entry.rowCount());
       rowCount += count;
       rowCounter.accept(count);
-      entry.rows().forEach(this::addRow);
+      entry.rows().forEach(row -> addRow(row.getKey(), row.getValue()));
     }
     recordCount += entries.size();
     return true;
   }
 
-  private void addRow(ScannedRow row) {
-    ScannedRow previous = rows.put(getKey(row), row);
+  private void addRow(RowKey key, ScannedRow row) {
+    ScannedRow previous = rows.put(key, row);
     if (previous != null && !previous.equals(row)) {
       throw client.createDocumentError(
           "the service sent two different rows of %s with one key".formatted(fragment), row.id());

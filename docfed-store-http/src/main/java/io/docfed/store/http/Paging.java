@@ -2,15 +2,18 @@ package io.docfed.store.http;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.docfed.model.schema.Fragment;
 import io.docfed.source.mapping.StoreOptions;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param pageSize the number of records in every page but the last, or 0 if unknown
  * @param isMonotonic whether the service adds records only at the end, or never removes one
  * @param hasStableCursor whether a cursor or link keeps its position when earlier records change
+ * @param version identifies the state of the whole list in each page
  */
 record Paging(
     Type type,
@@ -32,11 +36,11 @@ record Paging(
     @Nullable JsonPointer total,
     int pageSize,
     boolean isMonotonic,
-    boolean hasStableCursor) {
-  private static final Pattern LINK = Pattern.compile("<([^>]*)>([^<]*)");
-  private static final Pattern NEXT_RELATION =
-      Pattern.compile(
-          "(?i);\\s*rel\\s*=\\s*(next\\s*(?:[;,]|$)|\"(?:[^\"]*\\s)?next(?:\\s[^\"]*)?\")");
+    boolean hasStableCursor,
+    @Nullable VersionLocation version) {
+  /** The second is the registered relation's URI, which Atom treats as equal. */
+  private static final Set<String> NEXT_RELATIONS =
+      Set.of("next", "http://www.iana.org/assignments/relation/next");
 
   /** The ways of paging. */
   enum Type {
@@ -58,23 +62,28 @@ record Paging(
           default ->
               throw options.createError("type", "expected one of none, offset, page, cursor, link");
         };
-    options.checkKeys(
+    List<String> keys = new ArrayList<>(List.of("type", "total", "page_size"));
+    if (type != Type.NONE) {
+      keys.addAll(List.of("monotonic", "version", "version_header"));
+    }
+    keys.addAll(
         switch (type) {
-          case NONE -> List.of("type", "total", "page_size");
-          case OFFSET, PAGE -> List.of("type", "parameter", "first", "total", "monotonic");
-          case CURSOR ->
-              List.of("type", "parameter", "next", "total", "page_size", "stable_cursor");
-          case LINK -> List.of("type", "next", "total", "page_size", "stable_cursor");
+          case NONE -> List.<String>of();
+          case OFFSET, PAGE -> List.of("parameter", "first");
+          case CURSOR -> List.of("parameter", "next", "stable_cursor");
+          case LINK -> List.of("next", "stable_cursor");
         });
+    options.checkKeys(keys);
     if (type == Type.PAGE && options.findString("first").isEmpty()) {
       throw options.createError(
           "first", "is required: 0 or 1. A wrong default would skip the service's first page");
     }
     boolean isMonotonic = options.getBoolean("monotonic", false);
-    if (type == Type.PAGE && !isMonotonic) {
+    VersionLocation version = VersionLocation.read(options, "version");
+    if (type == Type.PAGE && !isMonotonic && version == null) {
       throw options.createError(
           "monotonic",
-          "must be true. It asserts that the service adds records only at the end of its order, or never removes one; otherwise page numbers can skip a row undetected");
+          "must be true unless version or version_header is set. It asserts that the service adds records only at the end of its order, or never removes one; otherwise page numbers can skip a row undetected");
     }
     Optional<String> next =
         type == Type.CURSOR ? Optional.of(options.getString("next")) : options.findString("next");
@@ -87,7 +96,8 @@ record Paging(
             options.findString("total").map(Endpoint::toPointer).orElse(null),
             options.getInt("page_size", 0, 0, Integer.MAX_VALUE),
             isMonotonic,
-            options.getBoolean("stable_cursor", false));
+            options.getBoolean("stable_cursor", false),
+            version);
     if (type == Type.LINK && next.isEmpty() && paging.total == null && paging.pageSize == 0) {
       throw options.createError(
           "page_size",
@@ -99,6 +109,19 @@ record Paging(
   /** Only an empty page ends such pages, since a service may send fewer records than it could. */
   boolean isNumbered() {
     return type == Type.OFFSET || type == Type.PAGE;
+  }
+
+  /** Returns whether pages are tied together by {@code monotonic}, for lack of a stronger fact. */
+  boolean reliesOnMonotonicList() {
+    return isMonotonic && version == null && !hasStableCursor;
+  }
+
+  /** Returns whether the options declare nothing that ties a cursor's or link's pages together. */
+  boolean lacksProof() {
+    return (type == Type.CURSOR || type == Type.LINK)
+        && !hasStableCursor
+        && !isMonotonic
+        && version == null;
   }
 
   /**
@@ -114,7 +137,7 @@ record Paging(
     String position =
         type == Type.NONE
             ? null
-            : next == null ? findLinkHeader(page) : readText(client, page.body().at(next));
+            : next == null ? findLinkHeader(client, page) : readText(client, page.body().at(next));
     return position == null
         ? null
         : type == Type.LINK
@@ -128,7 +151,7 @@ record Paging(
    */
   void checkOnlyPage(
       ServiceClient client, Fragment fragment, ServiceClient.Page page, int recordCount) {
-    if (findLinkHeader(page) != null) {
+    if (findLinkHeader(client, page) != null) {
       throw client.createError(
           "a response for %s has a next page in its Link header, which paging does not follow"
               .formatted(fragment));
@@ -170,11 +193,21 @@ record Paging(
         : ServiceClient.formatScalar(value);
   }
 
-  private static @Nullable String findLinkHeader(ServiceClient.Page page) {
-    Matcher link = LINK.matcher(String.join(",", page.headers().allValues("Link")));
-    while (link.find()) {
-      if (NEXT_RELATION.matcher(link.group(2)).find()) {
-        return link.group(1);
+  /** Returns the target of the first next link whose context is the page itself. */
+  private static @Nullable String findLinkHeader(ServiceClient client, ServiceClient.Page page) {
+    for (String header : page.headers().allValues("Link")) {
+      List<LinkHeader.Link> links = LinkHeader.parseLinks(header);
+      if (links == null && Ascii.toLowerCase(header).contains("next")) {
+        throw client.createError(
+            "a Link header that may name the next page is not valid by RFC 8288");
+      }
+      for (LinkHeader.Link link : Objects.requireNonNullElse(links, List.<LinkHeader.Link>of())) {
+        if (!Collections.disjoint(link.relations(), NEXT_RELATIONS)
+            && (link.anchor() == null
+                || page.url()
+                    .equals(ServiceClient.tryResolveReference(page.url(), link.anchor())))) {
+          return link.target();
+        }
       }
     }
     return null;

@@ -2,12 +2,15 @@ package io.docfed.store.http;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
@@ -23,6 +26,8 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +70,7 @@ final class RequestPlanner {
   private final Set<String> mutableParameters = new HashSet<>();
 
   private final Set<Field> immutableFields = new HashSet<>();
+  private final boolean hasImmutableRows;
 
   RequestPlanner(Source source, FragmentMapping mapping, Paging paging, StoreOptions options) {
     this.source = source;
@@ -76,6 +82,10 @@ final class RequestPlanner {
     idParameter = options.findString("id_parameter").orElse(null);
     idSeparator = options.findString("id_separator").orElse(null);
     maxIds = options.getInt("max_ids", 1, 1, ScanningStore.MAX_SCAN_IDS);
+    hasImmutableRows = options.getBoolean(IMMUTABLE, false);
+    mapping.fields().stream()
+        .filter(field -> hasImmutableRows || field.isConstant())
+        .forEach(field -> immutableFields.add(field.getField()));
     StoreOptions filters =
         options
             .getMap("filters")
@@ -97,16 +107,16 @@ final class RequestPlanner {
    * A service's filter drops a row with an invalid value, which must fail the subquery. So the
    * parameters are sent only if the operator asserts that the field has no such value.
    *
-   * <p>Page numbers need a monotonic list, which a list filtered by a mutable field is not. So with
-   * them such a filter is sent only if the service requires it.
+   * <p>A list that is filtered by a mutable field is not monotonic. So if the paging needs a
+   * monotonic list, such a filter is sent only if the service requires it.
    */
   private void readFilter(Field field, StoreOptions entry, Paging paging) {
     entry.checkKeys(List.of("equals", "prefix", "min", "max", VALIDATED, IMMUTABLE));
     boolean isBinding = source.capabilities().bindingFields().contains(field);
-    boolean isImmutable = entry.getBoolean(IMMUTABLE, false);
-    if (isImmutable) {
+    if (entry.getBoolean(IMMUTABLE, false)) {
       immutableFields.add(field);
     }
+    boolean isImmutable = immutableFields.contains(field);
     if (!entry.getBoolean(VALIDATED, false)) {
       if (isBinding) {
         throw entry.createError(
@@ -114,8 +124,13 @@ final class RequestPlanner {
             "must be true for a required_binding. It asserts that the service holds only values that fit %s, since its filter would hide the others"
                 .formatted(field));
       }
-      missingAssertions.put(field, VALIDATED);
-    } else if (paging.type() == Paging.Type.PAGE && !isImmutable && !isBinding) {
+      if (!Set.of(VALIDATED, IMMUTABLE).containsAll(entry.listKeys())) {
+        missingAssertions.put(field, VALIDATED);
+      }
+    } else if (paging.reliesOnMonotonicList()
+        && paging.type() != Paging.Type.OFFSET
+        && !isImmutable
+        && !isBinding) {
       missingAssertions.put(field, IMMUTABLE);
     } else {
       Map<String, String> parameters =
@@ -138,29 +153,56 @@ final class RequestPlanner {
     return mutableParameters.stream().anyMatch(request::hasParameter);
   }
 
-  boolean canSelectIds() {
-    return hasIdInPath() || idParameter != null;
+  /** Returns a value that is equal for the endpoints that send the same requests for ids. */
+  Object getRequestTemplate() {
+    return Arrays.asList(base.path(), Set.copyOf(base.parameters()), idParameter, idSeparator);
   }
 
-  int getIdsPerRequest() {
-    return hasIdInPath() ? 1 : maxIds;
+  boolean hasImmutableRows() {
+    return hasImmutableRows;
   }
 
-  boolean isImmutable(Field field) {
-    return immutableFields.contains(field);
+  Set<Field> getImmutableFields() {
+    return Collections.unmodifiableSet(immutableFields);
   }
 
-  /** Returns whether an update can move a record from one of the requests to another. */
-  boolean hasSeveralMutableValues(List<PlannedRequest> requests) {
-    return requests.stream()
-            .map(
-                planned ->
-                    planned.request().parameters().stream()
-                        .filter(parameter -> mutableParameters.contains(parameter.getKey()))
-                        .toList())
-            .distinct()
-            .count()
-        > 1;
+  /** Returns the required bindings for whose lists of values a search is refused. */
+  List<Field> listMutableBindings() {
+    return mapping.view().fields().stream()
+        .filter(field -> source.capabilities().bindingFields().contains(field))
+        .filter(field -> !immutableFields.contains(field))
+        .toList();
+  }
+
+  /**
+   * Returns scans whose requests together hold the rows of all the given ones, which select the
+   * same ids from the same responses. No row can move from one result's list to another's: each
+   * keeps only the filters that all have in common, and those on immutable fields. A document's
+   * rows must come from one list, so scans for ids keep only the former.
+   */
+  List<RowScan> listCoveringScans(List<RowScan> scans) {
+    RowScan first = scans.getFirst();
+    Fragment fragment = mapping.getFragment();
+    List<FieldFilter> commonFilters = new ArrayList<>(first.atom().filters());
+    scans.forEach(scan -> commonFilters.retainAll(scan.atom().filters()));
+    boolean canSplit =
+        first.ids() == null
+            && scans.stream().allMatch(scan -> scan.atom().fragment().equals(fragment));
+    List<List<FieldFilter>> covering = new ArrayList<>();
+    for (RowScan scan : scans) {
+      List<FieldFilter> filters =
+          scan.atom().filters().stream()
+              .filter(
+                  filter ->
+                      commonFilters.contains(filter)
+                          || (canSplit && immutableFields.contains(filter.field())))
+              .toList();
+      if (covering.stream().noneMatch(filters::containsAll)) {
+        covering.removeIf(narrower -> narrower.containsAll(filters));
+        covering.add(filters);
+      }
+    }
+    return covering.stream().map(filters -> first.withAtom(new Atom(fragment, filters))).toList();
   }
 
   List<PlannedRequest> planRequests(RowScan scan) {
@@ -199,7 +241,7 @@ final class RequestPlanner {
           "holds {id}, so required_binding must list the identity, and no field of "
               + mapping.getFragment());
     }
-    if (!capabilities.scan() && !canSelectIds()) {
+    if (!capabilities.scan() && !hasIdInPath() && idParameter == null) {
       throw options.createError(
           "id_parameter", "is required, because the source has a required_binding");
     }
@@ -261,8 +303,8 @@ final class RequestPlanner {
 
   /**
    * Uses each parameter once. A filter that is omitted is evaluated on the response. A request for
-   * each value of a mutable field would miss a record that is updated between them, so only a
-   * required binding is sent that way.
+   * each value of a mutable field would miss a record that is updated between them, so such a
+   * filter is omitted, and the scan is refused if it has no other binding.
    */
   private List<Request> addFilters(Request start, RowScan scan, boolean hasIds) {
     List<Request> requests = List.of(start);
@@ -274,7 +316,6 @@ final class RequestPlanner {
       }
       FieldMapping field = mapping.getField(filter.field());
       boolean isNeeded = !isBound && source.capabilities().bindingFields().contains(filter.field());
-      isBound |= isNeeded;
       if (field.hasCodes() || filter instanceof FieldFilter.In) {
         List<String> values =
             filter instanceof FieldFilter.In in && !field.hasCodes()
@@ -283,13 +324,13 @@ final class RequestPlanner {
                     .map(value -> formatValue(field, value))
                     .toList()
                 : field.listMatchingCodes(filter);
-        if (isNeeded
-            || values.size() <= 1
-            || (!hasIds
-                && isImmutable(filter.field())
-                && (long) requests.size() * values.size() <= MAX_OPTIONAL_REQUESTS)) {
-          requests = addParameter(requests, names.get("equals"), values);
+        if (values.size() > 1
+            && (hasIds
+                || !immutableFields.contains(filter.field())
+                || (!isNeeded && (long) requests.size() * values.size() > MAX_OPTIONAL_REQUESTS))) {
+          continue;
         }
+        requests = addParameter(requests, names.get("equals"), values);
       } else if (filter instanceof FieldFilter.Prefix prefix) {
         requests = addParameter(requests, names.get("prefix"), List.of(prefix.prefix()));
       } else if (filter instanceof FieldFilter.Range range) {
@@ -308,11 +349,13 @@ final class RequestPlanner {
                     names.get("max"),
                     List.of(formatBound(field, range.max(), RoundingMode.FLOOR)));
       }
+      isBound |= isNeeded;
     }
-    if (!isBound) {
-      throw mapping
-          .identity()
-          .createError("a request for " + mapping.getFragment() + " has no required binding");
+    if (!isBound && !requests.isEmpty()) {
+      throw UnprovenReadException.create(
+          source.name(),
+          "the search needs several lists of %s, and a record can move between them; search for one value of a required_binding, or set immutable: true on its filter if the field never changes"
+              .formatted(mapping.getFragment()));
     }
     return requests;
   }

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.net.UrlEscapers;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.json.JsonInput;
 import io.docfed.source.mapping.StoreOptions;
@@ -24,7 +26,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,19 +61,28 @@ final class ServiceClient implements AutoCloseable {
   private static final Pattern ORIGIN = Pattern.compile("(\\w+:)?//[^/?#]*");
   private static final Pattern UNESCAPED_CHARACTERS =
       Pattern.compile("[^\\w.~:/?#@!$&'()*+,;=%-]+|%(?!\\p{XDigit}{2})");
+  private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?(/|$)");
   private static final int NOT_FOUND = 404;
-  private static final int TOO_MANY_REQUESTS = 429;
   private static final int MAX_BODY_BYTES = 32 << 20;
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long SLOT_POLL_MILLIS = 50;
 
-  /** A successful response. */
-  record Page(URI url, JsonNode body, HttpHeaders headers) {}
+  /**
+   * A successful response.
+   *
+   * @param isFound false for an allowed 404, whose body is not parsed
+   */
+  record Page(URI url, JsonNode body, HttpHeaders headers, boolean isFound, Duration latency) {
+    Page withUrl(URI newUrl) {
+      return new Page(newUrl, body, headers, isFound, latency);
+    }
+  }
 
   /**
    * Has neither a response nor a failure if the whole response did not arrive within the timeout.
    */
-  private record Outcome(@Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
+  private record Outcome(
+      @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure, Duration latency) {}
 
   private final Source source;
   private final URI baseUrl;
@@ -90,6 +100,7 @@ final class ServiceClient implements AutoCloseable {
     Optional<String> tokenHeader = options.findString("token_header");
     headers.put("Accept", "application/json");
     headers.put("Accept-Encoding", "identity");
+    headers.put("Cache-Control", "no-cache");
     options
         .findSecret("token")
         .ifPresent(
@@ -110,16 +121,13 @@ final class ServiceClient implements AutoCloseable {
     schedule =
         new RequestSchedule(source, options.getInt("requests_per_second", 100, 1, 1_000_000));
     slots = new Semaphore(maxConcurrency, true);
-    client = createHttpClient();
-  }
-
-  /** A redirect is not followed, because it would carry the token to another server. */
-  private HttpClient createHttpClient() {
-    return HttpClient.newBuilder()
-        .followRedirects(HttpClient.Redirect.NEVER)
-        .version(HttpClient.Version.HTTP_1_1)
-        .connectTimeout(timeout)
-        .build();
+    // A redirect is not followed, because it would carry the token to another server.
+    client =
+        HttpClient.newBuilder()
+            .followRedirects(HttpClient.Redirect.NEVER)
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(timeout)
+            .build();
   }
 
   int getMaxConcurrency() {
@@ -136,20 +144,41 @@ final class ServiceClient implements AutoCloseable {
    * host and port.
    */
   URI resolveLink(URI pageUrl, String link) {
-    try {
-      // URI.resolve follows RFC 2396, which drops the last path segment before a bare query.
-      URI url =
-          pageUrl.resolve(
-              new URI(escapeLink(link.startsWith("?") ? pageUrl.getRawPath() + link : link)));
-      if (baseUrl.getScheme().equalsIgnoreCase(url.getScheme())
-          && baseUrl.getHost().equalsIgnoreCase(url.getHost())
-          && getPort(baseUrl) == getPort(url)) {
-        return url;
-      }
-    } catch (URISyntaxException e) {
+    URI url = tryResolveReference(pageUrl, link.replaceFirst("#.*", ""));
+    if (url == null) {
       throw createError("the link to the next page is not a valid URL");
     }
-    throw createError("the link to the next page leaves the configured url's scheme, host or port");
+    if (!baseUrl.getScheme().equalsIgnoreCase(url.getScheme())
+        || !baseUrl.getHost().equalsIgnoreCase(url.getHost())
+        || getPort(baseUrl) != getPort(url)) {
+      throw createError(
+          "the link to the next page leaves the configured url's scheme, host or port");
+    }
+    return url;
+  }
+
+  /**
+   * Resolves a URI reference by RFC 3986, or returns null if it is invalid. {@link URI#resolve}
+   * follows RFC 2396, which drops the last path segment before an empty path, and keeps dot
+   * segments in an absolute path and above the root.
+   */
+  static @Nullable URI tryResolveReference(URI pageUrl, String reference) {
+    String escaped = escapeLink(reference);
+    try {
+      URI url =
+          escaped.isEmpty() || escaped.startsWith("#")
+              ? new URI(pageUrl + escaped)
+              : pageUrl.resolve(
+                  new URI(escaped.startsWith("?") ? pageUrl.getRawPath() + escaped : escaped));
+      if (url.getRawPath() != null && DOT_SEGMENT.matcher(url.getRawPath()).find()) {
+        url =
+            new URI(
+                url.normalize().toString().replaceFirst("^([^/]*//[^/]*)(/\\.\\.(?=/))+", "$1"));
+      }
+      return CacheBypass.removeParameter(url);
+    } catch (URISyntaxException e) {
+      return null;
+    }
   }
 
   /** Percent-encodes, as a browser does, the characters that a service has left unescaped. */
@@ -163,30 +192,22 @@ final class ServiceClient implements AutoCloseable {
   }
 
   /**
-   * Returns null for the status 404 if that is allowed.
+   * Throws SOURCE_ERROR for a status other than 200, or 404 if that is allowed.
    *
    * @param pathTemplate replaces the URL's path, which may hold an id, in the errors that clients
    *     get
-   * @param transmissions counts the request's transmissions in all attempts, unless it is null
    */
-  @Nullable Page fetchPage(
-      URI url,
-      String pathTemplate,
-      boolean allowsNotFound,
-      @Nullable TransmissionCounter transmissions,
-      Deadline deadline) {
+  Page fetchPage(URI url, String pathTemplate, boolean allowsNotFound, Deadline deadline) {
     for (int attempt = 1; ; attempt++) {
-      Outcome outcome = send(url, transmissions, deadline);
+      Outcome outcome = send(url, deadline);
       HttpResponse<byte[]> response = outcome.response();
       int status = response == null ? 0 : response.statusCode();
       if (response != null) {
         if (!RETRIED_STATUSES.contains(status)) {
-          return status == NOT_FOUND && allowsNotFound
-              ? null
-              : parsePage(url, pathTemplate, response);
-        }
-        if (status == TOO_MANY_REQUESTS && transmissions != null) {
-          transmissions.recordRefusal();
+          boolean isFound = status != NOT_FOUND || !allowsNotFound;
+          JsonNode body =
+              isFound ? parseBody(url, pathTemplate, response) : MissingNode.getInstance();
+          return new Page(url, body, response.headers(), isFound, outcome.latency());
         }
         response
             .headers()
@@ -218,6 +239,10 @@ final class ServiceClient implements AutoCloseable {
     return new DocfedException(ErrorCode.SOURCE_ERROR, describeProblem(problem));
   }
 
+  UnprovenReadException createRefusal(String reason) {
+    return UnprovenReadException.create(source.name(), reason);
+  }
+
   StoredValueException createDocumentError(String problem, Object id) {
     return StoredValueException.createForDocument(describeProblem(problem), id);
   }
@@ -238,28 +263,22 @@ final class ServiceClient implements AutoCloseable {
     client.shutdownNow();
   }
 
-  private Outcome send(URI url, @Nullable TransmissionCounter transmissions, Deadline deadline) {
+  private Outcome send(URI url, Deadline deadline) {
     acquireSlot(deadline);
-    // HttpClient has no option for one request to bypass its connection pool.
-    HttpClient singleUseClient = null;
     try {
       schedule.awaitSlot(deadline);
       HttpRequest.Builder request = HttpRequest.newBuilder(url);
       headers.forEach(request::header);
-      if (transmissions != null) {
-        request.method("GET", transmissions);
-        singleUseClient = transmissions.needsNewConnection() ? createHttpClient() : null;
-      }
+      long startNanos = System.nanoTime();
       AtomicBoolean hasHeaders = new AtomicBoolean();
       CompletableFuture<HttpResponse<byte[]>> exchange =
-          Objects.requireNonNullElse(singleUseClient, client)
-              .sendAsync(
-                  request.build(),
-                  _ -> {
-                    hasHeaders.set(true);
-                    return HttpResponse.BodySubscribers.limiting(
-                        HttpResponse.BodySubscribers.ofByteArray(), MAX_BODY_BYTES);
-                  });
+          client.sendAsync(
+              request.build(),
+              _ -> {
+                hasHeaders.set(true);
+                return HttpResponse.BodySubscribers.limiting(
+                    HttpResponse.BodySubscribers.ofByteArray(), MAX_BODY_BYTES);
+              });
       try {
         return deadline.await(
             exchange
@@ -273,19 +292,17 @@ final class ServiceClient implements AutoCloseable {
                       }
                       return new Outcome(
                           response,
-                          failure instanceof CompletionException ? failure.getCause() : failure);
+                          failure instanceof CompletionException ? failure.getCause() : failure,
+                          Duration.ofNanos(System.nanoTime() - startNanos));
                     })
                 .completeOnTimeout(
-                    new Outcome(null, null), timeout.toNanos(), TimeUnit.NANOSECONDS));
+                    new Outcome(null, null, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS));
       } finally {
         // Only an interrupting cancellation closes the connection.
         exchange.cancel(true);
       }
     } finally {
       slots.release();
-      if (singleUseClient != null) {
-        singleUseClient.shutdownNow();
-      }
     }
   }
 
@@ -300,7 +317,7 @@ final class ServiceClient implements AutoCloseable {
     }
   }
 
-  private Page parsePage(URI url, String pathTemplate, HttpResponse<byte[]> response) {
+  private JsonNode parseBody(URI url, String pathTemplate, HttpResponse<byte[]> response) {
     if (response.statusCode() != 200) {
       throw createResponseError(
           url,
@@ -308,7 +325,7 @@ final class ServiceClient implements AutoCloseable {
           path -> "its service answered " + response.statusCode() + " to GET " + path);
     }
     try {
-      return new Page(url, JSON.readTree(response.body()), response.headers());
+      return JSON.readTree(response.body());
     } catch (JacksonException e) {
       throw createResponseError(
           url, pathTemplate, path -> "the response to GET " + path + " is not valid JSON");

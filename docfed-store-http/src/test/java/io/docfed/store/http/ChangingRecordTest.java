@@ -2,7 +2,9 @@ package io.docfed.store.http;
 
 import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -60,17 +62,20 @@ class ChangingRecordTest extends LicencesFixture {
     assertThat(findAny(alternatives, false, 10)).containsExactly(DocumentId.of("a"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void requiredBindingFindsARecordThatChangesOnce(boolean isInitiallyValid) {
+  @Test
+  void refusesSeveralValuesOfAMutableRequiredBinding() {
     bindingFields = Set.of(status);
     endpoint.put("id_parameter", "id");
-    for (int changeIndex : List.of(1, 3)) {
-      serveRecord(index -> (index < changeIndex) == isInitiallyValid);
-      assertThat(count(anyStatus)).isEqualTo(1);
-      requestCount.set(0);
-      assertThat(findAny(alternatives, false, 10)).containsExactly(DocumentId.of("a"));
-    }
+    serveRecord(index -> index % 2 == 0);
+    assertThatThrownBy(() -> count(anyStatus))
+        .isInstanceOf(UnprovenReadException.class)
+        .hasMessageContaining("immutable: true");
+    assertThatThrownBy(() -> findAny(alternatives, false, 10))
+        .isInstanceOf(UnprovenReadException.class);
+    assertThat(count(Selection.of(createAtom("VALID")))).isEqualTo(1);
+    assertThat(count(anyStatus.withIds(IdList.of(DocumentId.of("a"))))).isEqualTo(1);
+    assertThat(new HttpStoreProvider().checkSource(schema, createShard(), false))
+        .anyMatch(warning -> warning.contains("filters.status.immutable: true"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.store.http.FakeService.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,18 +40,31 @@ class CursorRetryTest extends LicencesFixture {
     /** HttpClient itself sends the request again. */
     CLOSED_CONNECTION,
     /** The service does not process the request. */
-    RATE_LIMIT
+    RATE_LIMIT,
+    /** A proxy sends the request again, and returns only the second response. */
+    PROXY_RETRY
   }
 
+  private final Map<String, Object> paging =
+      new HashMap<>(
+          Map.of(
+              "type",
+              "cursor",
+              "parameter",
+              "at",
+              "next",
+              "cursor",
+              "stable_cursor",
+              true,
+              "total",
+              "count"));
   private volatile boolean closesUsedConnections;
 
   @BeforeEach
   void configurePaging() {
     options.put("requests_per_second", 10_000);
     endpoint.put("records", "data");
-    endpoint.put(
-        "paging",
-        Map.of("type", "cursor", "parameter", "at", "next", "cursor", "stable_cursor", true));
+    endpoint.put("paging", paging);
   }
 
   @ParameterizedTest
@@ -60,7 +74,8 @@ class CursorRetryTest extends LicencesFixture {
     "EMPTY_PAGE, GATEWAY_TIMEOUT",
     "EMPTY_PAGE, CLOSED_CONNECTION",
     "ERROR, GATEWAY_TIMEOUT",
-    "ERROR, CLOSED_CONNECTION"
+    "ERROR, CLOSED_CONNECTION",
+    "NEXT_PAGE, PROXY_RETRY"
   })
   void readsAllRowsOfASingleUseCursor(Reuse reuse, Fault fault) {
     for (int lostIndex : IntStream.range(0, PAGE_COUNT).toArray()) {
@@ -86,7 +101,23 @@ class CursorRetryTest extends LicencesFixture {
   @Test
   void failsIfEveryAttemptLosesAPage() {
     servePages(Reuse.NEXT_PAGE, Fault.GATEWAY_TIMEOUT, index -> index == 1);
-    assertCountFails(ErrorCode.SOURCE_ERROR, "lost a response");
+    assertCountFails(ErrorCode.SOURCE_ERROR, "differed from paging.total");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEXT_PAGE", "EMPTY_PAGE", "ERROR"})
+  void refusesASingleUseCursorWithoutATotal(Reuse reuse) {
+    paging.remove("total");
+    servePages(reuse, Fault.PROXY_RETRY, _ -> false);
+    assertCountFails(ErrorCode.SOURCE_ERROR, "used only once needs paging.total");
+  }
+
+  @Test
+  void readsARepeatableCursorWithoutATotal() {
+    paging.remove("total");
+    Set<Integer> failedIndexes = ConcurrentHashMap.newKeySet();
+    servePages(Reuse.SAME_PAGE, Fault.GATEWAY_TIMEOUT, failedIndexes::add);
+    assertThat(count(Selection.of())).isEqualTo(RECORD_COUNT);
   }
 
   @ParameterizedTest
@@ -121,6 +152,7 @@ class CursorRetryTest extends LicencesFixture {
           }
           return switch (fault) {
             case GATEWAY_TIMEOUT -> new Reply(504, "", Map.of());
+            case PROXY_RETRY -> createPage(index == 0 ? 0 : nextIndex.getAndIncrement());
             case RATE_LIMIT -> new Reply(429, "", Map.of());
             case CLOSED_CONNECTION -> throw new UncheckedIOException(new IOException("injected"));
           };
@@ -129,12 +161,13 @@ class CursorRetryTest extends LicencesFixture {
 
   private static Reply createPage(int index) {
     return Reply.of(
-        "{\"data\": %s, \"cursor\": %s}"
+        "{\"data\": %s, \"count\": %d, \"cursor\": %s}"
             .formatted(
                 IntStream.range(index * PAGE_SIZE, RECORD_COUNT)
                     .limit(PAGE_SIZE)
                     .mapToObj("{\"id\": \"%d\", \"number\": 1, \"status\": \"V\"}"::formatted)
                     .toList(),
+                RECORD_COUNT,
                 index + 1 < PAGE_COUNT ? index + 1 : null));
   }
 }

@@ -34,6 +34,7 @@ final class FakeService implements AutoCloseable {
     }
   }
 
+  /** Each line of a header's value is sent as its own header. */
   record Reply(int status, String body, Map<String, String> headers) {
     static Reply of(String body) {
       return new Reply(200, body, Map.of());
@@ -98,7 +99,11 @@ final class FakeService implements AutoCloseable {
     calls.add(call);
     try (exchange) {
       Reply reply = handler.apply(call);
-      reply.headers().forEach(exchange.getResponseHeaders()::add);
+      reply
+          .headers()
+          .forEach(
+              (name, values) ->
+                  values.lines().forEach(value -> exchange.getResponseHeaders().add(name, value)));
       byte[] body = reply.body().getBytes(StandardCharsets.UTF_8);
       exchange.sendResponseHeaders(reply.status(), body.length == 0 ? -1 : body.length);
       exchange.getResponseBody().write(body);

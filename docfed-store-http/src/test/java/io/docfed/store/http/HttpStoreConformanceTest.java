@@ -73,6 +73,8 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
       endpoints.put(
           fragment.name(),
           Map.of(
+              fragment.isHeader() ? "document_version_header" : "immutable",
+              fragment.isHeader() ? "ETag" : source.views().getFirst().equals(view),
               "path",
               "/" + fragment.name(),
               "records",
@@ -157,7 +159,7 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
     all.stream().skip(from).limit(PAGE_SIZE).map(Entry::json).forEach(data::add);
     body.putObject("meta")
         .put("next", from + PAGE_SIZE < all.size() ? (Integer) (from + PAGE_SIZE) : null);
-    return FakeService.Reply.of(body.toString());
+    return new FakeService.Reply(200, body.toString(), Map.of("ETag", "\"1\""));
   }
 
   private static boolean matches(String kind, Object value, Object constant) {

@@ -2,8 +2,10 @@ package io.docfed.store.http;
 
 import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.ErrorCode;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -31,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PagingTest extends LicencesFixture {
   @Test
   void followsLinkHeaderThroughEmptyPage() {
-    endpoint.put("paging", Map.of("type", "link", "page_size", 2));
+    endpoint.put("paging", Map.of("type", "link", "page_size", 2, "stable_cursor", true));
     service.setHandler(
         call ->
             call.get("page", "1").equals("1")
@@ -41,7 +43,7 @@ class PagingTest extends LicencesFixture {
     assertThat(count(Selection.of())).isEqualTo(1);
     assertThat(service.listCalls())
         .extracting(call -> call.path() + call.get("page", ""))
-        .containsExactly("/licences", "/licences2");
+        .containsExactly("/licences", "/licences2", "/licences2");
   }
 
   @ParameterizedTest
@@ -174,7 +176,7 @@ class PagingTest extends LicencesFixture {
   @ValueSource(strings = {"a b", "a|b{c}^[d]", "a\\b`c", "100%", "caf\u00e9"})
   void followsLinkWithUnescapedCharacters(String cursor) {
     endpoint.put("records", "/rows");
-    endpoint.put("paging", Map.of("type", "link", "next", "/next"));
+    endpoint.put("paging", Map.of("type", "link", "next", "/next", "stable_cursor", true));
     String link = "/licences?escaped=x%20y&at=" + cursor.replace("\\", "\\\\");
     service.setHandler(
         call ->
@@ -219,7 +221,7 @@ class PagingTest extends LicencesFixture {
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 3, 4})
   void followsALinkThatOnlyResemblesAnOffset(int servedOffset) {
-    setPaging("{type: link, next: link}");
+    setPaging("{type: link, next: link, monotonic: true}");
     service.setHandler(
         call -> {
           int position = Integer.parseInt(call.get("at", "0"));
@@ -233,7 +235,7 @@ class PagingTest extends LicencesFixture {
 
   @Test
   void followsALinkWithAnotherParameterThatEqualsTheOffset() {
-    setPaging("{type: link, next: link}");
+    setPaging("{type: link, next: link, monotonic: true}");
     service.setHandler(
         call -> {
           int offset = Integer.parseInt(call.get("at", "0"));
@@ -244,19 +246,80 @@ class PagingTest extends LicencesFixture {
     assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5);
   }
 
-  /** The position is the next record's id minus 1, which is an offset only before the gap. */
+  /** The key is also an offset before the gap. */
   @Test
-  void followsAKeysetLinkAcrossAGap() {
+  void losesNoRowOfAnUndeclaredKeysetLink() {
     setPaging("{type: link, next: link}");
-    List<Integer> ids = List.of(1, 2, 3, 4, 5, 7, 8);
+    for (int deletingCall = 2; deletingCall <= 5; deletingCall++) {
+      List<Integer> ids = new ArrayList<>(List.of(1, 2, 3, 4, 5, 7, 8, 20, 21, 22, 30, 31));
+      AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
+      service.setHandler(
+          call -> {
+            if (callsUntilDeletion.decrementAndGet() == 0) {
+              ids.removeFirst();
+            }
+            int key = Integer.parseInt(call.get("after", "0"));
+            int offset = (int) ids.stream().filter(id -> id <= key).count();
+            int lastId = ids.get(Math.min(offset + 2, ids.size() - 1));
+            return createPageWithLink(ids, offset, "?after=" + lastId);
+          });
+      assertThat(findIds(Selection.of())).containsAll(ids);
+    }
+  }
+
+  /** Record 1 is absent whenever the second page is read, so no response has record 4. */
+  @ParameterizedTest
+  @ValueSource(strings = {"token=x3", "page=2", "after=x3"})
+  void refusesSeveralPagesOfAnOpaqueLink(String nextQuery) {
+    setPaging("{type: link, next: link}");
+    service.setHandler(
+        call ->
+            call.parameters().isEmpty()
+                ? createPageWithLink(List.of(1, 2, 3, 4, 5), 0, "?" + nextQuery)
+                : createLinkedPage(List.of(2, 3, 4, 5), 3));
+    assertThatThrownBy(() -> findIds(Selection.of()))
+        .isInstanceOf(UnprovenReadException.class)
+        .hasMessageContaining("paging.stable_cursor");
+
+    service.setHandler(_ -> createLinkedPage(List.of(1, 2), 0));
+    assertThat(findIds(Selection.of())).containsExactly(1, 2);
+    assertThat(new HttpStoreProvider().checkSource(schema, createShard(), false))
+        .anyMatch(warning -> warning.contains("paging.stable_cursor"));
+  }
+
+  /** Record 1 is absent whenever a later page is read, until the given call. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: page, parameter: page, first: 0, version: revision}",
+        "{type: offset, parameter: at, version_header: ETag}",
+        "{type: link, next: link, version_header: ETag}"
+      })
+  void acceptsOnlyThePagesOfOneListVersion(String paging) {
+    setPaging(paging);
+    AtomicInteger shiftingCallCount = new AtomicInteger(Integer.MAX_VALUE);
     service.setHandler(
         call -> {
-          int position = Integer.parseInt(call.get("at", "0"));
-          int offset = (int) ids.stream().filter(id -> id <= position).count();
-          int nextId = ids.get(Math.min(offset + 3, ids.size() - 1));
-          return createPageWithLink(ids, offset, "?at=" + (nextId - 1));
+          int offset =
+              Integer.parseInt(call.get("at", "0")) + 3 * Integer.parseInt(call.get("page", "0"));
+          int revision = Math.max(0, shiftingCallCount.getAndDecrement());
+          String body =
+              createLinkedPage(
+                      revision > 0 && offset > 0 ? List.of(2, 3, 4, 5) : List.of(1, 2, 3, 4, 5),
+                      offset)
+                  .body();
+          return new Reply(
+              200,
+              "{\"revision\": " + revision + ", " + body.substring(1),
+              Map.of("ETag", "\"" + revision + "\""));
         });
-    assertThat(findIds(Selection.of())).isEqualTo(ids);
+    assertCountFails(ErrorCode.SOURCE_ERROR, "changed their version");
+
+    shiftingCallCount.set(3);
+    assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4, 5);
+
+    service.setHandler(_ -> createLinkedPage(List.of(1), 0));
+    assertCountFails(ErrorCode.SOURCE_ERROR, "a response has no value at version");
   }
 
   /** Deletes the first of ten records before each call in turn, from the second to lastCall. */
@@ -278,7 +341,7 @@ class PagingTest extends LicencesFixture {
 
   @Test
   void readsEachPageOnceWithAStableCursor() {
-    setPaging("{type: link, next: link, stable_cursor: true}");
+    setPaging("{type: link, next: link, stable_cursor: true, total: count}");
     service.setHandler(
         call -> createLinkedPage(List.of(1, 2, 3, 4), Integer.parseInt(call.get("at", "0"))));
     assertThat(findIds(Selection.of())).containsExactly(1, 2, 3, 4);
@@ -302,7 +365,7 @@ class PagingTest extends LicencesFixture {
     assertCountFails(ErrorCode.SOURCE_ERROR, "differed from paging.total");
   }
 
-  /** In the first attempt, record 1 leaves the filtered list whenever the second page is read. */
+  /** Record 1 leaves the filtered list whenever the second page is read. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void losesNoRowOfAListThatIsFilteredByAMutableField(boolean isBinding) {
@@ -317,13 +380,21 @@ class PagingTest extends LicencesFixture {
     service.setHandler(
         call -> {
           int page = Integer.parseInt(call.get("at", ""));
-          boolean isShifted =
-              call.parameters().containsKey("state") && page > 0 && service.listCalls().size() <= 5;
+          boolean isShifted = call.parameters().containsKey("state") && page > 0;
           return createLinkedPage(
               isShifted ? List.of(2, 3, 4, 5) : List.of(1, 2, 3, 4, 5), page * 3);
         });
-    assertThat(findIds(Selection.of(Atom.of(licences, FieldFilter.In.of(status, "VALID")))))
-        .containsExactly(1, 2, 3, 4, 5);
+    Selection valid = Selection.of(Atom.of(licences, FieldFilter.In.of(status, "VALID")));
+    if (!isBinding) {
+      assertThat(findIds(valid)).containsExactly(1, 2, 3, 4, 5);
+      return;
+    }
+    assertThatThrownBy(() -> findIds(valid)).isInstanceOf(UnprovenReadException.class);
+
+    setPaging("{type: page, parameter: at, first: 0, monotonic: true, page_size: 3}");
+    service.setHandler(
+        call -> createLinkedPage(List.of(1, 2), 3 * Integer.parseInt(call.get("at", ""))));
+    assertThat(findIds(valid)).containsExactly(1, 2);
   }
 
   @Test

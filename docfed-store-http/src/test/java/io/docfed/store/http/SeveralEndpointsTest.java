@@ -4,7 +4,9 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -19,7 +21,6 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.TestCatalog;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +29,16 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner changes the header and the item of order 2 at once. Orders 1 and 3 keep revision 9. */
 class SeveralEndpointsTest {
-  private static final Map<String, Object> LIST_ENDPOINT =
-      Map.of("path", "/orders", "paging", Map.of("type", "none"));
-
   private final Federation federation =
       FederationLoader.parse(
           """
@@ -54,48 +54,133 @@ class SeveralEndpointsTest {
       List.of(
           RowProjection.of(header, List.of(revision)), RowProjection.of(parcels, List.of(number)));
 
+  private final Subquery.FindAny disjunction =
+      new Subquery.FindAny(IdRange.ALL, List.of(List.of(oldHeader), List.of(newParcel)), false, 10);
+  private final Map<String, Object> orderEndpoint = createEndpoint("/orders");
+  private final Map<String, Object> parcelEndpoint = createEndpoint("/parcels");
+
   @AutoClose private final FakeService service = new FakeService();
 
-  /** Returns the revision for each request's index, for one update in either direction. */
-  static Stream<IntUnaryOperator> listSingleUpdates() {
-    return Stream.of(1, 2, 3)
-        .flatMap(
-            changeIndex ->
-                Stream.<IntUnaryOperator>of(
-                    index -> index < changeIndex ? 0 : 1, index -> index < changeIndex ? 1 : 0));
+  /**
+   * Returns the number of updates before each request. Each switches the revision between 0 and 1.
+   */
+  static Stream<IntUnaryOperator> listUpdateCounts() {
+    return IntStream.range(0, 16)
+        .mapToObj(
+            pattern ->
+                index -> pattern % 2 + Math.clamp(index - pattern / 2 % 4, 0, pattern < 8 ? 1 : 6));
   }
 
   @ParameterizedTest
-  @MethodSource("listSingleUpdates")
-  void disjunctionFindsADocumentThatAlwaysMatches(IntUnaryOperator revisions) {
-    Subquery.FindAny any =
-        new Subquery.FindAny(
-            IdRange.ALL, List.of(List.of(oldHeader), List.of(newParcel)), false, 10);
-    try (Store store = openStore(revisions, revisions)) {
-      assertThat(store.findAny(any, LATEST).ids()).containsExactly(DocumentId.of(2));
+  @MethodSource("listUpdateCounts")
+  void documentVersionProvesOneState(IntUnaryOperator updateCounts) {
+    orderEndpoint.put("document_version", "meta.version");
+    assertReadsOneState(updateCounts);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUpdateCounts")
+  void documentVersionHeaderProvesOneState(IntUnaryOperator updateCounts) {
+    orderEndpoint.put("document_version_header", "ETag");
+    assertReadsOneState(updateCounts);
+  }
+
+  @Test
+  void oneResponseProvesOneState() {
+    parcelEndpoint.putAll(Map.of("path", "/orders", "items", "parcels"));
+    assertReadsOneState(index -> index);
+    assertReadsOneState(index -> index + 1);
+    int callCount = service.listCalls().size();
+    try (Store store = openStore(index -> index)) {
+      assertThat(fetchRevisions(store)).containsExactly("9/9", "0/0", "9/9");
+    }
+    assertThat(service.listCalls()).hasSize(callCount + 1);
+    assertThat(checkSource()).isEmpty();
+  }
+
+  @Test
+  void oneResponseMayHoldTheFragmentsAtDifferentPaths() {
+    orderEndpoint.putAll(Map.of("path", "/all", "records", "orders"));
+    parcelEndpoint.putAll(Map.of("path", "/all", "records", "parcels"));
+    assertReadsOneState(index -> index);
+  }
+
+  /** The revision alternates in step with the reads, so that repeated reads would agree on 0/1. */
+  @Test
+  void refusesSeveralMutableEndpointsWithoutAVersion() {
+    try (Store store = openStore(index -> index)) {
+      Stream.<ThrowingCallable>of(
+              () -> fetchRevisions(store),
+              () -> store.count(Selection.of(oldHeader, newParcel), LATEST),
+              () -> store.findAny(disjunction, LATEST))
+          .forEach(
+              read ->
+                  assertThatThrownBy(read)
+                      .isInstanceOf(UnprovenReadException.class)
+                      .hasMessageContainingAll("[orders, parcels]", "document_version"));
+    }
+    assertThat(checkSource()).singleElement().asString().contains("document_version");
+  }
+
+  @Test
+  void readsOneMutableEndpointWithTheExistenceOfItsHeader() {
+    try (Store store = openStore(_ -> 1)) {
+      assertThat(store.count(Selection.of(Atom.of(header), newParcel), LATEST)).isEqualTo(1);
+      List<RowProjection> items =
+          List.of(RowProjection.of(header, List.of()), projections.getLast());
+      assertThat(
+              store
+                  .fetch(new Subquery.Fetch(IdList.of(DocumentId.of(2)), items, null, 100), LATEST)
+                  .getIds())
+          .containsExactly(DocumentId.of(2));
     }
   }
 
   @ParameterizedTest
-  @MethodSource("listSingleUpdates")
-  void conjunctionOmitsADocumentThatNeverMatches(IntUnaryOperator revisions) {
-    try (Store store = openStore(revisions, revisions)) {
-      assertThat(store.count(Selection.of(oldHeader, newParcel), LATEST)).isZero();
+  @ValueSource(booleans = {false, true})
+  void immutableHeaderFieldsOrItemsProveOneState(boolean hasImmutableItems) {
+    if (hasImmutableItems) {
+      parcelEndpoint.put("immutable", true);
+    } else {
+      orderEndpoint.put("filters", Map.of("revision", Map.of("immutable", true)));
     }
+    assertReadsOneState(_ -> 0);
+    assertThat(checkSource()).isEmpty();
   }
 
+  /** Order 1 exists during the requests from firstIndex to lastIndex. */
   @ParameterizedTest
-  @MethodSource("listSingleUpdates")
-  void fetchReturnsOneState(IntUnaryOperator revisions) {
-    try (Store store = openStore(revisions, revisions)) {
-      assertThat(fetchRevisions(store))
-          .isIn(List.of("9/9", "0/0", "9/9"), List.of("9/9", "1/1", "9/9"));
+  @CsvSource({"0, 0", "0, 1", "0, 2", "1, 1", "1, 9", "2, 9", "3, 9"})
+  void neverShowsACreatedOrDeletedDocumentWithoutItsImmutableItems(int firstIndex, int lastIndex) {
+    parcelEndpoint.put("immutable", true);
+    AtomicInteger requestCount = new AtomicInteger();
+    service.setHandler(
+        _ -> {
+          int index = requestCount.getAndIncrement();
+          return FakeService.Reply.of(
+              firstIndex <= index && index <= lastIndex
+                  ? "[{\"id\": 1, \"revision\": 9, \"number\": 9}]"
+                  : "[]");
+        });
+    try (Store store = openStore()) {
+      assertThat(fetchRevisions(store)).isEqualTo(lastIndex == 9 ? List.of("9/9") : List.of());
     }
   }
 
   @Test
-  void repeatedFetchObeysMaxBytes() {
-    try (Store store = openStore(index -> Math.min(index, 1), _ -> 0)) {
+  void refusesADocumentWhoseVersionKeepsChanging() {
+    orderEndpoint.put("document_version", "meta.version");
+    try (Store store = openStore(index -> index)) {
+      assertThatThrownBy(() -> fetchRevisions(store))
+          .isInstanceOf(UnprovenReadException.class)
+          .hasMessageContaining("version changed during each of 10 reads");
+    }
+  }
+
+  @Test
+  void fetchObeysMaxBytes() {
+    orderEndpoint.put("document_version", "meta.version");
+    try (Store store = openStore(index -> Math.min(index, 1))) {
       FetchResult result = fetchOrders(store, 1);
       assertThat(IntStream.range(0, 6).map(block -> result.getRowCount(block / 2, block % 2)))
           .containsExactly(1, 0, 0, 0, 0, 0);
@@ -104,108 +189,22 @@ class SeveralEndpointsTest {
     }
   }
 
-  @Test
-  void fetchFailsOnlyIfSeveralFragmentsKeepChanging() {
-    try (Store store = openStore(index -> index, _ -> 0)) {
-      assertThat(fetchRevisions(store)).containsExactly("9/9", "2/0", "9/9");
+  private void assertReadsOneState(IntUnaryOperator updateCounts) {
+    try (Store store = openStore(updateCounts)) {
+      assertThat(store.findAny(disjunction, LATEST).ids()).contains(DocumentId.of(2));
     }
-    try (Store store = openStore(index -> index, index -> index)) {
-      assertThatThrownBy(() -> fetchRevisions(store)).hasMessageContaining("kept changing");
+    try (Store store = openStore(updateCounts)) {
+      assertThat(store.count(Selection.of(oldHeader, newParcel), LATEST)).isZero();
     }
-  }
-
-  @Test
-  void fetchReturnsOneStateAfterABurstOfUpdates() {
-    IntUnaryOperator revisions = index -> Math.min(index, 31);
-    try (Store store = openStore(revisions, revisions)) {
-      assertThat(fetchRevisions(store)).containsExactly("9/9", "31/31", "9/9");
-    }
-  }
-
-  /** From request 20, the revision alternates in step with the reads, so that they agree on 0/1. */
-  @Test
-  void fetchFailsBeforeRecurringValuesAgreeByCoincidence() {
-    IntUnaryOperator revisions = index -> index % (index < 20 ? 6 : 2);
-    try (Store store = openStore(revisions, revisions)) {
-      assertThatThrownBy(() -> fetchRevisions(store)).hasMessageContaining("kept changing");
-    }
-  }
-
-  /** Every order changes during each read of all 40, like a URL whose signature has a timestamp. */
-  @ParameterizedTest
-  @CsvSource({"1, 71, 600", "1, 11, 1500", "5, 11, 250"})
-  void fetchReadsSmallerGroupsOfDocumentsThatKeepChanging(
-      int maxIds, int requestsPerRevision, int maxRequestCount) {
-    try (Store store = openStoreWithIdParameters(maxIds, requestsPerRevision)) {
-      assertThat(formatRevisions(fetchOrders(store, 40, 100_000)))
-          .hasSize(40)
-          .allMatch(revisions -> revisions.matches("(\\d+)/\\1"));
-      assertThat(service.listCalls().size()).isLessThan(maxRequestCount);
-    }
-  }
-
-  @Test
-  void groupedFetchObeysMaxBytes() {
-    try (Store store = openStoreWithIdParameters(1, 11)) {
-      FetchResult result = fetchOrders(store, 40, 60);
-      assertThat(result.getByteCount()).isBetween(60, 70);
-      assertThat(IntStream.range(0, 80).map(block -> result.getRowCount(block / 2, block % 2)))
-          .contains(0, 1)
-          .isSortedAccordingTo(Comparator.reverseOrder());
-      assertThat(IntStream.range(0, 80).map(block -> result.getTotalCount(block / 2, block % 2)))
-          .containsOnly(1);
-    }
-  }
-
-  @Test
-  void groupedFetchFailsAtTheFirstDocumentThatChangesInEveryResponse() {
-    try (Store store = openStoreWithIdParameters(1, 1)) {
-      assertThatThrownBy(() -> fetchOrders(store, 40, 100_000))
-          .hasMessageContaining("kept changing");
-      assertThat(service.listCalls().size()).isLessThan(500);
-    }
-  }
-
-  @Test
-  void conjunctionReadsAListWithoutIdParameterTwice() {
-    int orderCount = 3500;
-    AtomicInteger listCount = new AtomicInteger();
-    service.setHandler(
-        call -> {
-          boolean isUpdated = call.path().endsWith("/orders") && listCount.incrementAndGet() > 1;
-          return FakeService.Reply.of(
-              IntStream.range(0, orderCount)
-                  .mapToObj(
-                      id ->
-                          "{\"id\": %d, \"revision\": %d, \"number\": 1}"
-                              .formatted(id, isUpdated && id == 2 ? 1 : 0))
-                  .toList()
-                  .toString());
-        });
-    Map<String, Object> parcelEndpoint =
-        Map.of(
-            "path",
-            "/parcels",
-            "paging",
-            Map.of("type", "none"),
-            "id_parameter",
-            "id",
-            "max_ids",
-            500);
-    try (Store store = openStoreWithParcels(parcelEndpoint)) {
-      assertThat(store.count(Selection.of(oldHeader, newParcel), LATEST)).isEqualTo(orderCount - 1);
-      assertThat(listCount).hasValue(2);
+    try (Store store = openStore(updateCounts)) {
+      assertThat(fetchRevisions(store))
+          .isIn(List.of("9/9", "0/0", "9/9"), List.of("9/9", "1/1", "9/9"));
     }
   }
 
   private FetchResult fetchOrders(Store store, int maxBytes) {
-    return fetchOrders(store, 4, maxBytes);
-  }
-
-  private FetchResult fetchOrders(Store store, int orderCount, int maxBytes) {
     IdList ids =
-        IdList.copyOf(
-            LongStream.rangeClosed(1, orderCount).<DocumentId>mapToObj(DocumentId::of).toList());
+        IdList.copyOf(LongStream.rangeClosed(1, 4).<DocumentId>mapToObj(DocumentId::of).toList());
     return store.fetch(new Subquery.Fetch(ids, projections, null, maxBytes), LATEST);
   }
 
@@ -223,56 +222,55 @@ class SeveralEndpointsTest {
         .toList();
   }
 
-  private Store openStore(IntUnaryOperator headerRevisions, IntUnaryOperator parcelRevisions) {
-    AtomicInteger requestCount = new AtomicInteger();
-    service.setHandler(
-        _ -> {
-          int index = requestCount.getAndIncrement();
-          return FakeService.Reply.of(
-              """
-              [{"id": 1, "revision": 9, "number": 9}, {"id": 2, "revision": %d, "number": %d},
-               {"id": 3, "revision": 9, "number": 9}]"""
-                  .formatted(headerRevisions.applyAsInt(index), parcelRevisions.applyAsInt(index)));
-        });
-    return openStoreWithParcels(LIST_ENDPOINT);
-  }
-
-  private Store openStoreWithIdParameters(int maxIds, int requestsPerRevision) {
+  private Store openStore(IntUnaryOperator updateCounts) {
     AtomicInteger requestCount = new AtomicInteger();
     service.setHandler(
         call -> {
-          int current = requestCount.getAndIncrement() / requestsPerRevision;
-          return FakeService.Reply.of(
-              call.parameters().getOrDefault("id", List.of()).stream()
-                  .map(
-                      id ->
-                          "{\"id\": %s, \"revision\": %d, \"number\": %d}"
-                              .formatted(id, current, current))
-                  .toList()
-                  .toString());
+          int version = updateCounts.applyAsInt(requestCount.getAndIncrement());
+          String records =
+              List.of(
+                      formatOrder(1, 9, 0),
+                      formatOrder(2, version % 2, version),
+                      formatOrder(3, 9, 0))
+                  .toString();
+          return new FakeService.Reply(
+              200,
+              call.path().equals("/all")
+                  ? "{\"orders\": %s, \"parcels\": %s}".formatted(records, records)
+                  : records,
+              Map.of("ETag", "\"" + version + "\""));
         });
-    Map<String, Object> endpoint = new HashMap<>(LIST_ENDPOINT);
-    endpoint.putAll(Map.of("id_parameter", "id", "max_ids", maxIds));
-    return openStoreWithEndpoints(endpoint, endpoint);
+    return openStore();
   }
 
-  private Store openStoreWithParcels(Map<String, Object> parcelEndpoint) {
-    return openStoreWithEndpoints(LIST_ENDPOINT, parcelEndpoint);
+  private static String formatOrder(int id, int revision, int version) {
+    return """
+        {"id": %d, "revision": %d, "number": %d, "parcels": [{"number": %d}], "meta": {"version": %d}}"""
+        .formatted(id, revision, revision, revision, version);
   }
 
-  private Store openStoreWithEndpoints(
-      Map<String, Object> orderEndpoint, Map<String, Object> parcelEndpoint) {
-    return new HttpStore(
-        federation.getSchema(),
-        TestCatalog.createShard(
-            federation.getSources().getFirst(),
-            "http",
-            Map.of(
-                "url",
-                service.getUrl(),
-                "requests_per_second",
-                10_000,
-                "endpoints",
-                Map.of("orders", orderEndpoint, "parcels", parcelEndpoint))));
+  private static Map<String, Object> createEndpoint(String path) {
+    return new HashMap<>(Map.of("path", path, "paging", Map.of("type", "none")));
+  }
+
+  private Store openStore() {
+    return new HttpStore(federation.getSchema(), createShard());
+  }
+
+  private List<String> checkSource() {
+    return new HttpStoreProvider().checkSource(federation.getSchema(), createShard(), false);
+  }
+
+  private Shard createShard() {
+    return TestCatalog.createShard(
+        federation.getSources().getFirst(),
+        "http",
+        Map.of(
+            "url",
+            service.getUrl(),
+            "requests_per_second",
+            10_000,
+            "endpoints",
+            Map.of("orders", orderEndpoint, "parcels", parcelEndpoint)));
   }
 }

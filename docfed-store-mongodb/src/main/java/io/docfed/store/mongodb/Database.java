@@ -59,6 +59,10 @@ final class Database implements AutoCloseable {
   /** Compares strings by their UTF-8 bytes, whatever a collection's default collation is. */
   static final Collation BINARY_COLLATION = Collation.builder().locale("simple").build();
 
+  /** How an operator gets snapshot reads. */
+  static final String SNAPSHOT_REMEDY =
+      "run MongoDB 5.0 or later as a replica set, even of one member, and map no capped collection";
+
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final List<String> OPTION_KEYS =
       List.of(
@@ -70,6 +74,7 @@ final class Database implements AutoCloseable {
           "collection",
           "time_zone",
           "mapping",
+          "immutable",
           "types");
   private static final int CONNECT_TIMEOUT_SECONDS = 2;
 
@@ -175,7 +180,7 @@ final class Database implements AutoCloseable {
     return isView(findCollectionInfo(name));
   }
 
-  private static boolean isView(@Nullable BsonDocument info) {
+  static boolean isView(@Nullable BsonDocument info) {
     return info != null && new BsonString("view").equals(info.get("type"));
   }
 

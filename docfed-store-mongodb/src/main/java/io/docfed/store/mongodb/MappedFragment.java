@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrayPath the array of items in each MongoDB document, or null if each is one row
  * @param fields without {@code _version}
+ * @param isImmutable whether the operator asserts that a document's rows never change while it
+ *     exists
  * @param hasViewCollation whether the collection is a MongoDB view with a collation, which no query
  *     can override
  */
@@ -47,6 +49,7 @@ record MappedFragment(
     @Nullable String arrayPath,
     BsonField identity,
     List<BsonField> fields,
+    boolean isImmutable,
     boolean hasViewCollation) {
   static List<MappedFragment> readAll(Schema schema, Source source) {
     StoreOptions options = StoreOptions.of(source);
@@ -56,17 +59,27 @@ record MappedFragment(
           "collection",
           "needs read_only: a document's arrays could outgrow MongoDB's 16 MiB limit after an amendment has committed");
     }
-    StoreOptions types =
-        options
-            .getMap("types")
-            .checkKeys(Lists.transform(source.views(), view -> view.fragment().name()));
+    List<String> names = Lists.transform(source.views(), view -> view.fragment().name());
+    StoreOptions types = options.getMap("types").checkKeys(names);
+    StoreOptions immutable = options.getMap("immutable").checkKeys(names);
+    if (!immutable.listKeys().isEmpty() && !source.readOnly()) {
+      throw options.createError("immutable", "needs read_only");
+    }
     return FragmentMapping.readAll(schema, source).stream()
-        .map(mapping -> read(mapping, sharedCollection, types.getMap(mapping.getFragment().name())))
+        .map(
+            mapping -> {
+              String name = mapping.getFragment().name();
+              return read(
+                  mapping, sharedCollection, types.getMap(name), immutable.getBoolean(name, false));
+            })
         .toList();
   }
 
   private static MappedFragment read(
-      FragmentMapping mapping, Optional<String> sharedCollection, StoreOptions types) {
+      FragmentMapping mapping,
+      Optional<String> sharedCollection,
+      StoreOptions types,
+      boolean isImmutable) {
     types.checkKeys(
         Stream.concat(Stream.of(mapping.identity()), mapping.fields().stream())
             .map(field -> field.getField().name())
@@ -79,6 +92,7 @@ record MappedFragment(
             sharedCollection.isEmpty() || isHeader ? null : mapping.name(),
             BsonField.read(mapping.identity(), types),
             mapping.fields().stream().map(field -> BsonField.read(field, types)).toList(),
+            isImmutable,
             false);
     for (BsonField field : fragment.listSortFields()) {
       if (!field.preservesOrder()) {
@@ -102,6 +116,7 @@ record MappedFragment(
         arrayPath,
         identity,
         fields,
+        isImmutable,
         database.isViewWithCollation(collectionName));
   }
 

@@ -31,7 +31,6 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.conversions.Bson;
@@ -98,12 +97,6 @@ abstract class MongoScanner implements RowScanner {
    * order.
    */
   final FindIterable<BsonDocument> createQuery(List<RowScan> scans) {
-    return createQuery(scans, UnaryOperator.identity());
-  }
-
-  /** The restriction receives the filter of the scans, and returns that of the query. */
-  final FindIterable<BsonDocument> createQuery(
-      List<RowScan> scans, UnaryOperator<Bson> restriction) {
     List<Bson> filters = new ArrayList<>();
     List<String> paths = new ArrayList<>();
     int batchSize = Integer.MAX_VALUE;
@@ -116,7 +109,7 @@ abstract class MongoScanner implements RowScanner {
     RowScan first = scans.getFirst();
     MappedFragment fragment = getFragment(first.atom().fragment());
     List<String> sortPaths = fragment.listSortPaths();
-    return find(fragment, restriction.apply(FilterTranslator.matchAny(fragment, first, filters)))
+    return find(fragment, FilterTranslator.matchAny(fragment, first, filters))
         .projection(MappedFragment.projectPaths(paths))
         .sort(first.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
         .batchSize(batchSize);

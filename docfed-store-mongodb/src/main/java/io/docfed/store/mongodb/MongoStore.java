@@ -52,8 +52,7 @@ class MongoStore extends ScanningStore {
     BsonDocument server = describePrimary();
     if (!supportsSnapshots) {
       if (!database.supportsSnapshots(server, fragments)) {
-        return new SnapshotlessScanner(
-            database, resolveFragments(), properties, options.deadline());
+        return new MongoRecordScanner(database, resolveFragments(), properties, options.deadline());
       }
       supportsSnapshots = true;
     }

@@ -9,6 +9,7 @@ import io.docfed.source.mapping.IndexRecommendation;
 import io.docfed.source.scan.ScannedRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 
@@ -36,8 +37,7 @@ final class SourceCheck {
     List<String> warnings = new ArrayList<>();
     boolean lacksSnapshots = source.readOnly() && !database.supportsSnapshots(fragments);
     if (lacksSnapshots) {
-      warnings.add(
-          "a subquery may see part of its owner's writes: snapshot reads need a replica set of MongoDB 5.0 or later, and no capped collection");
+      MongoRecordScanner.createLayout(source, fragments).findWarning().ifPresent(warnings::add);
     }
     for (MappedFragment fragment : fragments) {
       if (!source.readOnly() && database.findCollectionInfo(fragment.collectionName()) == null) {
@@ -54,6 +54,9 @@ final class SourceCheck {
           fragment.fields());
       if (database.isView(fragment.collectionName())) {
         var _ = fragment.detectViewCollation(database).chooseCollation(database);
+        if (lacksSnapshots) {
+          findStableIndexWarning(database, fragment).ifPresent(warnings::add);
+        }
         continue;
       }
       List<BsonDocument> indexes;
@@ -85,11 +88,8 @@ final class SourceCheck {
         warnings.add(
             "no index of %s with the simple collation starts with %s"
                 .formatted(fragment.collectionName(), identityPath));
-      } else if (lacksSnapshots
-          && new StableIndexes(database, collection, fragment).lacksIdentityIndex(fragment)) {
-        warnings.add(
-            "without snapshot reads, a listing or a large lookup scans all of %s unless an index has only the keys %s"
-                .formatted(fragment.collectionName(), fragment.listSortPaths()));
+      } else if (lacksSnapshots) {
+        findStableIndexWarning(database, fragment).ifPresent(warnings::add);
       }
       Function<FieldMapping, String> getPath =
           field -> fragment.getPath(fragment.getField(field.getField()));
@@ -100,6 +100,16 @@ final class SourceCheck {
           .ifPresent(warnings::add);
     }
     return warnings;
+  }
+
+  private static Optional<String> findStableIndexWarning(
+      Database database, MappedFragment fragment) {
+    MongoCollection<BsonDocument> collection = database.getCollection(fragment.collectionName());
+    return new StableIndexes(database, collection, fragment).lacksIdentityIndex(fragment)
+        ? Optional.of(
+            "without snapshot reads, a listing or a lookup scans all of %s unless an index has only the keys %s"
+                .formatted(fragment.collectionName(), fragment.listSortPaths()))
+        : Optional.empty();
   }
 
   /** Throws SOURCE_ERROR if a document does not fit the view. A limit of 0 reads all. */

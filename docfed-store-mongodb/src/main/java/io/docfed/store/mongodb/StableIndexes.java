@@ -7,20 +7,22 @@ import com.mongodb.client.FindIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.Filters;
+import io.docfed.model.UnprovenReadException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,18 +33,96 @@ import org.jspecify.annotations.Nullable;
 final class StableIndexes {
   private static final int BAD_VALUE = 2;
   static final int UNAUTHORIZED = 13;
-  private static final int NOT_SUPPORTED_ON_VIEW = 166;
+  private static final BsonDocument NATURAL_ORDER = new BsonDocument("$natural", new BsonInt32(1));
 
-  /** Null for a view, whose pipeline decides what its properties are. */
-  private final @Nullable List<BsonDocument> indexes;
+  /** The stages whose output document depends on one input document only. */
+  private static final Set<String> SINGLE_DOCUMENT_STAGES =
+      Set.of(
+          "$match",
+          "$project",
+          "$set",
+          "$addFields",
+          "$unset",
+          "$replaceRoot",
+          "$replaceWith",
+          "$unwind",
+          "$redact",
+          "$sort");
 
+  /** A value that no view's own pipeline compares with. */
+  private static final String PROBE_PREFIX = "docfed-index-probe-";
+
+  private final List<BsonDocument> indexes;
+
+  /** Throws {@link UnprovenReadException} for a view that no choice of index makes stable. */
   StableIndexes(
       Database database, MongoCollection<BsonDocument> collection, MappedFragment fragment) {
-    indexes = readIndexes(database, collection, fragment);
+    BsonDocument info = database.findCollectionInfo(fragment.collectionName());
+    if (Database.isView(info)) {
+      checkPipeline(database, fragment, info);
+      indexes = findViewIndexes(collection, fragment);
+    } else {
+      indexes = readIndexes(collection, fragment);
+    }
   }
 
-  private static @Nullable List<BsonDocument> readIndexes(
-      Database database, MongoCollection<BsonDocument> collection, MappedFragment fragment) {
+  /** A stage that combines documents reads each of them at another time. */
+  private static void checkPipeline(
+      Database database, MappedFragment fragment, @Nullable BsonDocument info) {
+    while (info != null && Database.isView(info)) {
+      BsonDocument options = info.getDocument("options");
+      for (BsonValue stage : options.getArray("pipeline", new BsonArray())) {
+        String name = stage.asDocument().getFirstKey();
+        if (!SINGLE_DOCUMENT_STAGES.contains(name)) {
+          throw UnprovenReadException.create(
+              database.getSource().name(),
+              "the view %s has the stage %s, which reads several documents without a snapshot; %s"
+                  .formatted(fragment.collectionName(), name, Database.SNAPSHOT_REMEDY));
+        }
+      }
+      info = database.findCollectionInfo(options.getString("viewOn").getValue());
+    }
+  }
+
+  /**
+   * Returns the indexes of a view's collection, with their keys named as in the view. A pipeline
+   * can rename any property, so the server plans a query for a distinct value of the identity and
+   * of the key: an index key whose bounds have that value is that property.
+   */
+  private static List<BsonDocument> findViewIndexes(
+      MongoCollection<BsonDocument> view, MappedFragment fragment) {
+    List<String> paths = fragment.listSortPaths();
+    List<Bson> filters = new ArrayList<>();
+    for (int i = 0; i < paths.size(); i++) {
+      // A single value can get a plan that reports no bounds.
+      filters.add(Filters.in(paths.get(i), PROBE_PREFIX + i, PROBE_PREFIX + i + "b"));
+    }
+    BsonDocument plan =
+        view.find(Filters.and(filters)).explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER);
+    List<BsonDocument> indexes = new ArrayList<>();
+    for (BsonDocument scan : listCompleteIndexScans(plan).toList()) {
+      BsonDocument keys = new BsonDocument();
+      BsonDocument bounds = scan.getDocument("indexBounds", new BsonDocument());
+      scan.getDocument("keyPattern")
+          .forEach(
+              (key, type) -> {
+                String keyBounds = String.valueOf(bounds.get(key));
+                keys.put(
+                    IntStream.range(0, paths.size())
+                        .filter(index -> keyBounds.contains(PROBE_PREFIX + index))
+                        .mapToObj(paths::get)
+                        .findFirst()
+                        // No property of the view has such a name.
+                        .orElse("$" + key),
+                    type);
+              });
+      indexes.add(describeIndex(scan).append("key", keys));
+    }
+    return indexes;
+  }
+
+  private static List<BsonDocument> readIndexes(
+      MongoCollection<BsonDocument> collection, MappedFragment fragment) {
     try {
       List<BsonDocument> indexes =
           collection.listIndexes(BsonDocument.class).into(new ArrayList<>());
@@ -52,14 +132,10 @@ final class StableIndexes {
               .thenComparing(index -> -index.getDocument("key").size()));
       return indexes;
     } catch (MongoCommandException e) {
-      return switch (e.getCode()) {
-        case NOT_SUPPORTED_ON_VIEW -> null;
-        case UNAUTHORIZED ->
-            database.isView(fragment.collectionName())
-                ? null
-                : findPlannedIndexes(collection, fragment);
-        default -> throw e;
-      };
+      if (e.getCode() != UNAUTHORIZED) {
+        throw e;
+      }
+      return findPlannedIndexes(collection, fragment);
     }
   }
 
@@ -77,15 +153,21 @@ final class StableIndexes {
                     .find(Filters.gte(path, 0))
                     .collation(Database.BINARY_COLLATION)
                     .explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER))
-        .flatMap(StableIndexes::listIndexScans)
-        .filter(scan -> BsonBoolean.FALSE.equals(scan.get("isPartial")))
-        .map(
-            scan ->
-                new BsonDocument("name", scan.get("indexName"))
-                    .append("key", scan.get("keyPattern"))
-                    .append("sparse", scan.get("isSparse", BsonBoolean.TRUE)))
+        .flatMap(StableIndexes::listCompleteIndexScans)
+        .map(StableIndexes::describeIndex)
         .distinct()
         .toList();
+  }
+
+  /** Returns the index of a plan's scan in the form of listIndexes. */
+  private static BsonDocument describeIndex(BsonDocument scan) {
+    return new BsonDocument("name", scan.get("indexName"))
+        .append("key", scan.get("keyPattern"))
+        .append("sparse", scan.get("isSparse", BsonBoolean.TRUE));
+  }
+
+  private static Stream<BsonDocument> listCompleteIndexScans(BsonDocument plan) {
+    return listIndexScans(plan).filter(scan -> BsonBoolean.FALSE.equals(scan.get("isPartial")));
   }
 
   private static Stream<BsonDocument> listIndexScans(BsonValue plan) {
@@ -100,22 +182,19 @@ final class StableIndexes {
 
   /** Returns whether no stable index serves a lookup by id. */
   boolean lacksIdentityIndex(MappedFragment fragment) {
-    return indexes != null && listIdentityIndexes(fragment, Set.of()).isEmpty();
+    return listIdentityIndexes(fragment, Set.of()).isEmpty();
   }
 
   /**
-   * Runs the query with a stable index, or returns null if there is none.
+   * Runs the query with a stable index, or in the natural order if there is none.
    *
    * @param fixedPaths the properties that have one value in all documents that the reader needs
    */
-  @Nullable MongoCursor<BsonDocument> openCursor(
+  MongoCursor<BsonDocument> openCursor(
       Supplier<FindIterable<BsonDocument>> query,
       MappedFragment fragment,
       Set<String> fixedPaths,
       boolean hasIds) {
-    if (indexes == null) {
-      return query.get().cursor();
-    }
     List<String> equalityIndexes = listIndexes(fragment, fixedPaths, fixedPaths);
     List<String> names = new ArrayList<>(listIdentityIndexes(fragment, fixedPaths));
     names.addAll(hasIds ? names.size() : 0, equalityIndexes);
@@ -123,31 +202,9 @@ final class StableIndexes {
       BsonDocument plan = query.get().explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER);
       names.sort(Comparator.comparing(name -> !usesIndex(plan, name)));
     }
-    return openWithAnyIndex(names, name -> query.get().hintString(name).cursor());
-  }
-
-  /**
-   * Returns the indexes that start with the identity, stable or not, if {@code _id} has one too.
-   */
-  List<String> listLookupIndexes(MappedFragment fragment) {
-    if (listIndexes(fragment, Set.of(), Set.of(SideCollections.ID)).isEmpty()) {
-      return List.of();
-    }
-    return Objects.requireNonNull(indexes).stream()
-        .filter(
-            index ->
-                index.getDocument("key").getFirstKey().equals(fragment.identity().getPath())
-                    && hasAllRows(index, fragment))
-        .map(index -> index.getString("name").getValue())
-        .toList();
-  }
-
-  /** Returns the opener's result for the first index that accepts a hint, or null if none does. */
-  static @Nullable MongoCursor<BsonDocument> openWithAnyIndex(
-      List<String> names, Function<String, @Nullable MongoCursor<BsonDocument>> opener) {
     for (String name : names) {
       try {
-        return opener.apply(name);
+        return query.get().hintString(name).cursor();
       } catch (MongoServerException e) {
         // The index is hidden, was dropped, or is still being built.
         if (e.getCode() != BAD_VALUE) {
@@ -155,7 +212,7 @@ final class StableIndexes {
         }
       }
     }
-    return null;
+    return query.get().hint(NATURAL_ORDER).cursor();
   }
 
   private List<String> listIdentityIndexes(MappedFragment fragment, Set<String> fixedPaths) {
@@ -169,7 +226,7 @@ final class StableIndexes {
     stablePaths.addAll(fragment.listSortPaths());
     stablePaths.add(SideCollections.ID);
     List<String> names = new ArrayList<>();
-    for (BsonDocument index : Objects.requireNonNull(indexes)) {
+    for (BsonDocument index : indexes) {
       BsonDocument keys = index.getDocument("key");
       if (leadingPaths.contains(keys.getFirstKey())
           && stablePaths.containsAll(keys.keySet())

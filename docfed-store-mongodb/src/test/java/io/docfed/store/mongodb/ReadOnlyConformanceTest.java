@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -25,9 +26,11 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
   private final MongoServer server;
   private final MongoDatabase database;
   private final boolean nested;
+  private final boolean isStandalone;
 
   ReadOnlyConformanceTest(boolean nested, boolean isStandalone) {
     this.nested = nested;
+    this.isStandalone = isStandalone;
     server = isStandalone ? MongoServer.getStandalone() : MongoServer.getShared();
     database = server.createDatabase();
   }
@@ -35,6 +38,13 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
   @Override
   protected Store openStore(Schema schema, Source source, List<Document> documents) {
     Map<String, Object> options = OwnerLayout.createCollections(database, source, nested);
+    if (isStandalone && !nested) {
+      options.put(
+          "immutable",
+          source.views().stream()
+              .skip(1)
+              .collect(Collectors.toMap(view -> view.fragment().name(), _ -> true)));
+    }
     List<MappedFragment> fragments =
         MappedFragment.readAll(schema, server.createShard(source, database, options).source());
     Map<String, List<BsonDocument>> byCollection = new HashMap<>();

@@ -9,20 +9,20 @@ import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.IndexOptions;
+import io.docfed.model.UnprovenReadException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.scan.RowScan;
-import io.docfed.source.scan.RowScanner;
 import io.docfed.source.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner of a server without snapshots updates order 1 at each step of a subquery in turn. */
@@ -71,8 +73,19 @@ class StandaloneReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{risk: 1}", "{status: 1}", "{region: 1, risk: 1}", "{id: 1, risk: 1}"})
-  void findsADocumentWhoseIndexEntryMoves(String keys) {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {risk: 1}            | orders
+      {status: 1}          | orders
+      {region: 1, risk: 1} | orders
+      {id: 1, risk: 1}     | orders
+      {risk: 1}            | order_view
+      {id: 1, risk: 1}     | order_view
+      """)
+  void findsADocumentWhoseIndexEntryMoves(String keys, String collectionName) {
+    createView("[]");
     BsonDocument index = BsonDocument.parse(keys);
     orders.createIndex(index);
     Selection selection =
@@ -84,7 +97,10 @@ class StandaloneReadTest {
           default ->
               Selection.of(Atom.of(header)).withIds(IdList.of(DocumentId.of(1), DocumentId.of(2)));
         };
-    assertThat(readDuringUpdates(store -> store.count(selection, LATEST))).containsOnly(2L);
+    assertThat(
+            readDuringUpdates(
+                Map.of("collection", collectionName), store -> store.count(selection, LATEST)))
+        .containsOnly(2L);
   }
 
   @ParameterizedTest
@@ -158,24 +174,27 @@ class StandaloneReadTest {
         "{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {failCommands: ['listIndexes'], errorCode: 13, namespace: '%s'}}"
             .formatted(orders.getNamespace()));
     try {
-      assertLookupUsesIndex("{id: 1}");
+      assertLookupUsesIndex("{id: 1}", "orders");
     } finally {
       runCommand("{configureFailPoint: 'failCommand', mode: 'off'}");
     }
   }
 
-  @Test
-  void lookupUsesAnIndexWithAMutableKeyAfterTheIdentity() {
-    assertLookupUsesIndex("{id: 1, risk: -1}");
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[{$match: {region: 'N'}}, {$set: {other: 1}}]"})
+  void lookupInAViewUsesTheIndexOfTheIdentity(String pipeline) {
+    createView(pipeline);
+    orders.createIndex(BsonDocument.parse("{region: 1, risk: 1}"));
+    assertLookupUsesIndex("{id: 1}", "order_view");
   }
 
-  private void assertLookupUsesIndex(String keys) {
+  private void assertLookupUsesIndex(String keys, String collectionName) {
     orders.insertMany(
         IntStream.range(3, 200)
             .mapToObj(id -> BsonDocument.parse("{id: %d}".formatted(id)))
             .toList());
     orders.createIndex(BsonDocument.parse(keys));
-    try (Store store = openStore("orders")) {
+    try (Store store = openStore(collectionName)) {
       database.runCommand(BsonDocument.parse("{profile: 2}"));
       assertThat(
               store.count(
@@ -187,8 +206,7 @@ class StandaloneReadTest {
                 .getCollection("system.profile")
                 .distinct(
                     "planSummary", BsonDocument.parse("{'command.sort.id': 1}"), String.class))
-        .isNotEmpty()
-        .doesNotContain("COLLSCAN");
+        .containsExactly("IXSCAN { id: 1 }");
   }
 
   /**
@@ -215,43 +233,83 @@ class StandaloneReadTest {
   }
 
   @Test
-  void fetchFailsAfter500ReadsOfCollectionsThatAlwaysChange() {
-    String randomValue = "{$toString: {$toLong: {$multiply: [{$rand: {}}, 1e18]}}}";
-    List<BsonDocument> pipeline =
-        List.of(
-            BsonDocument.parse(
-                "{$set: {number: 1, status: %s, state: %s}}".formatted(randomValue, randomValue)));
-    database.createView("order_view", "orders", pipeline);
-    database.createView("parcels", "orders", pipeline);
-    Subquery.Fetch fetch =
-        new Subquery.Fetch(
-            IdList.of(DocumentId.of(1)),
-            List.of(
-                RowProjection.of(header, List.of(header.getField("status"))),
-                RowProjection.of(parcels, parcels.fields())),
-            null,
-            1000);
-    try (Store store =
-        openStore(Map.of("mapping", Map.of("orders", Map.of("name", "order_view"))))) {
-      assertThatThrownBy(() -> store.fetch(fetch, LATEST)).hasMessageContaining("in 500 reads");
+  void refusesOnlyTheReadsOfSeveralMutableCollections() {
+    insertParcel();
+    Subquery.FindAny any =
+        new Subquery.FindAny(IdRange.ALL, List.of(List.of(held), List.of(lost)), false, 10);
+    try (Store store = openStore(Map.of())) {
+      Stream.<ThrowingCallable>of(
+              () -> store.fetch(createFetch(List.of(header.getField("status"))), LATEST),
+              () -> store.count(Selection.of(held, lost), LATEST),
+              () -> store.findAny(any, LATEST))
+          .forEach(
+              read ->
+                  assertThatThrownBy(read)
+                      .isInstanceOf(UnprovenReadException.class)
+                      .hasMessageContainingAll("[orders, parcels]", "replica set"));
+      assertThat(store.fetch(createFetch(List.of()), LATEST).getTotalCount(0, 1)).isEqualTo(1);
+      assertThat(store.count(Selection.of(Atom.of(header), lost), LATEST)).isEqualTo(1);
+      assertThat(store.count(Selection.of(lost, createAtom(parcels, "number", 1L)), LATEST))
+          .isEqualTo(1);
     }
+    assertThat(checkSource(federation, Map.of()))
+        .anyMatch(warning -> warning.contains("replica set"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repeatsOnlyIndexedLookups500Times(boolean hasIndex) {
-    if (hasIndex) {
-      orders.createIndex(BsonDocument.parse("{id: 1}"));
+  @Test
+  void readsACollectionThatIsDeclaredImmutableWithTheHeader() {
+    insertParcel();
+    Map<String, Object> options = Map.of("immutable", Map.of("parcels", true));
+    try (Store store = openStore(options)) {
+      assertThat(store.count(Selection.of(held, lost), LATEST)).isEqualTo(1);
+      assertThat(
+              store
+                  .fetch(createFetch(List.of(header.getField("status"))), LATEST)
+                  .getTotalCount(0, 1))
+          .isEqualTo(1);
     }
-    RowScan scan =
-        new RowScan(
-            Atom.of(header), IdRange.ALL, IdList.of(DocumentId.of(1)), List.of(), false, null, 1);
-    try (Store store = openStore("orders");
-        RowScanner scanner = ((MongoStore) store).openScanner(LATEST);
-        var rows = scanner.scanRows(scan)) {
-      assertThat(rows).hasSize(1);
-      assertThat(scanner.getMaxDocumentReadCount()).isEqualTo(hasIndex ? 500 : 10);
+    assertThat(checkSource(federation, options))
+        .noneMatch(warning -> warning.contains("replica set"));
+  }
+
+  @Test
+  void refusesAViewThatCombinesDocuments() {
+    insertParcel();
+    database.createView(
+        "joined",
+        "orders",
+        List.of(
+            BsonDocument.parse(
+                "{$lookup: {from: 'parcels', localField: 'id', foreignField: 'id', as: 'parcels'}}")));
+    database.createView("order_view", "joined", List.of());
+    try (Store store = openStore("order_view")) {
+      assertThatThrownBy(() -> store.count(Selection.of(held), LATEST))
+          .isInstanceOf(UnprovenReadException.class)
+          .hasMessageContainingAll("$lookup", "replica set");
     }
+    assertThatThrownBy(() -> checkSource("order_view")).hasMessageContaining("$lookup");
+  }
+
+  private void insertParcel() {
+    updateOrder(STATES.getFirst());
+    database
+        .getCollection("parcels", BsonDocument.class)
+        .insertOne(BsonDocument.parse("{id: 1, number: 1, state: 'LOST'}"));
+  }
+
+  private Subquery.Fetch createFetch(List<Field> headerFields) {
+    return new Subquery.Fetch(
+        IdList.of(DocumentId.of(1)),
+        List.of(
+            RowProjection.of(header, headerFields), RowProjection.of(parcels, parcels.fields())),
+        null,
+        1000);
+  }
+
+  private void createView(String pipeline) {
+    database.runCommand(
+        BsonDocument.parse(
+            "{create: 'order_view', viewOn: 'orders', pipeline: %s}".formatted(pipeline)));
   }
 
   @Test
@@ -297,9 +355,11 @@ class StandaloneReadTest {
   }
 
   private List<String> checkSource(Federation federation, String collectionName) {
-    Shard shard =
-        server.createShard(
-            federation.getSources().getFirst(), database, Map.of("collection", collectionName));
+    return checkSource(federation, Map.of("collection", collectionName));
+  }
+
+  private List<String> checkSource(Federation federation, Map<String, Object> options) {
+    Shard shard = server.createShard(federation.getSources().getFirst(), database, options);
     return new MongoStoreProvider().checkSource(federation.getSchema(), shard, false);
   }
 
