@@ -15,26 +15,28 @@ import org.jspecify.annotations.Nullable;
  * A source, described as a view over the global schema.
  *
  * @param views at most one for each fragment, in fragment order
- * @param readOnly whether its owner writes to it outside the engine, so that it has no versions
  * @param ranges by ascending id
  * @param replicaCount the default for placing shards, or the first shard's count in a cluster. Each
  *     shard can have another count, which only the topology gives
+ * @param store what queries read, which for a live source is its mirror
+ * @param capture null unless the mode is {@link SourceMode#LIVE}
  */
 public record Source(
     String name,
     List<FragmentView> views,
     Capabilities capabilities,
-    boolean readOnly,
+    SourceMode mode,
     List<ShardRange> ranges,
     int replicaCount,
-    StoreConfig store) {
+    StoreConfig store,
+    @Nullable CaptureConfig capture) {
   /**
    * Consecutive numeric ids stay on one shard in stripes of 2^STRIPE_BITS. Part of the stored
    * format.
    */
   public static final int STRIPE_BITS = 8;
 
-  /** Creates a source with one range. */
+  /** Creates a managed or read-only source with one range. */
   public Source(
       String name,
       List<FragmentView> views,
@@ -47,14 +49,28 @@ public record Source(
         name,
         views,
         capabilities,
-        readOnly,
+        readOnly ? SourceMode.READ_ONLY : SourceMode.MANAGED,
         ShardRange.createSingle(shardCount),
         replicaCount,
-        store);
+        store,
+        null);
+  }
+
+  /** Returns whether queries read the owner's rows directly, so that the source has no versions. */
+  public boolean readOnly() {
+    return mode == SourceMode.READ_ONLY;
+  }
+
+  public boolean isLive() {
+    return mode == SourceMode.LIVE;
+  }
+
+  public Source withViews(List<FragmentView> newViews) {
+    return new Source(name, newViews, capabilities, mode, ranges, replicaCount, store, capture);
   }
 
   public Source withPlacement(List<ShardRange> newRanges, int newReplicaCount) {
-    return new Source(name, views, capabilities, readOnly, newRanges, newReplicaCount, store);
+    return new Source(name, views, capabilities, mode, newRanges, newReplicaCount, store, capture);
   }
 
   /** Returns a source that selects every stored row, and accepts every subquery. */
@@ -66,15 +82,16 @@ public record Source(
             .toList(),
         Capabilities.createUnrestricted(
             views.stream().flatMap(view -> view.fields().stream()).toList()),
-        readOnly,
+        mode,
         ranges,
         replicaCount,
-        store);
+        store,
+        capture);
   }
 
   /** Returns whether the source may hold rows that the engine did not write. */
   public boolean hasOwnerRows() {
-    return readOnly || store.getProperties().hasExternalDatabase();
+    return mode != SourceMode.MANAGED || store.getProperties().hasExternalDatabase();
   }
 
   public int getShardCount() {

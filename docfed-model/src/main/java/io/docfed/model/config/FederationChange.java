@@ -68,6 +68,11 @@ public final class FederationChange {
     if (!after.store().type().equals(before.store().type())) {
       throw createError("the store type of " + before + " changed");
     }
+    if (after.isLive() != before.isLive()) {
+      throw createError(
+          "the mode of %s changed from %s to %s"
+              .formatted(before, before.mode().getConfigName(), after.mode().getConfigName()));
+    }
     if (after.readOnly() && !before.readOnly()) {
       throw createError("source " + before + " became read-only, which would drop its versions");
     }

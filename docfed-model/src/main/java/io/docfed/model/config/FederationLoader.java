@@ -56,14 +56,9 @@ public final class FederationLoader {
         "materialized_views");
     Federation declared = read(root, SchemaReader.readSchema(root));
     // The sources refer to the fields, whose presence depends on the sources.
-    return declared.getSources().stream().anyMatch(FederationLoader::hasOtherWriters)
+    return declared.getSources().stream().anyMatch(Source::hasOwnerRows)
         ? read(root, declared.getSchema().withPresence(field -> findPresence(declared, field)))
         : declared;
-  }
-
-  /** Returns whether the source may have rows that the engine has not written. */
-  private static boolean hasOtherWriters(Source source) {
-    return source.readOnly() || source.store().getProperties().hasExternalDatabase();
   }
 
   private static Field.Presence findPresence(Federation federation, Field field) {
@@ -71,7 +66,7 @@ public final class FederationLoader {
     if (field.isHeaderField()
         && !group.isRoot()
         && Stream.concat(group.sources().stream(), federation.getRootGroup().sources().stream())
-            .anyMatch(FederationLoader::hasOtherWriters)) {
+            .anyMatch(Source::hasOwnerRows)) {
       return Field.Presence.OPTIONAL_ROW;
     }
     // The first field is the version or the key, without which there is no row.
@@ -143,13 +138,6 @@ public final class FederationLoader {
     List<Field> fields =
         Stream.concat(Stream.of(Schema.VERSION_FIELD), header.fields().stream()).toList();
     views.set(0, new FragmentView(header.fragment(), fields, header.selection()));
-    return new Source(
-        source.name(),
-        List.copyOf(views),
-        source.capabilities(),
-        source.readOnly(),
-        source.ranges(),
-        source.replicaCount(),
-        source.store());
+    return source.withViews(List.copyOf(views));
   }
 }

@@ -3,13 +3,17 @@ package io.docfed.model.config;
 import com.google.common.collect.ObjectArrays;
 import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Capabilities;
+import io.docfed.model.catalog.CaptureConfig;
 import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Subquery;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -20,15 +24,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one entry of {@code sources}. A key that the entry lacks comes from its template. */
 final class SourceReader {
   static final String[] TEMPLATE_KEYS = {
-    "view", "capabilities", "read_only", "allow_copies", "shards", "replicas", "store"
+    "view",
+    "capabilities",
+    "mode",
+    "read_only",
+    "max_staleness",
+    "allow_copies",
+    "shards",
+    "replicas",
+    "store"
   };
 
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_-]{0,47}");
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smh])");
+  private static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(5);
+
+  /** Live sources are under development, and only their tests enable them. */
+  private static final boolean IS_LIVE_MODE_ENABLED = System.getenv("DOCFED_LIVE_MODE") != null;
 
   private final Schema schema;
   private final ConfigNode entry;
@@ -64,6 +83,10 @@ final class SourceReader {
         new ViewParser(schema, find("view").orElseGet(() -> entry.get("view")), entry).parseViews();
     FieldNames names =
         new FieldNames(schema, views.stream().flatMap(view -> view.fields().stream()).toList());
+    SourceMode mode = readMode();
+    StoreConfig store =
+        find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED);
+    CaptureConfig capture = readCapture(mode, store);
     Source source =
         new Source(
             name,
@@ -71,10 +94,17 @@ final class SourceReader {
             find("capabilities")
                 .map(node -> readCapabilities(node, names))
                 .orElseGet(() -> Capabilities.createUnrestricted(names.fields())),
-            find("read_only").map(ConfigNode::asBoolean).orElse(false),
-            1,
+            mode,
+            ShardRange.createSingle(1),
             find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),
-            find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED));
+            capture == null
+                ? store
+                : new StoreConfig(
+                    StoreConfig.EMBEDDED_TYPE,
+                    store.compositeIndexes(),
+                    store.storedSums(),
+                    Map.of()),
+            capture);
     return find("shards")
         .map(
             node ->
@@ -85,6 +115,59 @@ final class SourceReader {
 
   boolean allowsCopies() {
     return find("allow_copies").map(ConfigNode::asBoolean).orElse(true);
+  }
+
+  private SourceMode readMode() {
+    return findMode(entry)
+        .or(() -> template.flatMap(SourceReader::findMode))
+        .orElse(SourceMode.MANAGED);
+  }
+
+  /** Reads the key "mode", or its shorthand "read_only". */
+  private static Optional<SourceMode> findMode(ConfigNode node) {
+    Optional<ConfigNode> readOnly = node.find("read_only");
+    Optional<ConfigNode> mode = node.find("mode");
+    if (mode.isEmpty()) {
+      return readOnly.map(flag -> flag.asBoolean() ? SourceMode.READ_ONLY : SourceMode.MANAGED);
+    }
+    if (readOnly.isPresent()) {
+      throw readOnly.get().createError("cannot be combined with mode");
+    }
+    for (SourceMode candidate : SourceMode.values()) {
+      if (candidate.getConfigName().equals(mode.get().asString())
+          && (candidate != SourceMode.LIVE || IS_LIVE_MODE_ENABLED)) {
+        return Optional.of(candidate);
+      }
+    }
+    throw mode.get().createError("expected managed or read_only");
+  }
+
+  private @Nullable CaptureConfig readCapture(SourceMode mode, StoreConfig store) {
+    if (mode != SourceMode.LIVE) {
+      if (entry.find("max_staleness").isPresent()) {
+        throw entry.get("max_staleness").createError("applies only to a source with mode: live");
+      }
+      return null;
+    }
+    if (!store.getProperties().hasExternalDatabase()) {
+      throw entry.createError("mode: live needs a store whose type is an external database");
+    }
+    if (!allowsCopies()) {
+      throw entry.createError(
+          "mode: live keeps a copy of the rows, which allow_copies: false forbids;"
+              + " use mode: read_only");
+    }
+    return new CaptureConfig(
+        new StoreConfig(store.type(), List.of(), List.of(), store.options()),
+        find("max_staleness").map(SourceReader::readDuration).orElse(DEFAULT_MAX_STALENESS));
+  }
+
+  private static Duration readDuration(ConfigNode node) {
+    Matcher matcher = DURATION.matcher(node.asString());
+    if (!matcher.matches()) {
+      throw node.createError("expected a duration of at least 1s, such as 5s, 10m or 2h");
+    }
+    return Duration.parse("PT" + matcher.group(1) + matcher.group(2));
   }
 
   private Optional<ConfigNode> find(String key) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.SourceMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,17 @@ class FederationLoaderTest {
             "[tag] at [north, south]");
     assertThat(federation.getShards()).hasSize(6);
     assertThat(federation.findSource("notes").readOnly()).isTrue();
+  }
+
+  @Test
+  void readsModeInsteadOfReadOnlyFlag() {
+    Federation federation =
+        FederationLoader.parse(ORDERS.replace("read_only: true", "mode: read_only"));
+    assertThat(federation.findSource("notes").mode()).isEqualTo(SourceMode.READ_ONLY);
+    assertThat(federation.findSource("north").mode()).isEqualTo(SourceMode.MANAGED);
+    assertThatThrownBy(
+            () -> FederationLoader.parse(ORDERS.replace("read_only:", "mode: managed, read_only:")))
+        .hasMessageContaining("sources.notes.read_only: cannot be combined with mode");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.FederationChange;
@@ -30,8 +31,8 @@ import java.util.function.Function;
  * All that gives a source's stored bytes their meaning, and the capabilities with which mediators
  * plan. Its encoding is a stored format.
  *
- * @param source has no replica count, no indexes, and of the store's options only the mapping of a
- *     managed source
+ * @param source has no replica count, no indexes, no capture settings, and of the store's options
+ *     only the mapping of a managed source
  */
 public record SourceDefinition(Schema schema, Source source) {
   /** The keys of {@code store.options} that decide which values a database's rows have. */
@@ -83,10 +84,12 @@ public record SourceDefinition(Schema schema, Source source) {
   }
 
   private SourceDefinition replace(List<FragmentView> views, boolean readOnly, StoreConfig store) {
+    SourceMode versionedMode = source.isLive() ? SourceMode.LIVE : SourceMode.MANAGED;
+    SourceMode mode = readOnly ? SourceMode.READ_ONLY : versionedMode;
     return new SourceDefinition(
         schema,
         new Source(
-            source.name(), views, source.capabilities(), readOnly, source.ranges(), 1, store));
+            source.name(), views, source.capabilities(), mode, source.ranges(), 1, store, null));
   }
 
   private static StoreConfig createStore(String type, Map<String, Object> options) {
@@ -95,7 +98,7 @@ public record SourceDefinition(Schema schema, Source source) {
 
   /** Reads only the first byte of an encoded definition. */
   public static boolean decodeReadOnly(ByteReader input) {
-    return input.readBoolean();
+    return input.readByte() == SourceMode.READ_ONLY.ordinal();
   }
 
   public byte[] encode() {
@@ -103,7 +106,7 @@ public record SourceDefinition(Schema schema, Source source) {
   }
 
   public void write(ByteWriter output) {
-    output.writeBoolean(source.readOnly());
+    output.writeByte(source.mode().ordinal());
     writeSchema(output);
     output.writeByteArray(SourceViews.of(source).encode());
     writeCapabilities(output, source.capabilities());
@@ -128,7 +131,7 @@ public record SourceDefinition(Schema schema, Source source) {
   }
 
   public static SourceDefinition read(ByteReader input) {
-    boolean readOnly = decodeReadOnly(input);
+    SourceMode mode = SourceMode.values()[input.readByte()];
     Schema schema = readSchema(input);
     SourceViews views = Objects.requireNonNull(SourceViews.decode(schema, input.readByteArray()));
     return new SourceDefinition(
@@ -137,14 +140,15 @@ public record SourceDefinition(Schema schema, Source source) {
             views.sourceName(),
             views.views(),
             readCapabilities(input, schema),
-            readOnly,
+            mode,
             Codecs.readList(
                 input,
                 _ ->
                     new ShardRange(
                         input.readVarLong(), input.readVarInt(), input.readVarInt(), null)),
             1,
-            createStore(input.readString(), Codecs.readMap(input, SourceDefinition::readOption))));
+            createStore(input.readString(), Codecs.readMap(input, SourceDefinition::readOption)),
+            null));
   }
 
   private void writeSchema(ByteWriter output) {

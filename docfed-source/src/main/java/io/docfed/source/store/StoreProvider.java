@@ -5,6 +5,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.Remapping;
@@ -52,10 +53,11 @@ public interface StoreProvider {
             source.name(),
             source.views(),
             source.capabilities(),
-            true,
+            SourceMode.READ_ONLY,
             source.ranges(),
             source.replicaCount(),
-            store);
+            store,
+            null);
     return open(schema, new Shard(shard.index(), readOnly, shard.number()), Path.of(""), false);
   }
 

@@ -89,13 +89,6 @@ final class RecordedSchema {
         ? schema
         : new StoreSchema(
             schema.schema(),
-            new Source(
-                source.name(),
-                views,
-                source.capabilities(),
-                source.readOnly(),
-                source.ranges(),
-                source.replicaCount(),
-                source.store()));
+            source.withViews(views));
   }
 }

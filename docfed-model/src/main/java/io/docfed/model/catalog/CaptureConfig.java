@@ -1,0 +1,11 @@
+package io.docfed.model.catalog;
+
+import java.time.Duration;
+
+/**
+ * The settings of a live source.
+ *
+ * @param database the type and the options of the owner's database
+ * @param maxStaleness how far the mirror may lag behind the database before queries fail
+ */
+public record CaptureConfig(StoreConfig database, Duration maxStaleness) {}
