@@ -87,8 +87,6 @@ final class RecordedSchema {
             .toList();
     return removedFields.isEmpty()
         ? schema
-        : new StoreSchema(
-            schema.schema(),
-            source.withViews(views));
+        : new StoreSchema(schema.schema(), source.withViews(views));
   }
 }
