@@ -49,6 +49,12 @@ final class AmendCommand implements Callable<Integer> {
           "The time limit of all attempts together. It does not cancel the amendment. Default: 120.")
   private int timeoutSeconds = 120;
 
+  @Option(
+      names = "--preview",
+      description =
+          "Print the changes and the unmapped data that they would delete or update, and save nothing.")
+  private boolean isPreview;
+
   @Parameters(
       paramLabel = "JSON|FILE",
       defaultValue = "-",
@@ -62,6 +68,12 @@ final class AmendCommand implements Callable<Integer> {
       throw new CommandException("--timeout must be at least 1, but is " + timeoutSeconds);
     }
     ObjectNode amendment = readAmendment();
+    if (isPreview) {
+      try (MediatorClient client = connection.connect()) {
+        System.out.println(client.post("/v1/amendment-previews", amendment).getBodyOrThrow());
+      }
+      return 0;
+    }
     boolean isNewId = !amendment.has("amendment_id");
     if (isNewId) {
       amendment.put("amendment_id", UUID.randomUUID().toString());

@@ -50,7 +50,7 @@ public interface AmendmentService extends AutoCloseable {
 
   /**
    * Writes what {@link #amend} would change, as {@code {"snapshot", "version", "changes":
-   * [{"collection", "key", "sources", "before", "after"}]}}, and changes nothing.
+   * [{"collection", "key", "sources", "before", "after"}], "unmapped_data"}}, and changes nothing.
    *
    * @throws DocfedException the error with which the amendment would be refused
    */

@@ -10,6 +10,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.source.client.ShardWriter;
 import java.util.List;
@@ -26,6 +27,13 @@ sealed interface AmendmentWriter {
 
   CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
+
+  CompletableFuture<List<UnmappedData>> listAffectedData(
+      Shard shard,
+      DocumentChange change,
+      boolean needsAllReplicas,
+      Snapshot snapshot,
+      Deadline deadline);
 
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
 
@@ -55,6 +63,16 @@ sealed interface AmendmentWriter {
     public CompletableFuture<Void> prepareUploaded(
         Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
       return shards.prepareUploaded(shard, id, parts, snapshot, deadline);
+    }
+
+    @Override
+    public CompletableFuture<List<UnmappedData>> listAffectedData(
+        Shard shard,
+        DocumentChange change,
+        boolean needsAllReplicas,
+        Snapshot snapshot,
+        Deadline deadline) {
+      return shards.listAffectedData(shard, change, needsAllReplicas, snapshot, deadline);
     }
 
     @Override
@@ -101,6 +119,16 @@ sealed interface AmendmentWriter {
     public CompletableFuture<Void> prepareUploaded(
         Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
       return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<List<UnmappedData>> listAffectedData(
+        Shard shard,
+        DocumentChange change,
+        boolean needsAllReplicas,
+        Snapshot snapshot,
+        Deadline deadline) {
+      return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

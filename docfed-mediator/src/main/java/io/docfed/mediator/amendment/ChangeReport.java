@@ -19,6 +19,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.DocumentId;
@@ -108,12 +109,14 @@ final class ChangeReport {
     json.writeNumberField("snapshot", snapshot.number());
     json.writeObjectField("version", version);
     PreviewSink sink = new PreviewSink(new ChangeArray(json));
+    Map<Source, List<UnmappedData>> unmappedData;
     try {
-      draft.previewChanges(request, guard, sink);
+      unmappedData = draft.previewChanges(request, guard, sink);
     } catch (DocfedException e) {
       throw guard.redactRefusal(request.id(), e, context.federation());
     }
     sink.finishArray();
+    UnmappedDataJson.writeField(json, unmappedData, guard.hidesPlacement(context.federation()));
     json.writeEndObject();
     json.flush();
   }

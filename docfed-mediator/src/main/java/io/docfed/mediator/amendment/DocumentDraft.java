@@ -10,6 +10,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Fragment;
@@ -206,40 +207,51 @@ final class DocumentDraft {
    * Passes the request's changes to the sink, header first. A refusal leaves the draft as it was.
    */
   void apply(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
+    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck();
     if (request.operation() instanceof AmendmentRequest.Create && guard.hasRowFilter()) {
       // Only a create that would otherwise commit may reveal that its id is taken.
-      computeChanges(request, guard, (_, _) -> {});
+      computeChanges(request, guard, unmappedData, (_, _) -> {});
       // Rows without a header are hidden, and the new header would expose them.
       if (reader.createOrphanRowCheck().hasAnyRows() || stored != null) {
         throw Refusals.createAlreadyExists(schema, id);
       }
     }
-    stored = computeChanges(request, guard, sink);
+    stored = computeChanges(request, guard, unmappedData, sink);
   }
 
   /**
    * Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these.
-   * Throws if a source would refuse them.
+   * Throws if a source would refuse them, and returns the unmapped data that they would affect.
    */
-  void previewChanges(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
+  Map<Source, List<UnmappedData>> previewChanges(
+      AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     PreviewDryRun dryRun = reader.createPreviewDryRun();
+    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck();
     computeChanges(
         request,
         guard,
+        unmappedData,
         (source, change) -> {
           dryRun.accept(source, change);
           sink.accept(source, change);
         });
     // A source would try such a create on the rows of a hidden document with its id.
-    if (!(guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create)) {
-      dryRun.checkAtSources();
+    if (guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create) {
+      return Map.of();
     }
+    dryRun.checkAtSources();
+    // Which tables a trigger updates can reveal how a chosen value compares with a hidden one.
+    return unmappedData.listAffectedData(
+        guard.hasHiddenFields() ? Map.of() : dryRun.getTriedChanges());
   }
 
   /** Returns the header after the request. */
   @CanIgnoreReturnValue
   private @Nullable StoredHeader computeChanges(
-      AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
+      AmendmentRequest request,
+      PolicyGuard guard,
+      UnmappedDataCheck unmappedData,
+      ChangeRouter.Sink sink) {
     checkPreconditions(request, guard);
     StoredHeader previous = request.operation() instanceof AmendmentRequest.Create ? null : stored;
     Row before = previous == null ? null : previous.row();
@@ -265,7 +277,8 @@ final class DocumentDraft {
             });
     RowChange headerChange = new RowChange(Schema.HEADER_INDEX, before, after);
     switch (request.operation()) {
-      case AmendmentRequest.Update update -> applyEdits(update, guard, headerChange, sink);
+      case AmendmentRequest.Update update ->
+          applyEdits(update, guard, headerChange, unmappedData, sink);
       case AmendmentRequest.Create create ->
           create
               .items()
@@ -273,7 +286,10 @@ final class DocumentDraft {
                   (collection, item) ->
                       router.routeItem(
                           headerChange, new RowChange(collection.index(), null, item), sink));
-      case AmendmentRequest.Drop _ -> evictItems(headerChange, Map.of(), sink);
+      case AmendmentRequest.Drop _ -> {
+        unmappedData.checkRemovals(headerChange, List.of());
+        evictItems(headerChange, Map.of(), sink);
+      }
     }
     return result;
   }
@@ -309,6 +325,7 @@ final class DocumentDraft {
       AmendmentRequest.Update update,
       PolicyGuard guard,
       RowChange headerChange,
+      UnmappedDataCheck unmappedData,
       ChangeRouter.Sink sink) {
     List<RowChange> changes = new ArrayList<>();
     update
@@ -322,6 +339,7 @@ final class DocumentDraft {
         change ->
             guard.checkRowSize(
                 schema.getFragment(change.fragmentIndex()), change.before(), change.after()));
+    unmappedData.checkRemovals(headerChange, changes);
     changes.forEach(change -> router.routeItem(headerChange, change, sink));
     evictItems(headerChange, update.edits(), sink);
     for (RowChange change : changes) {

@@ -43,6 +43,10 @@ final class PolicyGuard {
     return policy.rowFilter() != null;
   }
 
+  boolean hasHiddenFields() {
+    return !policy.hiddenFields().isEmpty();
+  }
+
   boolean permits(DocumentId id, Row header) {
     return !hasRowFilter() || access.permits(new Document(id, List.of(List.of(header))));
   }

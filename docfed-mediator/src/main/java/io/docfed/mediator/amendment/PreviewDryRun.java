@@ -37,23 +37,26 @@ final class PreviewDryRun implements ChangeRouter.Sink {
     }
   }
 
-  /** Throws a source's refusal. Does nothing if the changes exceed MAX_BYTES. */
+  /** Returns the changes, or an empty map if they exceed MAX_BYTES. */
+  Map<Source, List<RowChange>> getTriedChanges() {
+    return encodedRows.size() > MAX_BYTES ? Map.of() : rowsBySource;
+  }
+
+  /** Throws a source's refusal of {@link #getTriedChanges}. */
   void checkAtSources() {
-    if (encodedRows.size() > MAX_BYTES) {
-      return;
-    }
     SourceCalls<Void> calls = new SourceCalls<>();
-    rowsBySource.forEach(
-        (source, rows) ->
-            calls.add(
-                source,
-                context
-                    .writer()
-                    .checkChanges(
-                        context.federation().getShard(source, id),
-                        List.of(new DocumentChange(id, rows)),
-                        snapshot,
-                        Deadline.after(PageFetcher.CALL_TIMEOUT))));
+    getTriedChanges()
+        .forEach(
+            (source, rows) ->
+                calls.add(
+                    source,
+                    context
+                        .writer()
+                        .checkChanges(
+                            context.federation().getShard(source, id),
+                            List.of(new DocumentChange(id, rows)),
+                            snapshot,
+                            Deadline.after(PageFetcher.CALL_TIMEOUT))));
     calls.awaitWrites();
   }
 }

@@ -30,8 +30,9 @@ final class SourceCalls<T> {
   }
 
   /** Like {@link #awaitAll}, for prepares and dry runs, whose errors may quote stored values. */
-  void awaitWrites() {
-    awaitResults(RedactableRefusal::wrapSourceError);
+  @CanIgnoreReturnValue
+  List<T> awaitWrites() {
+    return awaitResults(RedactableRefusal::wrapSourceError);
   }
 
   @CanIgnoreReturnValue

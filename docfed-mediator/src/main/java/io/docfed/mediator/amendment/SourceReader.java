@@ -208,6 +208,10 @@ final class SourceReader {
     }
   }
 
+  UnmappedDataCheck createUnmappedDataCheck() {
+    return new UnmappedDataCheck(context, id, snapshot);
+  }
+
   PreviewDryRun createPreviewDryRun() {
     return new PreviewDryRun(context, id, snapshot);
   }

@@ -146,7 +146,7 @@ class HistoryTest extends AmendmentFixture {
     assertThat(output.toString(UTF_8).replace('"', '\''))
         .isEqualTo(
             "{'snapshot':1,'version':1,'changes':[{'collection':'tags','key':'a','sources':['north'],"
-                + "'before':{'tag':'a'},'after':null}],'changes_truncated':false}");
+                + "'before':{'tag':'a'},'after':null}],'changes_truncated':false,'unmapped_data':[]}");
     InputStream invalid = toStream(body.replace("'a'", "'z'"));
     assertThatThrownBy(
             () ->

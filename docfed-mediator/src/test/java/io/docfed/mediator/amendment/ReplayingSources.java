@@ -16,6 +16,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Fragment;
@@ -207,6 +208,16 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   public CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
     return unreachable.contains(shard.source().name()) ? failUnreachable(shard) : answerWrite();
+  }
+
+  @Override
+  public CompletableFuture<List<UnmappedData>> listAffectedData(
+      Shard shard,
+      DocumentChange change,
+      boolean needsAllReplicas,
+      Snapshot snapshot,
+      Deadline deadline) {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   private CompletableFuture<Void> answerWrite() {

@@ -10,6 +10,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FindResult;
@@ -73,6 +74,16 @@ final class StagingShards implements ShardWriter, SourceClient {
   public CompletableFuture<Void> prepareUploaded(
       Shard shard, DocumentId id, List<ChangePart> parts, Snapshot snapshot, Deadline deadline) {
     throw new AssertionError("imports do not prepare amendments");
+  }
+
+  @Override
+  public CompletableFuture<List<UnmappedData>> listAffectedData(
+      Shard shard,
+      DocumentChange change,
+      boolean needsAllReplicas,
+      Snapshot snapshot,
+      Deadline deadline) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -95,6 +96,19 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
         changes,
         snapshot,
         deadline);
+  }
+
+  @Override
+  public CompletableFuture<List<UnmappedData>> listAffectedData(
+      Shard shard,
+      DocumentChange change,
+      boolean needsAllReplicas,
+      Snapshot snapshot,
+      Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
+    change.write(request);
+    return AffectedDataCall.send(
+        replicaSets.get(shard.index()), request.toByteArray(), needsAllReplicas, deadline);
   }
 
   private static CompletableFuture<Void> sendChanges(

@@ -5,6 +5,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,19 @@ public interface ShardWriter {
   /** Like {@link #prepare}, but one replica only checks the changes, and keeps nothing. */
   CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline);
+
+  /**
+   * Returns the unmapped data that the change would delete or update in the database of any
+   * replica. Each replica has a database of its own, so their unmapped data can differ.
+   *
+   * @param needsAllReplicas false to omit the replicas that fail, unless all do
+   */
+  CompletableFuture<List<UnmappedData>> listAffectedData(
+      Shard shard,
+      DocumentChange change,
+      boolean needsAllReplicas,
+      Snapshot snapshot,
+      Deadline deadline);
 
   /**
    * Like {@link #prepare}, for the shard's parts of a large amendment, whose chunks it reads from

@@ -225,6 +225,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
             .addInline(SourceMethods.PREPARE, prepares::submit)
             .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
+            .addInline(SourceMethods.LIST_AFFECTED_DATA, prepares::submitAffectedDataQuery)
             .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);

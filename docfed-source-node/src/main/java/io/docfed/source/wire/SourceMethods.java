@@ -93,5 +93,11 @@ public final class SourceMethods {
    */
   public static final int COUNT_ITEMS = 154;
 
+  /**
+   * Request: the snapshot, the shard's last commit in it, and a document change. Response: the
+   * {@link io.docfed.model.change.UnmappedData} that the change would delete or update.
+   */
+  public static final int LIST_AFFECTED_DATA = 160;
+
   private SourceMethods() {}
 }

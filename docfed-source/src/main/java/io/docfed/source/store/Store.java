@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -98,6 +99,15 @@ public interface Store extends AutoCloseable {
    */
   @CanIgnoreReturnValue
   default List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    return List.of();
+  }
+
+  /**
+   * Returns the unmapped data that the change would delete or update, and writes nothing. Of a
+   * deleted row, the change needs only the key. It may hold {@link
+   * io.docfed.model.change.RowChange#deleteAll}.
+   */
+  default List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
     return List.of();
   }
 

@@ -18,6 +18,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteWriter;
@@ -287,6 +288,18 @@ final class ManagedMongoStore extends MongoStore {
                         Stream.concat(
                             UnmappedProperties.listNames(database, fragment, deadline).stream(),
                             new UnselectedRows(database, fragment).listNames(deadline).stream()))
+                .toList());
+  }
+
+  @Override
+  public List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
+    return database.call(
+        () ->
+            fragments.stream()
+                .flatMap(
+                    fragment ->
+                        UnmappedProperties.listDeleted(database, fragment, change, deadline)
+                            .stream())
                 .toList());
   }
 

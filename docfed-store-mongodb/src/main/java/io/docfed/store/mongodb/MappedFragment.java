@@ -223,7 +223,7 @@ record MappedFragment(
    * a key cannot be stored.
    */
   BsonDocument matchRows(DocumentId id, List<Row> rows) {
-    BsonDocument query = new BsonDocument(identity.getPath(), toIdentityValue(id));
+    BsonDocument query = matchDocument(id);
     if (getFragment().isHeader()) {
       return query;
     }
@@ -231,6 +231,11 @@ record MappedFragment(
     BsonArray keys = new BsonArray();
     rows.forEach(row -> keys.addAll(key.listEqualValues(row.getKey())));
     return query.append(key.getPath(), new BsonDocument("$in", keys));
+  }
+
+  /** Like {@link #matchRows}, for all rows of the document. */
+  BsonDocument matchDocument(DocumentId id) {
+    return new BsonDocument(identity.getPath(), toIdentityValue(id));
   }
 
   private BsonValue toIdentityValue(DocumentId id) {

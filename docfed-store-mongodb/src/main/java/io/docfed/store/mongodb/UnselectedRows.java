@@ -44,23 +44,30 @@ record UnselectedRows(Database database, MappedFragment fragment) {
         : List.of();
   }
 
-  private boolean hasMatch(Bson filter, Deadline deadline) {
+  boolean isSelected(BsonDocument document) {
     FragmentView view = fragment.mapping().view();
-    if (view.selection().isEmpty()) {
+    return view.selects(fragment.readRows(document, listFilteredFields()).getFirst().row());
+  }
+
+  private List<BsonField> listFilteredFields() {
+    return fragment.selectFields(
+        fragment.mapping().view().selection().stream().map(FieldFilter::field).toList());
+  }
+
+  private boolean hasMatch(Bson filter, Deadline deadline) {
+    if (fragment.mapping().view().selection().isEmpty()) {
       return false;
     }
-    List<BsonField> fields =
-        fragment.selectFields(view.selection().stream().map(FieldFilter::field).toList());
     try (MongoCursor<BsonDocument> cursor =
         database
             .getCollectionWithoutTimeout(fragment.collectionName())
             .find(filter)
             .collation(Database.BINARY_COLLATION)
-            .projection(fragment.createProjection(fields))
+            .projection(fragment.createProjection(listFilteredFields()))
             .cursor()) {
       while (cursor.hasNext()) {
         deadline.check();
-        if (!view.selects(fragment.readRows(cursor.next(), fields).getFirst().row())) {
+        if (!isSelected(cursor.next())) {
           return true;
         }
       }

@@ -6,6 +6,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
@@ -430,6 +431,17 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
       values.addAll(constrained.listEntered(change));
     }
     return values;
+  }
+
+  @Override
+  public List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
+    List<UnmappedData> affected = new ArrayList<>();
+    writer.rollBack(
+        connection ->
+            affected.addAll(
+                new AffectedDataFinder(settings, connection, tables.list())
+                    .listAffectedData(change, this::listStatements)));
+    return affected;
   }
 
   /** Uses a pooled connection. Any error, such as a lock of the running write, gives false. */

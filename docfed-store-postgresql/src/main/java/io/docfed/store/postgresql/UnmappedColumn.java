@@ -6,9 +6,27 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A column that no field maps and that PostgreSQL does not compute, so that a copy lacks it. */
-record UnmappedColumn(String tableName, String name, boolean hasDefault) {
+/**
+ * A column that no field maps and that PostgreSQL does not compute, so that a copy lacks it.
+ *
+ * @param defaultValue the expression of the default, or null if there is none or it is volatile
+ */
+record UnmappedColumn(
+    String tableName, String name, boolean hasDefault, @Nullable String defaultValue) {
+  /** No function reports an expression's volatility, so this reads the functions in its tree. */
+  private static final String QUERY =
+      """
+      SELECT id::text, attname, tree IS NOT NULL OR attidentity <> '',
+        CASE WHEN tree IS NOT NULL AND NOT EXISTS (SELECT FROM regexp_matches(tree::text, 'funcid (\\d+)', 'g') m
+            JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile = 'v')
+          THEN format('(%s)::%s', pg_get_expr(tree, attrelid), format_type(atttypid, atttypmod)) END
+      FROM {} JOIN pg_attribute ON attrelid = id JOIN pg_type ON pg_type.oid = atttypid
+        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum, coalesce(adbin, typdefaultbin) tree
+      WHERE attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        AND (id = {} OR attinhcount = 0) AND attname::text <> ALL({}) ORDER BY 1, attnum""";
+
   /** Lists such columns of the tables, and those that inheriting tables add. */
   static List<UnmappedColumn> listAll(Connection connection, List<MappedTable> tables)
       throws SQLException {
@@ -18,17 +36,18 @@ record UnmappedColumn(String tableName, String name, boolean hasDefault) {
           table.listColumns().stream().map(column -> column.getMapping().getName()).toList();
       columns.addAll(
           Sql.of(
-                  "SELECT id::text, attname, atthasdef OR typdefault IS NOT NULL FROM {}"
-                      + " JOIN pg_attribute ON attrelid = id JOIN pg_type ON oid = atttypid"
-                      + " WHERE attnum > 0 AND NOT attisdropped AND attgenerated = ''"
-                      + " AND (id = {} OR attinhcount = 0) AND attname::text <> ALL({}) ORDER BY 1, attnum",
+                  QUERY,
                   table.getCatalog().selectDescendants(),
                   Sql.bind(table.getSqlName(), "regclass"),
                   Sql.bindArray(mappedNames, "text"))
               .queryRows(
                   connection,
                   row ->
-                      new UnmappedColumn(row.getString(1), row.getString(2), row.getBoolean(3))));
+                      new UnmappedColumn(
+                          row.getString(1),
+                          row.getString(2),
+                          row.getBoolean(3),
+                          row.getString(4))));
     }
     return columns;
   }
@@ -41,5 +60,16 @@ record UnmappedColumn(String tableName, String name, boolean hasDefault) {
             hasDefault,
             Sql.quoteName(name))
         .queryExists(connection);
+  }
+
+  /** Matches a row {@code t} whose value differs from the one that a new row would get. */
+  Sql matchOwnValue() {
+    String reference = "t." + Sql.quoteName(name);
+    if (defaultValue == null) {
+      return hasDefault ? Sql.TRUE : Sql.of("num_nonnulls({}) > 0", reference);
+    }
+    // Not every type has an equality.
+    return Sql.of(
+        "{}::text COLLATE \"C\" IS DISTINCT FROM {}::text COLLATE \"C\"", reference, defaultValue);
   }
 }

@@ -13,6 +13,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
@@ -111,6 +112,12 @@ public final class PrepareService implements Runnable, AutoCloseable {
   }
 
   /** Runs on the event loop. */
+  public void submitAffectedDataQuery(ServerCall call) {
+    runWhenCurrent(
+        call, () -> checkExecutor.execute(() -> call.runHandler(this::listAffectedData)));
+  }
+
+  /** Runs on the event loop. */
   public void recordLease(ServerCall call) {
     ShardData data = storage.peekData();
     if (data != null) {
@@ -131,6 +138,22 @@ public final class PrepareService implements Runnable, AutoCloseable {
       throw state.classifyStoreFailure(e);
     }
     call.respond(WriteAcknowledgement.UNCONDITIONAL.encode());
+  }
+
+  private void listAffectedData(ServerCall call) {
+    call.getDeadline().check();
+    ByteReader input = new ByteReader(call.getPayload());
+    input.readVarLong();
+    input.readVarLong();
+    DocumentChange change = DocumentChange.read(input);
+    try {
+      List<UnmappedData> affected =
+          storage.call(data -> data.store.listAffectedData(change, call.getDeadline()));
+      call.respond(
+          Codecs.encode(output -> Codecs.writeList(output, affected, UnmappedData::write)));
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
   }
 
   private List<DocumentChange> readChanges(ByteReader input) {

@@ -1,0 +1,152 @@
+package io.docfed.mediator.amendment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Protects the data of managed databases that no field maps, for one amendment. A row that moves to
+ * another source takes only its fields along, so a move that would destroy such data is refused. A
+ * delete or a drop may destroy it, and its preview says so.
+ */
+final class UnmappedDataCheck {
+  /** A source may have to delete every item of a large document, and roll that back. */
+  private static final Duration WHOLE_DOCUMENT_TIMEOUT = Duration.ofMinutes(2);
+
+  private final CoordinatorContext context;
+  private final DocumentId id;
+  private final Snapshot snapshot;
+
+  /** The rows that leave each managed database, as keys or as {@link RowChange#deleteAll}. */
+  private final Map<Source, List<RowChange>> removalsBySource = new LinkedHashMap<>();
+
+  UnmappedDataCheck(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
+    this.context = context;
+    this.id = id;
+    this.snapshot = snapshot;
+  }
+
+  /**
+   * Records the rows that an update or a drop removes from managed databases. Throws
+   * INVALID_REQUEST if one that moves has unmapped data.
+   *
+   * @param items the changes of the items that the request names
+   */
+  void checkRemovals(RowChange header, List<RowChange> items) {
+    Row after = header.after();
+    Map<Source, List<RowChange>> movesBySource = new LinkedHashMap<>();
+    for (Source source : context.federation().getSources()) {
+      if (!isManagedDatabase(source)
+          || !ChangeRouter.holdsDocument(source, requireNonNull(header.before()))) {
+        continue;
+      }
+      for (FragmentView view : source.views()) {
+        int index = view.fragment().index();
+        if (after == null || !ChangeRouter.holdsDocument(source, after)) {
+          addRemoval(source, RowChange.deleteAll(index), after != null, movesBySource);
+          continue;
+        }
+        for (RowChange item : items) {
+          if (item.fragmentIndex() == index && leavesView(item, view)) {
+            RowChange removal = new RowChange(index, Row.of(item.getKey()), null);
+            addRemoval(source, removal, item.after() != null, movesBySource);
+          }
+        }
+      }
+    }
+    querySources(movesBySource, true).forEach(this::refuseLostData);
+  }
+
+  private static boolean isManagedDatabase(Source source) {
+    return !source.readOnly() && source.hasOwnerRows();
+  }
+
+  private static boolean leavesView(RowChange item, FragmentView view) {
+    return item.before() != null
+        && view.selects(item.before())
+        && (item.after() == null || !view.selects(item.after()));
+  }
+
+  private void addRemoval(
+      Source source,
+      RowChange removal,
+      boolean isMove,
+      Map<Source, List<RowChange>> movesBySource) {
+    removalsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(removal);
+    if (isMove) {
+      movesBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(removal);
+    }
+  }
+
+  private void refuseLostData(Source source, List<UnmappedData> affected) {
+    String locations =
+        affected.stream()
+            .filter(UnmappedData::isLost)
+            .map(UnmappedData::describeLocation)
+            .collect(Collectors.joining(", "));
+    if (!locations.isEmpty()) {
+      String problem =
+          "the amendment moves rows of %s to another source, which would destroy data that no field maps"
+              .formatted(Refusals.describeDocument(context.federation().getSchema(), id));
+      throw RedactableRefusal.createNamingSources(
+          ErrorCode.INVALID_REQUEST,
+          "%s in source %s: %s; map that data, or remove it first"
+              .formatted(problem, source, locations),
+          problem);
+    }
+  }
+
+  /**
+   * After {@link #checkRemovals}, returns the unmapped data that the amendment would delete or
+   * update.
+   *
+   * @param changesBySource all changes, or an empty map to try only the removals
+   */
+  Map<Source, List<UnmappedData>> listAffectedData(Map<Source, List<RowChange>> changesBySource) {
+    Map<Source, List<RowChange>> tried = new LinkedHashMap<>(removalsBySource);
+    tried.putAll(changesBySource);
+    tried.keySet().removeIf(source -> !isManagedDatabase(source));
+    return querySources(tried, false);
+  }
+
+  private Map<Source, List<UnmappedData>> querySources(
+      Map<Source, List<RowChange>> rowsBySource, boolean needsAllReplicas) {
+    SourceCalls<List<UnmappedData>> calls = new SourceCalls<>();
+    rowsBySource.forEach(
+        (source, rows) ->
+            calls.add(
+                source,
+                context
+                    .writer()
+                    .listAffectedData(
+                        context.federation().getShard(source, id),
+                        new DocumentChange(id, rows),
+                        needsAllReplicas,
+                        snapshot,
+                        Deadline.after(getTimeout(rows)))));
+    Iterator<List<UnmappedData>> results = calls.awaitWrites().iterator();
+    Map<Source, List<UnmappedData>> affected = new LinkedHashMap<>();
+    rowsBySource.keySet().forEach(source -> affected.put(source, results.next()));
+    return affected;
+  }
+
+  private static Duration getTimeout(List<RowChange> rows) {
+    return rows.getFirst().isDeleteAll() ? WHOLE_DOCUMENT_TIMEOUT : PageFetcher.CALL_TIMEOUT;
+  }
+}

@@ -1,0 +1,238 @@
+package io.docfed.store.postgresql;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.UnmappedData.Action;
+import io.docfed.model.id.IdList;
+import io.docfed.store.postgresql.table.CatalogTable;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the unmapped data that a change would delete or update, in a transaction that the caller
+ * rolls back.
+ *
+ * <p>The catalog cannot tell what a trigger does. So this applies the change, and compares the
+ * transaction's row counters of all tables before and after. That covers cascades of any depth, and
+ * tables that the node's role cannot read.
+ */
+final class AffectedDataFinder {
+  /** Names the triggers and foreign keys through which a write can reach other rows. */
+  private static final String PROPAGATION_QUERY =
+      """
+      WITH managed(id) AS ({})
+      SELECT FROM managed JOIN pg_trigger ON tgrelid = id
+        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
+      UNION ALL SELECT FROM managed JOIN pg_constraint ON confrelid = id
+        WHERE confdeltype IN ('n', 'd')
+          OR (conrelid NOT IN (TABLE managed) AND (confdeltype = 'c' OR confupdtype IN ('c', 'n', 'd')))""";
+
+  /** Omits the catalog and the side tables. A partition has the name of its root. */
+  private static final String COUNTER_QUERY =
+      """
+      SELECT oid::text, coalesce(pg_partition_root(oid), oid::regclass)::text, oid IN ({}), deleted, updated,
+        ARRAY(SELECT confrelid::text FROM pg_constraint WHERE conrelid = c.oid AND confdeltype IN ('n', 'd'))
+      FROM pg_class c, pg_stat_get_xact_tuples_deleted(oid) deleted, pg_stat_get_xact_tuples_updated(oid) updated
+      WHERE relkind = 'r' AND relpersistence <> 't' AND deleted + updated > 0
+        AND relnamespace NOT IN ('pg_catalog'::regnamespace, {})""";
+
+  /**
+   * The rows of one table that this session has deleted and updated.
+   *
+   * @param unlinkingTableIds the tables whose deleted rows a foreign key of this one unlinks
+   */
+  private record Counters(
+      String name,
+      boolean isMapped,
+      long deletedCount,
+      long updatedCount,
+      List<String> unlinkingTableIds) {
+    Counters subtract(Counters earlier) {
+      return new Counters(
+          name,
+          isMapped,
+          deletedCount - earlier.deletedCount,
+          updatedCount - earlier.updatedCount,
+          unlinkingTableIds);
+    }
+  }
+
+  private final PostgresSettings settings;
+  private final Connection connection;
+  private final List<MappedTable> tables;
+  private final Map<Map.Entry<String, Action>, Long> rowCounts = new LinkedHashMap<>();
+
+  AffectedDataFinder(PostgresSettings settings, Connection connection, List<MappedTable> tables) {
+    this.settings = settings;
+    this.connection = connection;
+    this.tables = tables;
+  }
+
+  /**
+   * Implements {@link io.docfed.source.store.Store#listAffectedData}. Call it once.
+   *
+   * @param statementWriter returns the statements of a change that deletes no row
+   */
+  List<UnmappedData> listAffectedData(
+      DocumentChange change, Function<DocumentChange, List<Sql>> statementWriter)
+      throws SQLException {
+    List<UnmappedData> affected = new ArrayList<>();
+    List<Sql> deletes = new ArrayList<>();
+    for (MappedTable table : tables) {
+      Sql condition = matchDeletedRows(table, change);
+      if (!condition.equals(Sql.FALSE)) {
+        affected.addAll(listColumnsWithData(table, condition));
+        deletes.addFirst(Sql.of("DELETE FROM {} t WHERE {}", table.getSqlName(), condition));
+      }
+    }
+    if (canReachOtherRows(connection, tables)) {
+      checkCountersEnabled(connection, settings);
+      List<RowChange> written = change.rows().stream().filter(row -> row.after() != null).toList();
+      countEffects(deletes, true);
+      countEffects(statementWriter.apply(new DocumentChange(change.id(), written)), false);
+      rowCounts.forEach(
+          (key, count) ->
+              affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
+    }
+    return affected;
+  }
+
+  /**
+   * Returns whether a trigger or a foreign key can make a write of the tables change other rows.
+   */
+  static boolean canReachOtherRows(Connection connection, List<MappedTable> tables)
+      throws SQLException {
+    return Sql.of(
+            PROPAGATION_QUERY,
+            OwnerRules.selectTableIds(tables),
+            WriteGuard.GUARD_TRIGGER,
+            WriteGuard.ROW_TRIGGER)
+        .queryExists(connection);
+  }
+
+  static void checkCountersEnabled(Connection connection, PostgresSettings settings)
+      throws SQLException {
+    if (!Sql.of("SELECT WHERE current_setting('track_counts')::boolean").queryExists(connection)) {
+      throw settings.createError(
+          "track_counts is off, so the rows that triggers and cascading foreign keys delete are unknown; turn it on");
+    }
+  }
+
+  private static Sql matchDeletedRows(MappedTable table, DocumentChange change) {
+    List<RowChange> deleted =
+        change.rows().stream()
+            .filter(row -> row.fragmentIndex() == table.getMapping().getFragment().index())
+            .filter(row -> row.after() == null)
+            .toList();
+    if (deleted.isEmpty()) {
+      return Sql.FALSE;
+    }
+    Sql isInDocument = table.matchIds("t", IdList.of(change.id()));
+    return table.isHeader() || deleted.getFirst().isDeleteAll()
+        ? isInDocument
+        : Sql.and(
+            isInDocument,
+            table
+                .listKeyColumns()
+                .getLast()
+                .matchAny("t", Lists.transform(deleted, RowChange::getKey)));
+  }
+
+  private List<UnmappedData> listColumnsWithData(MappedTable table, Sql condition)
+      throws SQLException {
+    List<UnmappedData> affected = new ArrayList<>();
+    for (List<UnmappedColumn> columns :
+        Multimaps.asMap(
+                Multimaps.index(
+                    UnmappedColumn.listAll(connection, List.of(table)), UnmappedColumn::tableName))
+            .values()) {
+      String tableName = columns.getFirst().tableName();
+      List<Sql> aggregates =
+          Lists.transform(columns, column -> Sql.of("count(*)").filterRows(column.matchOwnValue()));
+      Long[] counts =
+          Sql.of(
+                  "SELECT ARRAY[{}] FROM {} t WHERE {}",
+                  Sql.join(", ", aggregates),
+                  tableName,
+                  condition)
+              .queryRows(connection, row -> (Long[]) row.getArray(1).getArray())
+              .getFirst();
+      IntStream.range(0, counts.length)
+          .filter(i -> counts[i] > 0)
+          .mapToObj(
+              i -> new UnmappedData(tableName, columns.get(i).name(), Action.DELETE, counts[i]))
+          .forEach(affected::add);
+    }
+    return affected;
+  }
+
+  /**
+   * Runs the statements, and adds their effects to rowCounts. {@link WriteGuard#ROW_TRIGGER} lets
+   * them reach only the unmapped columns of a mapped table.
+   *
+   * @param areDeletes true if every update of a mapped table is such an effect
+   */
+  private void countEffects(List<Sql> statements, boolean areDeletes) throws SQLException {
+    if (statements.isEmpty()) {
+      return;
+    }
+    // The counters include earlier transactions that the session has not reported yet.
+    Map<String, Counters> earlier = readCounters();
+    Sql.join("; ", statements).execute(connection);
+    Map<String, Counters> changes = readCounters();
+    earlier.forEach(
+        (id, counters) -> changes.computeIfPresent(id, (_, later) -> later.subtract(counters)));
+    for (Counters counters : changes.values()) {
+      if (!counters.isMapped()) {
+        addRowCount(counters, Action.DELETE, counters.deletedCount());
+      }
+      if (areDeletes || !counters.isMapped()) {
+        boolean isUnlinked =
+            counters.unlinkingTableIds().stream()
+                .map(changes::get)
+                .anyMatch(referenced -> referenced != null && referenced.deletedCount() > 0);
+        addRowCount(counters, isUnlinked ? Action.UNLINK : Action.UPDATE, counters.updatedCount());
+      }
+    }
+  }
+
+  private void addRowCount(Counters counters, Action action, long rowCount) {
+    if (rowCount > 0) {
+      rowCounts.merge(Map.entry(counters.name(), action), rowCount, Long::sum);
+    }
+  }
+
+  /** Returns the counters by the table's OID. */
+  private Map<String, Counters> readCounters() throws SQLException {
+    Map<String, Counters> countersById = new HashMap<>();
+    Sql.of(
+            COUNTER_QUERY,
+            OwnerRules.selectTableIds(tables),
+            Sql.bind(settings.sideSchema(), "regnamespace"))
+        .queryRows(
+            connection,
+            row ->
+                Map.entry(
+                    row.getString(1),
+                    new Counters(
+                        row.getString(2),
+                        row.getBoolean(3),
+                        row.getLong(4),
+                        row.getLong(5),
+                        CatalogTable.readList(row, 6))))
+        .forEach(entry -> countersById.put(entry.getKey(), entry.getValue()));
+    return countersById;
+  }
+}

@@ -1,0 +1,36 @@
+# Unmapped data that an amendment would destroy
+
+## Problem
+
+[A move deleted unmapped columns and attachments](bugs/move-destroys-unmapped-data.md), and the preview of a drop did not mention them. Options without numbers were rejected by reasoning, and not built.
+
+## Carry or refuse
+
+| option | verdict |
+|---|---|
+| Carry the data in the commit | The target may be another kind of store, or have other columns. Surrogate keys of attachments collide, and a trigger's deletes cannot be inverted. The commit log would hold data that no policy covers |
+| Refuse every move between tables that have an unmapped column or a cascade | Refuses documents that have no such data |
+| Refuse if this document has such data | Chosen |
+
+## Finding what a delete reaches
+
+| option | verdict |
+|---|---|
+| Walk the foreign keys in the catalog, and count the referencing rows | Needs `SELECT` on the owner's other tables, and a recursive join for cycles. It misses triggers, which legacy schemas often use instead of cascades |
+| Apply the change in the rolled-back transaction, and compare `pg_stat_get_xact_tuples_deleted` and `_updated` of all tables | Chosen. It is exact for cascades and triggers, and needs no privilege. It runs only if the tables have a trigger or a referential action |
+
+The counters include earlier transactions of the session that it has not reported yet, so they are read twice. They need `track_counts`, which autovacuum needs too; without it the check fails and says so. They do not see a trigger's writes to a foreign table, nor a deferred trigger: the tried change may be only a part of the amendment, which a deferred constraint could wrongly refuse.
+
+An update by a trigger does not refuse a move, because totals and audit tables would then block every move. An update in a table with `ON DELETE SET NULL` to a table that lost rows does.
+
+A column has data where it differs from its default, as text, since `json` has no equality. Counting every non-NULL value would refuse rows that only have `archived = false`. A volatile default is not evaluated, so that no sequence advances, and its column always counts.
+
+## Where the check runs
+
+The source cannot tell a move from a drop: both are deletes. Marking moves in the commit would have changed its format for a check that precedes the commit. So the mediator sends a call of its own, only for rows that leave a managed database. Other amendments pay nothing. The call names a whole fragment with `RowChange.deleteAll`, so its size does not grow with the document, and it precedes the upload of chunks.
+
+A prepare needs one of two replicas, but the owner's attachments may exist in only the other's database. So a move needs all replicas' answers. A preview uses those that answer, because the console commits nothing without one.
+
+## What remains
+
+The owner can add an attachment between the check and the apply. Holding locks until the commit was [rejected before](owners-data.md#a-committed-change-that-the-owners-tables-refuse), and refusing the apply would stop the shard.
